@@ -2,19 +2,12 @@
 
 #include <bit>
 #include <cmath>
+#include <utility>
 
 namespace {
 
-constexpr Id kBlockBytes = FF_BLOCK_SIZE;
 constexpr Id kBatchBytes = 2 << 20;
-// A block costs about as much as this many small pieces that move by themselves.
-constexpr Id kPiecesPerBlockCost = 16;
-
-// How many aligned pieces some bytes need, if they follow those that ended at `before`.
-Id new_pieces(Range bytes, Id before, int shift) {
-  const Id first = bytes.begin >> shift;
-  return ((bytes.end - 1) >> shift) - first + (first == (before - 1) >> shift ? 0 : 1);
-}
+constexpr std::size_t kBatchRanges = 1 << 12;
 
 double from_half(Id bits) {
   const int exponent = bits >> 10 & 31;
@@ -24,91 +17,108 @@ double from_half(Id bits) {
   return bits >> 15 == 0 ? size : -size;
 }
 
+void make_room(std::vector<std::byte>& bytes, std::size_t size) {
+  if (bytes.size() < size) bytes.resize(size);
+}
+
 }  // namespace
 
-std::size_t Column::Cover::add(Range wanted) {
-  const Id size = Id{1} << shift;
-  Id offset = wanted.begin & -size;
-  if (!offsets.empty() && static_cast<Id>(offsets.back()) == offset) offsets.pop_back();
-  const std::size_t at = (offsets.size() << shift) + (wanted.begin - offset);
-  for (; offset < wanted.end; offset += size) offsets.push_back(offset);
-  return at;
-}
-
-Range Column::bytes_of(Range range) const {
-  return {array_.offset + range.begin * array_.item_bytes,
-          array_.offset + range.end * array_.item_bytes};
-}
-
-std::span<const Column::Part> Column::fetch(std::span<const Range> ranges, Place& next) {
-  const bool is_table = array_.region != nullptr;
-  pieces_.shift = std::countr_zero<std::uint64_t>(is_table ? piece_bytes_ : array_.item_bytes);
-  blocks_.shift = std::countr_zero<std::uint64_t>(kBlockBytes);
-  parts_.clear();
-  Id pieces = 0;
-  Id blocks = 0;
-  const Id most_values = kBatchBytes / array_.item_bytes;
-  for (Id before = -kBlockBytes;
-       next.index < ranges.size() && pieces << pieces_.shift < kBatchBytes;) {
-    const Range whole = ranges[next.index];
-    const Id begin = whole.begin + next.done;
-    const Range range{begin, std::min(whole.end, begin + most_values)};
-    if (range.count() > 0) {
-      parts_.push_back({next.index, range});
-      const Range bytes = bytes_of(range);
-      pieces += new_pieces(bytes, before, pieces_.shift);
-      blocks += new_pieces(bytes, before, blocks_.shift);
-      before = bytes.end;
-    }
-    next =
-        range.end == whole.end ? Place{next.index + 1} : Place{next.index, range.end - whole.begin};
-  }
-  const bool is_dense = pieces >= blocks * kPiecesPerBlockCost;
-  pieces_.offsets.clear();
-  blocks_.offsets.clear();
-  for (Part& part : parts_) {
-    const Range bytes = bytes_of(part.range);
-    part.is_in_blocks = is_table && (is_dense || bytes.count() >= kBlockBytes / 2);
-    part.at = (part.is_in_blocks ? blocks_ : pieces_).add(bytes);
-  }
-  gather(pieces_);
-  gather(blocks_);
-  return parts_;
-}
-
-void Column::gather(Cover& cover) {
-  auto& offsets = cover.offsets;
-  if (offsets.empty()) return;
-  const std::uint64_t size = std::uint64_t{1} << cover.shift;
-  cover.bytes.resize(std::max(cover.bytes.size(), offsets.size() * size));
-  if (array_.reader != nullptr) {
-    return call_.with_gil([&] {
-      PyObject* none =
-          PyObject_CallFunction(array_.reader, "NnN", PyLong_FromVoidPtr(offsets.data()),
-                                std::ssize(offsets), PyLong_FromVoidPtr(cover.bytes.data()));
-      Py_DecRef(none);
-      return none != nullptr;
+void Column::gather(std::span<const Id> places, Id* values) {
+  call_.check();
+  if (places.empty()) return;
+  const Id stride = array_.stride;
+  if (is_local()) {
+    return with_loader<Id>([&, data = array_.data](const auto& load) {
+      for (std::size_t i = 0; i < places.size(); ++i) {
+        __builtin_prefetch(data + places[std::min(i + 2 * kLookAhead, places.size() - 1)] * stride);
+        values[i] = load(data + places[i] * stride);
+      }
     });
   }
-  const auto read = [&](std::span<const std::uint64_t> starts, std::size_t length, std::byte* out) {
-    const ff_status status = ff_gather(array_.region, starts.data(), starts.size(), length, out);
-    if (status != FF_OK) call_.fail_with(status);
-  };
-  // The last piece may reach past the region's end, so it is read apart, and the first in its
-  // place.
-  const std::uint64_t end = bytes_of({0, array_.length}).end;
-  const std::uint64_t tail = end & -size;
-  std::vector<std::size_t> tails;
-  for (std::size_t i = 0; i < offsets.size(); ++i) {
-    if (offsets[i] != tail) continue;
-    tails.push_back(i);
-    offsets[i] = 0;
+  make_room(present_.bytes, places.size() * stride);
+  ff_rows rows = rows_of(present_);
+  rows.ids = reinterpret_cast<const std::uint64_t*>(places.data());
+  rows.stops = nullptr;
+  rows.count = places.size();
+  read_now(rows);
+  with_loader<Id>([&, data = present_.bytes.data()](const auto& load) {
+    for (Id i = 0, count = std::ssize(places); i < count; ++i) values[i] = load(data + i * stride);
+  });
+}
+
+const Column::Batch& Column::fetch(std::span<const Range> ranges, Place begin) {
+  if (coming_.reading) {
+    std::swap(present_, coming_);
+    require(ff_reading_wait(present_.reading.get()));
+    present_.reading.reset();
+  } else {
+    plan(present_, ranges, begin);
+    read_now(rows_of(present_));
   }
-  if (tails.size() < offsets.size()) read(offsets, size, cover.bytes.data());
-  if (tails.empty()) return;
-  std::array<std::byte, kBlockBytes> last;
-  read({&tail, 1}, end - tail, last.data());
-  for (const std::size_t i : tails) std::memcpy(&cover.bytes[i * size], last.data(), end - tail);
+  if (array_.region != nullptr && present_.end.index < ranges.size()) {
+    plan(coming_, ranges, present_.end);
+    const ff_rows rows = rows_of(coming_);
+    ff_reading* started = nullptr;
+    require(ff_read_rows_start(&rows, 1, &started));
+    coming_.reading.reset(started);
+  }
+  return present_;
+}
+
+// Ranges that follow each other become one.
+void Column::plan(Batch& batch, std::span<const Range> ranges, Place begin) const {
+  batch.starts.clear();
+  batch.stops.clear();
+  const Id most_values = kBatchBytes / array_.item_bytes;
+  const std::size_t last = std::min(begin.index + kBatchRanges, ranges.size());
+  Id values = 0;
+  Place next = begin;
+  for (Id before = -1; next.index < last && values < most_values;) {
+    const Range whole = ranges[next.index];
+    const Id first = whole.begin + next.done;
+    const Id stop = std::min(whole.end, first + most_values - values);
+    next = stop == whole.end ? Place{next.index + 1} : Place{next.index, stop - whole.begin};
+    if (stop <= first) continue;
+    values += stop - first;
+    if (first == std::exchange(before, stop)) {
+      batch.stops.back() = stop;
+    } else {
+      batch.starts.push_back(first);
+      batch.stops.push_back(stop);
+    }
+  }
+  batch.end = next;
+  make_room(batch.bytes, values * array_.item_bytes);
+}
+
+ff_rows Column::rows_of(Batch& batch) const {
+  return {.region = array_.region,
+          .first_byte = static_cast<std::uint64_t>(array_.offset),
+          .row_bytes = static_cast<std::uint64_t>(array_.item_bytes),
+          .ids = batch.starts.data(),
+          .stops = batch.stops.data(),
+          .count = batch.starts.size(),
+          .data = batch.bytes.data()};
+}
+
+void Column::read_now(const ff_rows& rows) {
+  if (rows.count == 0) return;
+  if (array_.reader == nullptr) return require(ff_read_rows(&rows, 1));
+  std::vector<std::uint64_t> places;
+  for (std::size_t i = 0; i < rows.count; ++i) {
+    const std::uint64_t stop = rows.stops == nullptr ? rows.ids[i] + 1 : rows.stops[i];
+    for (std::uint64_t place = rows.ids[i]; place < stop; ++place) places.push_back(place);
+  }
+  call_.with_gil([&] {
+    PyObject* none = PyObject_CallFunction(array_.reader, "NnN", PyLong_FromVoidPtr(places.data()),
+                                           std::ssize(places), PyLong_FromVoidPtr(rows.data));
+    Py_DecRef(none);
+    return none != nullptr;
+  });
+}
+
+void Column::require(ff_status status) const {
+  if (status != FF_OK) call_.fail_with(status);
 }
 
 void Column::convert(const std::byte* bytes, Id& value) const {

@@ -1,6 +1,7 @@
 #include "csr.h"
 
 #include <numeric>
+#include <utility>
 
 namespace {
 
@@ -14,8 +15,10 @@ constexpr Id kLeastItemsPerThread = 256;
                 what + (" " + to_string(entry)) + " is not from 0 to " + to_string(end - 1));
 }
 
-void check_entry(const char* what, Id entry, Id end) {
-  if (entry < 0 || entry >= end) refuse_entry(what, entry, end);
+void check_entries(const char* what, std::span<const Id> entries, Id end) {
+  for (const Id entry : entries) {
+    if (entry < 0 || entry >= end) refuse_entry(what, entry, end);
+  }
 }
 
 // Guessing from the values finds most places in one or two reads. Every other later read halves the
@@ -46,8 +49,9 @@ void settle(Draw& draw, const Search& group, Id first, std::span<const double> w
   const double point = part_of(total, (draw.point - group.low) / width);
   // The second condition keeps a point that was rounded up from landing past the last weight.
   std::size_t passed = 0;
-  for (std::size_t i = 1; i < weights.size(); ++i) {
-    passed += static_cast<int>(before[i] <= point) & static_cast<int>(before[i] < total);
+  for (std::size_t size = weights.size(); size > 1; size -= size / 2) {
+    const double sum = before[passed + size / 2];
+    passed += size / 2 * (static_cast<int>(sum <= point) & static_cast<int>(sum < total));
   }
   draw.edge = first + passed;
   draw.from = group.low + before[passed] / total * width;
@@ -58,34 +62,51 @@ void settle(Draw& draw, const Search& group, Id first, std::span<const double> w
 
 Csr::Csr(const Graph& graph, LongCall& call)
     : indices(graph.indices, call),
-      weights(graph.weights, call, kEdgesPerMark),
+      weights(graph.weights, call),
       indptr_(graph.indptr, call),
       marks_(graph.marks, call),
       sorted_indices_(graph.sorted_indices, call),
       vertex_count_(graph.indptr.length - 1) {}
 
 void Csr::find_edges(std::span<const Id> vertices, Range* edges) {
-  ranges_.resize(vertices.size());
-  for (std::size_t i = 0; i < vertices.size(); ++i) {
-    check_entry("vertex", vertices[i], vertex_count_);
-    ranges_[i] = {vertices[i], vertices[i] + 2};
+  check_entries("vertex", vertices, vertex_count_);
+  places_.resize(2 * vertices.size());
+  for (Id* place = places_.data(); const Id vertex : vertices) {
+    *place++ = vertex;
+    *place++ = vertex + 1;
   }
-  indptr_.read<Id>(ranges_, [&](std::size_t i, Id vertex, std::span<const Id> ends) {
+  const Id* ends = places_.data();
+  indptr_.gather(places_, places_.data());
+  check_entries("indptr's entry", places_, indices.length() + 1);
+  for (std::size_t i = 0; i < vertices.size(); ++i, ends += 2) {
+    if (ends[1] < ends[0]) {
+      throw Failure(PyExc_ValueError, "indptr falls after vertex " + to_string(vertices[i]));
+    }
     edges[i] = {ends[0], ends[1]};
-    check_entry("indptr's entry", ends[0], indices.length() + 1);
-    check_entry("indptr's entry", ends[1], indices.length() + 1);
-    if (ends[1] < ends[0])
-      throw Failure(PyExc_ValueError, "indptr falls after vertex " + to_string(vertex));
-  });
+  }
 }
 
 void Csr::follow(std::span<const Range> edges, Id* targets) {
   indices.read<Id>(edges, [&](std::size_t /*index*/, Id /*first*/, std::span<const Id> found) {
-    for (const Id target : found) {
-      check_entry("indices' entry", target, vertex_count_);
-      *targets++ = target;
+    const auto end = static_cast<std::uint64_t>(vertex_count_);
+    for (Id* next = std::exchange(targets, targets + found.size()); const Id target : found) {
+      if (static_cast<std::uint64_t>(target) >= end) refuse_entry("indices' entry", target, end);
+      *next++ = target;
     }
   });
+}
+
+void Csr::follow(std::span<const Id> edges, Id* targets) {
+  std::span<const Id> real = edges;
+  if (std::ranges::find(edges, kNoEdge) != edges.end()) {
+    places_.resize(edges.size());
+    real = {places_.begin(), std::ranges::remove_copy(edges, places_.begin(), kNoEdge).out};
+  }
+  indices.gather(real, targets);
+  check_entries("indices' entry", {targets, real.size()}, vertex_count_);
+  for (std::size_t i = edges.size(), found = real.size(); i > found; --i) {
+    targets[i - 1] = edges[i - 1] == kNoEdge ? kNoEdge : targets[--found];
+  }
 }
 
 void Csr::draw_by_weight(std::span<Draw> draws) {

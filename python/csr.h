@@ -90,6 +90,8 @@ class Csr {
   void find_edges(std::span<const Id> vertices, Range* edges);
   // The vertices that these ranges of edges lead to, back to back.
   void follow(std::span<const Range> edges, Id* targets);
+  // The same for single edges. kNoEdge leads to kNoEdge.
+  void follow(std::span<const Id> edges, Id* targets);
   void draw_by_weight(std::span<Draw> draws);
   // With weights, `indices` itself must be sorted.
   void find_shares(std::span<Share> shares);
@@ -113,6 +115,7 @@ class Csr {
   Column marks_;
   Column sorted_indices_;
   const Id vertex_count_;
+  std::vector<Id> places_;
   std::vector<Range> ranges_;
   std::vector<Search> searches_;
   std::vector<Search*> open_;

@@ -240,24 +240,6 @@ void draw_without_replacement(Csr& csr, std::span<Choice> choices) {
   });
 }
 
-// kNoEdge leads to kNoEdge.
-void follow(Csr& csr, std::span<const Id> edges, Id* targets) {
-  std::vector<Range> ranges;
-  for (std::size_t count = 0; !edges.empty(); edges = edges.subspan(count), targets += count) {
-    count = std::min<std::size_t>(edges.size(), kFarEdges);
-    ranges.resize(count);
-    std::size_t found = 0;
-    for (const Id edge : edges.first(count)) {
-      ranges[found] = {edge, edge + 1};
-      found += edge == kNoEdge ? 0 : 1;
-    }
-    csr.follow(std::span(ranges).first(found), targets);
-    for (std::size_t i = count; i > found; --i) {
-      targets[i - 1] = edges[i - 1] == kNoEdge ? kNoEdge : targets[--found];
-    }
-  }
-}
-
 }  // namespace
 
 // Vertex i has `lists[i]`, and its draws go from offsets[i] up to offsets[i + 1] of the last three.
@@ -279,8 +261,10 @@ extern "C" FF_API void graph_draw(const Graph* graph, const Range* lists, const 
                   : choose_evenly(lists[i], replace, chosen, dice);
       }
       if (by_weight) (replace ? draw_with_replacement : draw_without_replacement)(csr, choices);
-      const Id first = offsets[slice.begin];
-      follow(csr, {edges + first, edges + offsets[slice.end]}, targets + first);
+      for (Id at = offsets[slice.begin], end = offsets[slice.end]; at < end; at += 2 * kFarEdges) {
+        csr.follow(std::span<const Id>(edges + at, std::min(end - at, 2 * kFarEdges)),
+                   targets + at);
+      }
     });
   });
 }

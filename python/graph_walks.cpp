@@ -117,9 +117,9 @@ class Crowd {
     for (const Walker& walker : walkers_) {
       if (walker.trials == 0) ids_.push_back(walker.vertex);
     }
-    edges_.resize(ids_.size());
-    csr_.find_edges(ids_, edges_.data());
-    for (auto found = edges_.begin(); Walker & walker : walkers_) {
+    lists_.resize(ids_.size());
+    csr_.find_edges(ids_, lists_.data());
+    for (auto found = lists_.begin(); Walker & walker : walkers_) {
       if (walker.trials == 0) walker.edges = *found++;
     }
     edges_.clear();
@@ -127,25 +127,19 @@ class Crowd {
     drawn_for_.clear();
   }
 
-  // Adds one edge to `edges_`, or an empty range at a dead end. `follow` completes it.
+  // Adds one edge to `edges_`, or kNoEdge at a dead end. `follow` completes it.
   void propose(Range among, Dice& dice) {
-    if (among.count() == 0) return edges_.push_back(among);
-    if (!csr_.is_weighted()) {
-      const Id edge = among.begin + dice.below(among.count());
-      return edges_.push_back({edge, edge + 1});
-    }
+    if (among.count() == 0) return edges_.push_back(kNoEdge);
+    if (!csr_.is_weighted()) return edges_.push_back(among.begin + dice.below(among.count()));
     drawn_for_.push_back(edges_.size());
     draws_.push_back({among, dice.unit()});
-    edges_.push_back({});
+    edges_.push_back(kNoEdge);
   }
 
-  // Puts the target of each of `edges_` that isn't empty in `ids_`.
+  // Puts the target of each of `edges_` in `ids_`.
   void follow() {
     if (!draws_.empty()) csr_.draw_by_weight(draws_);
-    for (std::size_t i = 0; i < draws_.size(); ++i) {
-      const Id edge = draws_[i].edge;
-      if (edge != kNoEdge) edges_[drawn_for_[i]] = {edge, edge + 1};
-    }
+    for (std::size_t i = 0; i < draws_.size(); ++i) edges_[drawn_for_[i]] = draws_[i].edge;
     ids_.resize(edges_.size());
     csr_.follow(edges_, ids_.data());
   }
@@ -157,9 +151,8 @@ class Crowd {
       propose(walker.edges, dice);
     }
     follow();
-    auto target = ids_.begin();
     for (std::size_t i = 0; i < walkers_.size(); ++i) {
-      edges_[i].count() == 0 ? stay(walkers_[i]) : move(walkers_[i], *target++);
+      edges_[i] == kNoEdge ? stay(walkers_[i]) : move(walkers_[i], ids_[i]);
     }
   }
 
@@ -169,13 +162,12 @@ class Crowd {
     follow();
     weigh_trials();
     find_biases();
-    auto target = ids_.begin();
     for (std::size_t i = 0; i < trials_.size(); ++i) {
       Walker& walker = walkers_[trials_[i].walker];
-      if (edges_[i].count() == 0) {
+      if (edges_[i] == kNoEdge) {
         stay(walker);
-      } else if (const Id to = *target++; walker.trials > 0) {  // Or else it has moved.
-        judge(walker, trials_[i], to);
+      } else if (walker.trials > 0) {  // Or else it has moved.
+        judge(walker, trials_[i], ids_[i]);
       }
     }
     for (Walker& walker : walkers_) {
@@ -213,8 +205,7 @@ class Crowd {
           if (walker.returns) break;
           propose(walker.edges, dice);
         } else {
-          const Id edge = walker.edges.begin + walker.trials - proposals;
-          edges_.push_back({edge, edge + 1});
+          edges_.push_back(walker.edges.begin + walker.trials - proposals);
         }
         trials_.push_back({i, walker.trials, dice.unit()});
       }
@@ -231,7 +222,7 @@ class Crowd {
     asked_.clear();
     for (std::size_t i = 0; i < trials_.size(); ++i) {
       if (is_proposal(trials_[i])) continue;
-      weighed_.push_back(edges_[i]);
+      weighed_.push_back({edges_[i], edges_[i] + 1});
       asked_.push_back(&trials_[i]);
     }
     csr_.weights.read<double>(weighed_,
@@ -244,12 +235,11 @@ class Crowd {
   void find_biases() {
     searches_.clear();
     asked_.clear();
-    auto target = ids_.begin();
     for (std::size_t i = 0; i < trials_.size(); ++i) {
-      if (edges_[i].count() == 0) continue;
+      if (edges_[i] == kNoEdge) continue;
       Trial& trial = trials_[i];
       const Walker& walker = walkers_[trial.walker];
-      const Id to = *target++;
+      const Id to = ids_[i];
       if (walker.previous < 0 || walker.edges.count() == 1) continue;
       trial.bias = to == walker.previous ? back_ : away_;
       const bool is_open =
@@ -288,7 +278,8 @@ class Crowd {
   // The rest last for one round.
   std::vector<Share> shares_;
   std::vector<Trial> trials_;
-  std::vector<Range> edges_;
+  std::vector<Range> lists_;
+  std::vector<Id> edges_;
   std::vector<Id> ids_;
   std::vector<Draw> draws_;
   std::vector<std::size_t> drawn_for_;

@@ -63,8 +63,8 @@ def _library_error(status: int, message: bytes) -> Error:
 
 def _reader(rows: Any) -> Callable[[int, int, int], None]:
     """For anything else that is indexed as an array is, such as another store's client."""
-    def read(offsets: int, count: int, out: int) -> None:
-        ids = np.frombuffer(ctypes.string_at(offsets, 8 * count), np.int64) // rows.dtype.itemsize
+    def read(places: int, count: int, out: int) -> None:
+        ids = np.frombuffer(ctypes.string_at(places, 8 * count), np.int64)
         values = np.ascontiguousarray(rows[ids], rows.dtype).reshape(count)
         ctypes.memmove(out, values.ctypes.data, values.nbytes)
 
