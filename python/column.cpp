@@ -7,7 +7,8 @@
 namespace {
 
 constexpr Id kBatchBytes = 2 << 20;
-constexpr std::size_t kBatchRanges = 1 << 12;
+// All of a round of walkers. Parts of one are slower, since one thread moves all started reads.
+constexpr std::size_t kBatchRanges = 1 << 16;
 
 double from_half(Id bits) {
   const int exponent = bits >> 10 & 31;
