@@ -2,8 +2,10 @@
 
 import abc
 import contextlib
+import ctypes
 import functools
 import operator
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator
 
@@ -38,7 +40,7 @@ WALKS = {
 }
 PAGERANK_ITERATIONS = 3
 FEATURE_READERS = 4  # Threads, on the parameter server: as many as fairfetch's agent has for a job.
-THREADS = FEATURE_READERS  # Of the program at its best.
+THREADS = FEATURE_READERS  # For BFS and PageRank, and for all of the program at its best.
 
 
 def _edges(settings: Settings, vertices: int, count: int) -> Array:
@@ -89,6 +91,15 @@ class Graph(Program):
                 job.store(name, array)
         return pids
 
+    @functools.cached_property
+    def remote_tables(self) -> list[RemoteTable]:
+        """The same for parameter servers. Gives the features and the weights."""
+        servers, tables = self.testbed.start_parameter_servers(), []
+        for number, array in enumerate([self.features, self.csr.weights]):
+            tables.append(RemoteTable(servers, array, number=number))
+            tables[-1].load(array)
+        return tables
+
     @staticmethod
     def variants() -> list[Any]:
         return [Local, LocalAtBest, AsToday, AtBest, OnParameterServer]
@@ -124,10 +135,13 @@ class _Analyses(Variant):
     def uniform_walks(self, starts: Array, rng: np.random.Generator) -> Array:
         pass
 
-    def walks(self, bias: Bias, starts: Array, rng: np.random.Generator) -> Array:
-        if not bias.is_weighted:
-            return self.uniform_walks(starts, rng)
+    def weighted_walks(self, bias: Bias, starts: Array, rng: np.random.Generator) -> Array:
         return graph_kernels.weighted_walks(self.csr, starts, STEPS, rng, bias.p, bias.q)
+
+    def walks(self, bias: Bias, starts: Array, rng: np.random.Generator) -> Array:
+        if bias.is_weighted:
+            return self.weighted_walks(bias, starts, rng)
+        return self.uniform_walks(starts, rng)
 
     def targets(self, vertices: Array) -> Array:
         targets: Array = self.csr.indices[graph_kernels.ranges(*self.csr.bounds(vertices))]
@@ -136,7 +150,10 @@ class _Analyses(Variant):
     def prepare(self, process: int) -> Work:
         program, rng = self.program, self.program.settings.rng(2)
         torch.manual_seed(program.settings.seed)
+        vertices, each = len(program.features), ThreadPoolExecutor(THREADS).map
         self.connect()
+        # Free memory that a fork inherits is copied at its first use, which stops every thread.
+        ctypes.CDLL(None).malloc_trim(0)
 
         def walk(kind: str) -> list[Array]:
             return [self.walks(WALKS[kind][0], starts, rng) for starts in program.starts[kind]]
@@ -144,8 +161,8 @@ class _Analyses(Variant):
         phases: dict[str, Callable[[], Any]] = {
             "sampling": lambda: list(self.samples()),
             **{kind: functools.partial(walk, kind) for kind in WALKS},
-            "bfs": lambda: graph_kernels.bfs(self.targets, len(program.features), program.source),
-            "pagerank": lambda: graph_kernels.pagerank(self.csr, PAGERANK_ITERATIONS),
+            "bfs": lambda: graph_kernels.bfs(self.targets, vertices, program.source, each),
+            "pagerank": lambda: graph_kernels.pagerank(self.csr, PAGERANK_ITERATIONS, each),
         }
 
         def analyse(report: Report) -> None:
@@ -181,42 +198,49 @@ class Local(_Analyses):
         return self._graph.walk(starts, STEPS, rng=rng)
 
 
-class LocalAtBest(Local):
+class LocalAtBest(_Analyses):
     """Uses fairfetch's kernels wherever there is one, on several threads."""
 
     name = "local-best"
 
-    def connect(self) -> None:
-        self._graph = fairfetch.Graph(self.csr.indptr, self.csr.indices, threads=THREADS)
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        """A stored graph comes with its summaries, so making them is not timed here either."""
+        self._weighted = fairfetch.Graph(*self.program.csr, threads=THREADS, copy=True)
+        self._weighted.walk([0], 1, q=2)
 
-    @functools.cached_property
-    def _weighted(self) -> fairfetch.Graph:
-        """Making it reads every weight, which is timed."""
-        return fairfetch.Graph(*self.csr, threads=THREADS)
+    def connect(self) -> None:
+        indptr, indices = self._weighted.indptr, self._weighted.indices
+        self.csr = Csr(indptr, indices, self._weighted.weights)
+        self._unweighted = fairfetch.Graph(indptr, indices, threads=THREADS)
+        self._on_one_thread = fairfetch.Graph(indptr, indices)
+        self._own = threading.local()
 
     def samples(self) -> Iterator[Sample]:
         """Each thread takes whole batches, so that one computes while another waits."""
-        graph = fairfetch.Graph(self.csr.indptr, self.csr.indices)
-
-        def batch(number: int) -> Sample:
-            rng = self.program.settings.rng(3, number)
-            found = graph.sample(self.program.seeds[number], FANOUTS, rng=rng)
-            total = feature_sum(self._rows(found.vertices))
-            return Sample(found.vertices, found.origins, found.neighbors, found.edges, total)
-
+        seeds, rng = self.program.seeds, self.program.settings.rng
         with ThreadPoolExecutor(THREADS) as threads:
-            yield from threads.map(batch, range(len(self.program.seeds)))
+            yield from threads.map(self._sample, seeds, [rng(3, i) for i in range(len(seeds))])
 
-    def _rows(self, vertices: Array) -> Array:
-        rows: Array = self.features.take(vertices, 0)  # Faster than indexing.
-        return rows
+    def _sample(self, seeds: Array, rng: np.random.Generator) -> Sample:
+        found = self._on_one_thread.sample(seeds, FANOUTS, rng=rng)
+        if not hasattr(self._own, "rows"):  # Kept, as the parameter server's buffer is.
+            self._own.rows = np.empty_like(self.program.features)
+        rows = self._own.rows[:len(found.vertices)]
+        self._read(found.vertices, rows)
+        total = feature_sum(rows)
+        return Sample(found.vertices, found.origins, found.neighbors, found.edges, total)
 
-    def walks(self, bias: Bias, starts: Array, rng: np.random.Generator) -> Array:
-        graph = self._weighted if bias.is_weighted else self._graph
-        return graph.walk(starts, STEPS, bias.p, bias.q, rng)
+    def _read(self, vertices: Array, out: Array) -> None:
+        self.program.features.take(vertices, 0, out, "clip")  # The default mode copies twice.
+
+    def uniform_walks(self, starts: Array, rng: np.random.Generator) -> Array:
+        return self._unweighted.walk(starts, STEPS, rng=rng)
+
+    def weighted_walks(self, bias: Bias, starts: Array, rng: np.random.Generator) -> Array:
+        return self._weighted.walk(starts, STEPS, bias.p, bias.q, rng)
 
     def targets(self, vertices: Array) -> Array:
-        return self._graph.neighbors(vertices)[0]
+        return self._on_one_thread.neighbors(vertices)[0]
 
 
 class AsToday(Local):
@@ -232,39 +256,40 @@ class AsToday(Local):
 
 
 class AtBest(LocalAtBest):
-    """`indptr` and `indices` are local, as beside the parameter server, and the rest is cached."""
+    """Nothing is local at first, and nothing is pinned."""
 
     name = "fairfetch-best"
 
     def __init__(self, program: Graph) -> None:
         super().__init__(program)
         self.server_pids = program.fairfetch_pids
+        indptr, indices, weights = program.csr
+        sources = np.repeat(np.arange(len(indptr) - 1, dtype=np.int32), np.diff(indptr))
+        with program.testbed.job() as job:
+            fairfetch.Graph.from_edges(job, "graph", [(sources, indices, weights)], progress=False)
 
     def begin_run(self, run: contextlib.ExitStack) -> None:
-        indptr, indices, _ = self.program.csr
-        summary_bytes = len(indices) // 4  # Of the weights, in a Graph.
-        left = self.program.local_bytes - indptr.nbytes - indices.nbytes - summary_bytes
-        job = run.enter_context(self.program.testbed.job(left))
-        self.csr, self.features = Csr(indptr, indices, job.table("weights")), job.table("features")
+        summary_bytes = len(self.program.csr.indices) // 4  # Of the weights, in a Graph.
+        job = run.enter_context(self.program.testbed.job(self.program.local_bytes - summary_bytes))
+        self._weighted = fairfetch.Graph.open(job, "graph", threads=THREADS)
+        self.features = job.table("features")
 
-    def _rows(self, vertices: Array) -> Array:
-        rows: Array = self.features[vertices]
-        return rows
+    def _read(self, vertices: Array, out: Array) -> None:
+        self.features.take(vertices, out)
 
 
 class OnParameterServer(_Analyses):
-    """`indptr` and `indices` fit in local memory. A cache of features in the rest is slower."""
+    """`indptr` and `indices` fit in a quarter of the bytes, and stay local even with less.
+
+    A cache of features in the rest is slower.
+    """
 
     name = "parameter-server"
 
     def __init__(self, program: Graph) -> None:
         super().__init__(program)
-        servers = program.testbed.start_parameter_servers()
-        self.server_pids = [server.pid for server in servers]
-        self._features = RemoteTable(servers, program.features)
-        self._features.load(program.features)
-        self._weights = RemoteTable(servers, program.csr.weights, number=1)
-        self._weights.load(program.csr.weights)
+        self._features, self._weights = program.remote_tables
+        self.server_pids = [server.pid for server in self._features.servers]
 
     def connect(self) -> None:
         indptr, indices, _ = self.program.csr

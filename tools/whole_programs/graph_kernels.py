@@ -3,7 +3,7 @@
 They run unchanged wherever the arrays lie. Every vertex has an edge, and its neighbours are sorted.
 """
 
-from typing import Any, Callable, NamedTuple
+from typing import Any, Callable, Iterable, NamedTuple
 
 import numpy as np
 from arrays import Array
@@ -11,6 +11,8 @@ from arrays import Array
 UNREACHED = 100
 DAMPING = 0.85
 VERTICES_AT_ONCE = 1 << 14
+
+Map = Callable[..., Iterable[Any]]  # Of some threads.
 
 
 class Csr(NamedTuple):
@@ -134,27 +136,33 @@ def weighted_walks(
     return walks
 
 
-def bfs(targets_of: Callable[[Array], Array], count: int, source: int) -> Array:
+def bfs(targets_of: Callable[[Array], Array], count: int, source: int, each: Map) -> Array:
     depths = np.full(count, UNREACHED, np.int8)
     frontier, depth = np.array([source]), 0
+
+    def visit(start: int) -> None:
+        is_seen[targets_of(frontier[start:start + VERTICES_AT_ONCE])] = True
+
     while len(frontier) > 0:
         depths[frontier] = depth
         is_seen = np.zeros(len(depths), bool)
-        for start in range(0, len(frontier), VERTICES_AT_ONCE):
-            is_seen[targets_of(frontier[start:start + VERTICES_AT_ONCE])] = True
+        list(each(visit, range(0, len(frontier), VERTICES_AT_ONCE)))
         frontier, depth = np.flatnonzero(is_seen & (depths == UNREACHED)), depth + 1
     return depths
 
 
-def pagerank(graph: Csr, iterations: int) -> Array:
+def pagerank(graph: Csr, iterations: int, each: Map) -> Array:
     """Unweighted. Every edge has its reverse, so each vertex can pull from its neighbours."""
     count = len(graph.indptr) - 1
     ranks = np.full(count, 1 / count, np.float32)
+
+    def pull(start: int) -> None:
+        bounds = graph.indptr[start:start + VERTICES_AT_ONCE + 1]
+        pulled = shares.take(graph.indices[bounds[0]:bounds[-1]])
+        ranks[start:start + VERTICES_AT_ONCE] = np.add.reduceat(pulled, bounds[:-1] - bounds[0])
+
     for _ in range(iterations):
         shares = ranks / np.diff(graph.indptr[:]).astype(np.float32)
-        for start in range(0, count, VERTICES_AT_ONCE):
-            bounds = graph.indptr[start:start + VERTICES_AT_ONCE + 1]
-            pulled = shares.take(graph.indices[bounds[0]:bounds[-1]])
-            ranks[start:start + VERTICES_AT_ONCE] = np.add.reduceat(pulled, bounds[:-1] - bounds[0])
+        list(each(pull, range(0, count, VERTICES_AT_ONCE)))
         ranks = (1 - DAMPING) / count + DAMPING * ranks
     return ranks

@@ -35,6 +35,8 @@ def parse_options() -> argparse.Namespace:
     add("--stores", nargs="+", metavar="STORE", help="only these, as the table names them")
     add("--servers", type=int, default=4, help="of each store")
     add("--scale", type=float, default=1.0, help="multiplies the data and the work, up to 4")
+    add("--local", type=int, default=25, metavar="PERCENT", help="of the data, in a store's caches")
+    add("--delay-us", type=float, default=0, help="each way, on fairfetch's links alone")
     add("--runs", type=int, default=3, help="of each program on each store")
     add("--seed", type=int, default=1, help=f"{REPORTING_SEED} is kept for reported figures")
     add("--files", action="store_true", help="measure the targets of docs/files.md instead")
@@ -44,6 +46,8 @@ def parse_options() -> argparse.Namespace:
         parser.error("--servers and --runs must be 1 or more, and --seed 0 or more")
     if not 0 < options.scale <= 4:
         parser.error("--scale must be above 0, and at most 4")
+    if not 0 < options.local <= 100 or not options.delay_us >= 0:
+        parser.error("--local must be from 1 to 100, and --delay-us 0 or more")
     if options.json and not options.json.parent.is_dir():
         parser.error(f"--json: there is no folder {options.json.parent}")
     stores = {each.name for name in options.programs for each in PROGRAMS[name].variants()}
@@ -57,8 +61,9 @@ def compare(name: str, options: argparse.Namespace) -> tuple[dict[str, Any], sum
     """The program's sizes, and its runs."""
     with contextlib.ExitStack() as lifetime:
         folder = Path(lifetime.enter_context(tempfile.TemporaryDirectory(prefix="ff-bench-")))
-        settings = Settings(options.scale, options.seed)
-        program = PROGRAMS[name](settings, Testbed(options.servers, folder, lifetime))
+        settings = Settings(options.scale, options.seed, options.local)
+        links = ["--delay-us", str(options.delay_us)] if options.delay_us else []
+        program = PROGRAMS[name](settings, Testbed(options.servers, folder, lifetime, links))
         print(f"{name}: {program.data_bytes / 1e9:.2f} GB of data", flush=True)
         variants = [each(program) for each in program.variants() if each.name in options.stores]
         runs: summary.Runs = {variant.name: [] for variant in variants}

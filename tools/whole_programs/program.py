@@ -23,6 +23,7 @@ def require(is_right: Any, what: str) -> None:
 class Settings:
     scale: float
     seed: int
+    local_percent: int = 25
 
     def scaled(self, count: int, least: int = 1) -> int:
         return max(round(count * self.scale), least)
@@ -76,7 +77,7 @@ class Program(abc.ABC):
     @property
     def local_bytes(self) -> int:
         """For all of a variant's caches together."""
-        return self.data_bytes // 4
+        return self.data_bytes * self.settings.local_percent // 100
 
     @staticmethod
     @abc.abstractmethod
