@@ -21,6 +21,11 @@ void check_entries(const char* what, std::span<const Id> entries, Id end) {
   }
 }
 
+[[noreturn]] void refuse_edges(Id vertex, Range edges, Id edge_count) {
+  check_entries("indptr's entry", std::array{edges.begin, edges.end}, edge_count + 1);
+  throw Failure(PyExc_ValueError, "indptr falls after vertex " + to_string(vertex));
+}
+
 // Guessing from the values finds most places in one or two reads. Every other later read halves the
 // range instead, which bounds the worst case.
 Id next_probe(const Search& search, int round) {
@@ -68,6 +73,13 @@ Csr::Csr(const Graph& graph, LongCall& call)
       sorted_indices_(graph.sorted_indices, call),
       vertex_count_(graph.indptr.length - 1) {}
 
+inline Range Csr::checked_edges(Id vertex, Id begin, Id end) const {
+  if (begin < 0 || end < begin || end > indices.length()) {
+    refuse_edges(vertex, {begin, end}, indices.length());
+  }
+  return {begin, end};
+}
+
 void Csr::find_edges(std::span<const Id> vertices, Range* edges) {
   check_entries("vertex", vertices, vertex_count_);
   places_.resize(2 * vertices.size());
@@ -77,12 +89,20 @@ void Csr::find_edges(std::span<const Id> vertices, Range* edges) {
   }
   const Id* ends = places_.data();
   indptr_.gather(places_, places_.data());
-  check_entries("indptr's entry", places_, indices.length() + 1);
   for (std::size_t i = 0; i < vertices.size(); ++i, ends += 2) {
-    if (ends[1] < ends[0]) {
-      throw Failure(PyExc_ValueError, "indptr falls after vertex " + to_string(vertices[i]));
-    }
-    edges[i] = {ends[0], ends[1]};
+    edges[i] = checked_edges(vertices[i], ends[0], ends[1]);
+  }
+}
+
+void Csr::find_edges(Range vertices, Range* edges) {
+  check_entries("vertex", std::array{vertices.begin, vertices.end - 1}, vertex_count_);
+  places_.clear();
+  indptr_.read<Id>(std::array{Range{vertices.begin, vertices.end + 1}},
+                   [&](std::size_t /*index*/, Id /*first*/, std::span<const Id> ends) {
+                     places_.insert(places_.end(), ends.begin(), ends.end());
+                   });
+  for (Id i = 0; i < vertices.count(); ++i) {
+    edges[i] = checked_edges(vertices.begin + i, places_[i], places_[i + 1]);
   }
 }
 

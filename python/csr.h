@@ -88,6 +88,7 @@ class Csr {
 
   // The vertices are the graph's.
   void find_edges(std::span<const Id> vertices, Range* edges);
+  void find_edges(Range vertices, Range* edges);
   // The vertices that these ranges of edges lead to, back to back.
   void follow(std::span<const Range> edges, Id* targets);
   // The same for single edges. kNoEdge leads to kNoEdge.
@@ -107,6 +108,7 @@ class Csr {
   Column weights;
 
  private:
+  [[nodiscard]] Range checked_edges(Id vertex, Id begin, Id end) const;
   void narrow(Column& column, std::span<Search> searches);
   // Sets each one's `from` to where its `edge` begins. That may be the end of its edges.
   void locate(std::span<Draw> draws);

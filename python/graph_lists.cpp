@@ -1,7 +1,6 @@
 // Kernels that go through whole lists of edges: to copy them, or to prepare for drawing from them.
 #include <bit>
 #include <cstdio>
-#include <numeric>
 
 #include "csr.h"
 
@@ -15,11 +14,10 @@ void in_lists(const Graph& graph, Range vertices,
               const std::function<void(Csr&, Id, std::span<const Range>)>& use) {
   LongCall::run(graph.options, [&](LongCall& call) {
     in_slices(graph, call, vertices.count(), kVerticesAtOnce, [&](Csr& csr, Range slice) {
-      std::vector<Id> ids(slice.count());
-      std::iota(ids.begin(), ids.end(), vertices.begin + slice.begin);
-      std::vector<Range> lists(ids.size());
-      csr.find_edges(ids, lists.data());
-      use(csr, ids.front(), lists);
+      const Range own{vertices.begin + slice.begin, vertices.begin + slice.end};
+      std::vector<Range> lists(own.count());
+      csr.find_edges(own, lists.data());
+      use(csr, own.begin, lists);
     });
   });
 }

@@ -65,8 +65,8 @@ Copied copy_ranges(const Pages pages, const RowPart part, std::byte* const out) 
     const std::uint64_t offset = part.offset(count);
     const std::uint64_t length = part.length(count);
     const std::size_t head = std::min(length, pages.mask + 1 - (offset & pages.mask));
-    const std::byte* const first = length == 0 ? out : pages.find(offset);
-    const std::byte* const rest = head == length ? out : pages.find(offset + head);
+    const std::byte* const first = length == 0 ? pages.bytes : pages.find(offset);
+    const std::byte* const rest = head == length ? pages.bytes : pages.find(offset + head);
     if (length > pages.mask + 1 || first == nullptr || rest == nullptr) break;
     expect_bytes({first, head});
     if (count >= kRanges) copy(count - kRanges);

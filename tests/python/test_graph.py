@@ -363,6 +363,19 @@ def test_neighbors(far):
     assert_same(far.neighbors([]), ([], [0]))
 
 
+@pytest.mark.parametrize("threads", [1, 3])
+def test_lists_that_take_several_batches(job, threads):
+    """A bad entry ends the call while the next batch is under way."""
+    vertices = np.tile(np.argsort(DEGREES)[::-1][:400], 12)
+    indices = INDICES.copy()
+    graph = fairfetch.Graph(INDPTR, job.store("long", indices, replace=True), threads=threads)
+    assert_same(graph.neighbors(vertices), LOCAL.neighbors(vertices))
+    indices[INDPTR[vertices[0]]] = -5
+    graph.indices = job.store("long", indices, replace=True)
+    with pytest.raises(IndexError, match="entry -5"):
+        graph.neighbors(vertices)
+
+
 def test_bare_tables_shorter_than_a_line(job):
     for name, values in ("bare-indptr", [0, 1, 3]), ("bare-indices", [1, 0, 1]):
         job.create(name, 3).scatter(0, bytes(values))

@@ -42,7 +42,8 @@ def test_runs_and_ranges_of_rows(row_bytes: int, is_pinned: bool) -> None:
     random = np.random.default_rng(row_bytes)
     rows = random.integers(256, size=(1_000_001 // row_bytes, row_bytes), dtype=np.uint8)
     starts = np.append(random.integers(len(rows), size=1500), [0, len(rows) - 1, len(rows)])
-    stops = np.minimum(starts + random.pareto(0.8, len(starts)).clip(0, 5000), len(rows)).astype(int)
+    lengths = random.pareto(0.8, len(starts)).clip(0, 5000).astype(int)
+    stops = np.minimum(starts + lengths, len(rows))
     ids = np.concatenate([np.arange(*ends) for ends in zip(starts, stops)])
     with fairfetch.Job(local_bytes=2 << 20) as job:
         table = job.store("runs", rows, replace=True)
