@@ -5,7 +5,6 @@ import contextlib
 import ctypes
 import functools
 import operator
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Callable, Iterator
 
@@ -213,22 +212,18 @@ class LocalAtBest(_Analyses):
         self.csr = Csr(indptr, indices, self._weighted.weights)
         self._unweighted = fairfetch.Graph(indptr, indices, threads=THREADS)
         self._on_one_thread = fairfetch.Graph(indptr, indices)
-        self._own = threading.local()
 
     def samples(self) -> Iterator[Sample]:
-        """Each thread takes whole batches, so that one computes while another waits."""
-        seeds, rng = self.program.seeds, self.program.settings.rng
-        with ThreadPoolExecutor(THREADS) as threads:
-            yield from threads.map(self._sample, seeds, [rng(3, i) for i in range(len(seeds))])
-
-    def _sample(self, seeds: Array, rng: np.random.Generator) -> Sample:
-        found = self._on_one_thread.sample(seeds, FANOUTS, rng=rng)
-        if not hasattr(self._own, "rows"):  # Kept, as the parameter server's buffer is.
-            self._own.rows = np.empty_like(self.program.features)
-        rows = self._own.rows[:len(found.vertices)]
-        self._read(found.vertices, rows)
-        total = feature_sum(rows)
-        return Sample(found.vertices, found.origins, found.neighbors, found.edges, total)
+        """As on the parameter server, threads read parts of a batch into one lasting buffer."""
+        program, buffer = self.program, np.empty_like(self.program.features)
+        rng = program.settings.rng(3)
+        draw = functools.partial(self._on_one_thread.sample, fanouts=FANOUTS, rng=rng)
+        with ThreadPoolExecutor(1) as drawer, ThreadPoolExecutor(FEATURE_READERS) as readers:
+            for vertices, origins, neighbors, edges, _, _ in drawer.map(draw, program.seeds):
+                rows = buffer[:len(vertices)]
+                parts = [np.array_split(each, FEATURE_READERS) for each in (vertices, rows)]
+                list(readers.map(self._read, *parts))
+                yield Sample(vertices, origins, neighbors, edges, feature_sum(rows))
 
     def _read(self, vertices: Array, out: Array) -> None:
         self.program.features.take(vertices, 0, out, "clip")  # The default mode copies twice.
