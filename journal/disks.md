@@ -27,3 +27,20 @@ Loaded blocks are marked doubtful. Otherwise a save that turns up later could en
 ## What a real file system showed
 
 `fairfetch drill faults --case power`, on ext4 that is shut down without flushing: 8 rounds, 57 synced regions and 525,162 blocks read, with none wrong or lost. Without the `sync`, 4 of 27 regions were lost in two rounds.
+
+## Speed
+
+A table of 1 GiB, on 16 cores of a VM whose other cores and whose one disk were busy, so the runs scatter widely. Three runs each, in turn.
+
+| four servers | before | with disks |
+|---|---|---|
+| `store`, in s | 1.62, 1.05, 0.57 | 0.52, 0.48, 0.46 |
+| p99 of single rows in the 0.7 s after the seal, in µs | 69, 47, 87 | 97, 54, 164 |
+| The same later | 42, 42, 24 | 39, 67, 54 |
+| From the seal until `sync` has seen 3 GiB written, in s | | 2.7, 2.6, 2.3 |
+
+Nothing is written before the seal, so the difference in `store` is not of this change. The p99 while the servers write was 1.15 to 1.9 times as high, and the idle runs differ by as much, so that needs a quiet machine.
+
+A lone server loaded 1 GiB in 1.41 s, and answered its first read after 20 ms. Reading its files alone gave 1.7 GiB/s, so that is 42% of the disk's rate, and the aim of 70% is **missed**.
+My guess was that too few reads were under way. With twice as many it took 1.85 and 1.49 s, so that was undone. A profile puts a third of the time in the kernel's clearing of fresh pages,
+a fifth in the sums that the first read of a row had asked for, and 15% in copying blocks under the server's lock. Reading files straight into frames would save the last.

@@ -96,6 +96,11 @@ void Draft::publish() {
   state_ = State::kPublished;
 }
 
+Version Draft::latest() {
+  const std::scoped_lock lock(mutex_);
+  return path_.empty() ? nullptr : store_.open(path_);
+}
+
 void Draft::move(std::string path, const std::function<void()>& change) {
   const std::scoped_lock lock(mutex_);
   change();

@@ -32,6 +32,8 @@ class Draft {
   void resize(std::uint64_t size_bytes);
   // Does nothing if it is published or has no name. After a failure it can be tried again.
   void publish();
+  // The version that has its name now, or null.
+  Version latest();
   // Calls `change` while no publication runs, and then takes the path. An empty one is no name.
   void move(std::string path, const std::function<void()>& change);
 

@@ -213,7 +213,9 @@ void on_flush(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
 }
 
 void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_file_info* info) {
-  if (const auto& draft = handle_of(info).file.draft) draft->publish();
+  const auto& [opened, draft] = handle_of(info).file;
+  if (draft) draft->publish();
+  if (const Version version = draft ? draft->latest() : opened) sync_version(*version);
   fuse_reply_err(request, 0);
 }
 

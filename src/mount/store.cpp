@@ -24,6 +24,12 @@ void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::s
   if (offset < size) version.hint({&offset, 1}, std::min(bytes, size - offset));
 }
 
+void sync_version(const fairfetch::Region& version) {
+  if (version.info().kind != FF_REGION_SEALED) return;
+  const ff_status status = ff_sync_region(version.get());
+  if (status != FF_NOT_FOUND) fairfetch::check(status);
+}
+
 Store::Store(const ff_job_options& options)
     : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {}
 

@@ -16,6 +16,9 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
 
 void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes);
 
+// Returns once it is on the servers' disks, unless it is writable or has been deleted.
+void sync_version(const fairfetch::Region& version);
+
 // Thread-safe. Failures throw.
 class Store {
  public:

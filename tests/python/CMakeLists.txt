@@ -25,6 +25,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(formats test_formats.py)
   python_test(reads test_reads.py)
   python_test(groups test_groups.py)
+  python_test(disks test_disks.py)
   python_test(folder_copies test_folder_copies.py)
   python_test(mount test_mount.py)
   python_test(updates test_updates.py)

@@ -9,6 +9,7 @@ import resource
 import shutil
 import signal
 import subprocess
+from pathlib import Path
 
 import fairfetch
 import numpy as np
@@ -284,6 +285,8 @@ def test_it_outlasts_its_agent_and_lost_data_is_an_error():
             assert file.read(1 << 20) == content[:1 << 20]
             assert os.listdir(folder) == ["file"]
             kill_all("server")
+            for disk in Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.sealed"):
+                disk.rename(disk.with_suffix(".destroyed"))
             for server in 0, 1:
                 restart("server", server)
             assert error_of(os.pread, file.fileno(), 100, 19 << 20) == errno.EIO

@@ -86,7 +86,7 @@ class DiskSite : public Cluster, JobPort {
   }
   void stop_cleanly() {
     stop_all_but_servers();
-    for (ServerId id = 0; id < options.servers; ++id) stop_cleanly(id);
+    for (ServerId id = 0; id < static_cast<ServerId>(servers.size()); ++id) stop_cleanly(id);
   }
   void stop_cleanly(ServerId id) {
     saves[id] = servers[id].save();
@@ -97,7 +97,7 @@ class DiskSite : public Cluster, JobPort {
     servers[id].start(save ? &save.mapped() : nullptr);
   }
   void start_all_but(const std::set<ServerId>& absent = {}) {
-    for (ServerId id = 0; id < options.servers; ++id) {
+    for (ServerId id = 0; id < static_cast<ServerId>(servers.size()); ++id) {
       if (!absent.contains(id) && servers[id].server() == nullptr) start(id);
     }
     if (job_) return;

@@ -4,6 +4,7 @@
 #include "base/invariant.h"
 #include "sim/chance.h"
 #include "sim/disk_site.h"
+#include "sim/faults/trial.h"
 
 namespace ff::sim {
 namespace {
@@ -12,8 +13,9 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-const DiskSite::Statuses kAllRight{FF_OK};
 constexpr std::uint32_t kBlocks = 20 * kExtentBlocks;
+
+DiskSite::Statuses all_right() { return {FF_OK}; }
 
 RegionInfo store_and_sync(DiskSite& site) {
   RegionInfo region = site.store(kBlocks);
@@ -28,7 +30,7 @@ TEST(Disks, KeepWhatWasSyncedThroughAPowerCutAndNothingWritable) {
     const RegionInfo sealed = store_and_sync(site);
     site.cut_power();
     site.start_all_but();
-    EXPECT_EQ(site.read(sealed), kAllRight) << servers;
+    EXPECT_EQ(site.read(sealed), all_right()) << servers;
     EXPECT_THAT(site.read(writable), ElementsAre(FF_DATA_LOST)) << servers;
   }
 }
@@ -40,7 +42,7 @@ TEST(Disks, WhatWasNotOnThemReadsAsLostAndFailsSyncUntilItIsDeleted) {
   site.cut_power();
   site.start_all_but();
   EXPECT_THAT(site.read(late), ElementsAre(FF_DATA_LOST));
-  EXPECT_EQ(site.read(synced), kAllRight);
+  EXPECT_EQ(site.read(synced), all_right());
   EXPECT_EQ(site.sync().lost, late.id);
   site.remove(late);
   site.wait(kSecond);
@@ -60,10 +62,10 @@ TEST(Disks, ServeWithoutAnOperatorAfterAnyTwoServersAreDestroyed) {
         }
         if (cuts_power) site.cut_power();
         site.start_all_but({one, other});
-        EXPECT_EQ(site.read(region), kAllRight);
+        EXPECT_EQ(site.read(region), all_right());
         site.forget(one);
         site.forget(other);
-        EXPECT_EQ(site.read(region), kAllRight);
+        EXPECT_EQ(site.read(region), all_right());
         EXPECT_EQ(site.sync().obstacle, "");
         EXPECT_THAT(site.copies_on_disks(), ElementsAre(2));
       }
@@ -81,7 +83,7 @@ TEST(Disks, ABlockIsNotCalledLostWhileAServerThatIsDownMayHaveIt) {
   site.start_all_but({keepers[2]});
   EXPECT_THAT(site.read(region), ElementsAre(FF_OK, FF_TIMEOUT));
   site.start_all_but();
-  EXPECT_EQ(site.read(region), kAllRight);
+  EXPECT_EQ(site.read(region), all_right());
 }
 
 TEST(Disks, AFullFailingOrHungOneHoldsUpSyncWithItsCauseAndCostsNoRead) {
@@ -90,7 +92,7 @@ TEST(Disks, AFullFailingOrHungOneHoldsUpSyncWithItsCauseAndCostsNoRead) {
   const auto expect_trouble = [&](const char* cause, const std::function<void()>& mend) {
     const RegionInfo region = site.store(kBlocks);
     EXPECT_THAT(site.sync(6 * kSecond).obstacle, HasSubstr(cause));
-    EXPECT_EQ(site.read(region), kAllRight);
+    EXPECT_EQ(site.read(region), all_right());
     mend();
     EXPECT_EQ(site.sync().obstacle, "");
     EXPECT_THAT(site.copies_on_disks(), ElementsAre(3));
@@ -110,7 +112,7 @@ TEST(Disks, AfterAPowerCutOneSoundCopyIsEnough) {
   site.servers[0].disk().rot();
   site.servers[1].disk().is_hung = true;
   site.start_all_but();
-  EXPECT_EQ(site.read(region), kAllRight);
+  EXPECT_EQ(site.read(region), all_right());
 }
 
 TEST(Disks, FilesThatRotOrVanishAreWrittenAgainUnasked) {
@@ -122,9 +124,35 @@ TEST(Disks, FilesThatRotOrVanishAreWrittenAgainUnasked) {
     site.cut_power();
     site.servers[1].lose_disk();
     site.start_all_but();
-    EXPECT_EQ(site.read(region), kAllRight);
+    EXPECT_EQ(site.read(region), all_right());
     EXPECT_EQ(site.sync().obstacle, "");
   }
+}
+
+// Checking all these files would take a minute.
+TEST(Disks, OneThatIsReplacedUnderItsServerIsFilledAtOnce) {
+  DiskSite site(1);
+  site.store(600 * kExtentBlocks);
+  site.sync();
+  Disk& disk = site.servers[0].disk();
+  const std::size_t bytes = disk.used_bytes();
+  disk.replace();
+  site.wait(5 * kSecond);
+  EXPECT_EQ(disk.used_bytes(), bytes);
+}
+
+TEST(Disks, SyncCountsNoFileThatRottedWhileItsServerWasAway) {
+  DiskSite site(2);
+  const RegionInfo region = store_and_sync(site);
+  site.servers[0].stop(true);
+  site.servers[0].disk().rot();
+  site.start(0);
+  site.await([&] { return site.is_whole(); }, "copies were not restored");
+  EXPECT_EQ(site.sync().obstacle, "");
+  site.cut_power();
+  site.servers[1].lose_disk();
+  site.start_all_but();
+  EXPECT_EQ(site.read(region), all_right());
 }
 
 TEST(Disks, AReadDoesNotWaitForTheRestToBeLoaded) {
@@ -134,7 +162,7 @@ TEST(Disks, AReadDoesNotWaitForTheRestToBeLoaded) {
   site.cut_power();
   site.servers[0].disk().step_ns = 200 * kMillisecond;
   site.start_all_but();
-  EXPECT_EQ(site.read(last), kAllRight);
+  EXPECT_EQ(site.read(last), all_right());
   const std::uint64_t loaded = site.servers[0].server()->store().size();
   site.wait(20 * kSecond);
   EXPECT_LT(2 * loaded, site.servers[0].server()->store().size());
@@ -157,7 +185,7 @@ TEST(Disks, ACleanStopSavesOnlyWhatTheyLack) {
   site.await([&] { return site.is_whole(); }, "copies were not restored");
   for (const ServerId id : {0, 1}) {
     for (const RegionInfo& region : {synced, writable, late})
-      EXPECT_EQ(site.read(region), kAllRight);
+      EXPECT_EQ(site.read(region), all_right());
     site.servers[id].stop(true);
     site.start(id);
     site.await([&] { return site.is_whole(); }, "copies were not restored");
@@ -275,7 +303,7 @@ class Trial {
     }
     read_for_a_while();
     const DiskSite::Statuses statuses = site_.finish();
-    if (!regions_.empty() && statuses != kAllRight) {
+    if (!regions_.empty() && statuses != all_right()) {
       fail(FF_INTERNAL, "a synced region reads as {}", static_cast<int>(*statuses.rbegin()));
     }
   }
@@ -292,6 +320,12 @@ TEST(Disks, KeepTheirPromisesUnderRandomFaults) {
   const std::uint64_t seeds = asked != nullptr ? std::stoull(asked) : 20;
   for (std::uint64_t seed = 1; seed <= seeds; ++seed) {
     EXPECT_NO_THROW(Trial(seed).play()) << "seed " << seed;
+  }
+}
+
+TEST(DisksBesideWrites, BreakNoOtherPromise) {
+  for (std::uint64_t seed = 50'000'000; seed < 50'000'020; ++seed) {
+    EXPECT_EQ(run_trial(seed, nullptr).failure, "") << "seed " << seed;
   }
 }
 

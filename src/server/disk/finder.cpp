@@ -137,14 +137,20 @@ void Finder::advance(std::size_t blocks, Nanos now) {
       is_sound = check_next(attempt, *attempt.file);
       if (replica_.network.is_demand_waiting()) blocks = 0;
     }
-    if (attempt.file && attempt.source == kMemory) attempt.file->finish();
-    if (is_sound || (attempt.source == kDisk && !search.file)) search.file = attempt.file;
-    if (attempt.source == kDisk) disk_.note_check(search.segment, is_sound);
-    // Another server sends only what it has checked, so it was damaged on the way.
-    const Finding otherwise = attempt.source < 0 ? Finding::kLost : Finding::kUnsure;
-    end(found->first, is_sound ? Finding::kFound : otherwise);
+    end_check(found->first, is_sound);
   }
   review(now);
+}
+
+void Finder::end_check(std::uint64_t id, bool is_sound) {
+  Attempt& attempt = attempts_.at(id);
+  Search& search = searches_.at(attempt.search);
+  if (attempt.file && attempt.source == kMemory) attempt.file->finish();
+  if (is_sound || (attempt.source == kDisk && !search.file)) search.file = attempt.file;
+  if (attempt.source == kDisk) disk_.note_check(search.segment, is_sound);
+  // Another server sends only what it has checked, so it was damaged on the way.
+  const Finding otherwise = attempt.source < 0 ? Finding::kLost : Finding::kUnsure;
+  end(id, is_sound ? Finding::kFound : otherwise);
 }
 
 void Finder::end(std::uint64_t id, Finding finding) {

@@ -67,6 +67,7 @@ class Finder {
   void take(std::uint64_t id, FileBytes bytes);
   // False if it is damaged.
   bool check_next(Attempt& attempt, SegmentFile& file);
+  void end_check(std::uint64_t id, bool is_sound);
   void end(std::uint64_t id, Finding finding);
 
   Replica& replica_;

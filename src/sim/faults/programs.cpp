@@ -206,6 +206,7 @@ void Programs::seal(Job& job) {
   agent.update(job.attachment->job(), region, node_.host().clock());
   job.regions[region.id] = region;
   stage_.regions.push_back(region);
+  stage_.cluster.seal_region(region);
 }
 
 std::uint32_t Programs::client_of(const Thread& thread) const {

@@ -56,6 +56,8 @@ ClusterOptions draw_cluster(Random& random, std::uint64_t seed) {
     options.racks = random.between(2, 4);
     options.group_size = 3;
   }
+  // In each range of seeds, those from 50,000,000 on also keep sealed regions on disks.
+  options.has_disks = seed / 50'000'000 % 2 == 1 && options.capacity_blocks != kScantBlocks;
   return options;
 }
 

@@ -49,11 +49,11 @@ class PowerDrill {
         cluster_(cluster_options()) {}
 
   CaseResult run() {
-    std::vector<std::future<void>> crews;
+    std::vector<std::future<void>> crews(std::size_t{2} * kNodes);
     const std::unique_ptr<std::atomic<bool>, void (*)(std::atomic<bool>*)> ender(
         &is_over_, [](std::atomic<bool>* is_over) { *is_over = true; });
     for (std::uint32_t crew = 0; crew < 2 * kNodes; ++crew) {
-      crews.push_back(std::async(std::launch::async, &PowerDrill::work, this, crew));
+      crews[crew] = std::async(std::launch::async, &PowerDrill::work, this, crew);
     }
     const auto rounds = static_cast<std::size_t>(std::ceil(2 * kBlows.size() * options_.length));
     Progress progress("faults", rounds);
