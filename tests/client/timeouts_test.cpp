@@ -186,7 +186,10 @@ TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
   EXPECT_LE(posted_bytes(wide), 512 * kBlockBytes);
   EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_WRITE_UNKNOWN);
-  EXPECT_EQ(pending() * kMaxWriteBytes, 256 * kBlockBytes);
+  const auto slots = std::span(channel().tickets).subspan(kFirstSlotTicket);
+  const std::ptrdiff_t with_rows = std::ranges::count_if(slots, is_pending);
+  EXPECT_EQ(with_rows * kMaxWriteBytes, 256 * kBlockBytes);
+  EXPECT_EQ(pending(), with_rows + 1);  // The last one only says that the call has ended.
 }
 
 TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
