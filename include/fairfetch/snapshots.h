@@ -20,7 +20,9 @@ typedef struct ff_snapshot_options {
  * and may be sealed. `options` may be NULL.
  *
  * Writers wait for 0.1 s at most. FF_TIMEOUT says that there was no such moment, or no progress,
- * for the job's timeout. A failure leaves no copy, but for FF_UNAVAILABLE, as in ff_seal. */
+ * for 1.25 times the job's timeout. A failure leaves no copy, but FF_UNAVAILABLE may, as in
+ * ff_seal.
+ */
 FF_API ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_t count,
                              const ff_snapshot_options* options, ff_region** copies);
 

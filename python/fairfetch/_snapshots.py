@@ -5,10 +5,11 @@ import ctypes
 from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any
 
-from ._abi import Rows, check, lib, text
+from ._abi import BLOCK_SIZE, Rows, check, lib, text
 
 if TYPE_CHECKING:
     from .job import Job
+    from .region import Region
     from .table import Table
 
 
@@ -23,6 +24,8 @@ def snapshot(
             raise TypeError(f"a snapshot takes {{str: Table}}, not {{{kinds}}}")
         if table.region._handle.owner is not job._handle:
             raise ValueError(f"{table!r} belongs to another job")
+        if writable:
+            _require_whole_rows(table)
     handles = [table.region._handle for table in tables.values()]
     sources = (ctypes.c_void_p * len(handles))(*(handle.address for handle in handles))
     options = (ctypes.c_int * 2)(bool(writable), bool(replace))
@@ -31,12 +34,26 @@ def snapshot(
         return int(lib.ff_snapshot(sources, names, count, options, copies))
 
     regions = job._open_many(take, (ctypes.c_char_p * len(tables))(*map(text, tables)))
-    return [  # Only its own header has the length that a table had at that moment.
-        type(table)(region, torn_rows=table._layout.torn_rows)
-        if table._layout.grows
-        else table._laid_out(region, table._layout)
-        for table, region in zip(tables.values(), regions)
-    ]
+    return list(map(_open_copy, tables.values(), regions))
+
+
+def _require_whole_rows(table: "Table") -> None:
+    layout, region = table._layout, table.region
+    if not layout.torn_rows and layout.spans_blocks(region.first_block_bytes, region.block_bytes):
+        raise ValueError(
+            f"{table!r} has rows that span blocks, so a copy's could be left half written: "
+            "copy it with store(writable=True), or open it with torn_rows=True"
+        )
+
+
+def _open_copy(table: "Table", region: "Region") -> "Table":
+    """Only its own header has the length that a table had at that moment, and lets it grow."""
+    layout = table._layout
+    if layout.offset == BLOCK_SIZE and (layout.grows or region.kind != "sealed"):
+        whole = type(table)(region, torn_rows=layout.torn_rows)
+        if layout.grows or whole.shape == table.shape:
+            return whole
+    return table._laid_out(region, layout)
 
 
 @contextlib.contextmanager

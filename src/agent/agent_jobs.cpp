@@ -71,7 +71,8 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
   entitle(job, region);
   cancel(job, region, now);
   --open_regions_;
-  leased_regions_ -= open->second.is_sealed() ? 0 : 1;
+  // No renewal will say that the last calls have ended.
+  if (!open->second.is_sealed() && --leased_regions_ == 0) writes_.report_ended(now);
   job.regions.erase(open);
   reclaimer_.on_closed(job, region, now);
   update_needs(now);

@@ -27,7 +27,7 @@ Calls::Entry::Entry(Calls& calls, Job& job, const Operation& operation, Nanos no
     call.caller = caller;
     call.port = &job.port;
     call.first_id = calls.last_id_ + 1;
-    call.claim_seconds = static_cast<std::uint16_t>(std::min<Nanos>(seconds, UINT16_MAX));
+    call.claim_seconds = static_cast<std::uint16_t>(std::min<Nanos>(seconds, INT16_MAX));
   }
   if (call.touches.empty()) call.claimed_until = now + call.claim_seconds * kSecond;
   has_lapsed_ = now >= call.claimed_until;

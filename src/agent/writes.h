@@ -37,6 +37,9 @@ class Writes {
   // Whether any write has yet to end whose job may not make it now.
   [[nodiscard]] bool has_forbidden() const;
 
+  // Tells the servers which calls have ended.
+  void report_ended(Nanos now);
+
   // After a new lease or map.
   void retry_blocked(Nanos now);
   void advance(Nanos now);
@@ -133,7 +136,6 @@ class Writes {
   Table::iterator wind_up(Table::iterator write, ff_status status);
   void vouch(Nanos now);
   [[nodiscard]] WritesEnded ended() const;
-  void report_ended(Nanos now);
 
   Node& node_;
   Epoch full_in_ = 0;  // The last map under which a server was found full.

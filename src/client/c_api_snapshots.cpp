@@ -152,9 +152,10 @@ class Snapshot {
     }
   }
 
-  // Time for which the program was stopped hardly counts.
+  // Time for which the program was stopped hardly counts. It outlasts the claims of a dead node's
+  // writers, if all have the default timeout.
   void pause() {
-    if (waited_ns_ >= job_.client.link().identity().timeout_ns()) give_up(FF_TIMEOUT);
+    if (waited_ns_ >= job_.client.link().identity().timeout_ns() / 4 * 5) give_up(FF_TIMEOUT);
     pause_ns_ = std::clamp(pause_ns_ + pause_ns_ / 4, 200 * kMicrosecond, 10 * kMillisecond);
     std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns_));
     const Nanos now = clock_now();
@@ -231,6 +232,9 @@ ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_
       if (!seen_names.insert(names[at]).second) {
         ff::fail(FF_INVALID, "two copies are to be named '{}'", names[at]);
       }
+    }
+    if (regions[0]->job->client.cursor().call().is_open()) {
+      ff::fail(FF_INVALID, "a thread can't take a snapshot within its own step");
     }
     ff::Snapshot snapshot({regions, regions + count}, {names, names + count},
                           options != nullptr ? *options : ff_snapshot_options{});

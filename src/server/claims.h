@@ -21,8 +21,12 @@ class Claims {
   };
 
   void note(const WriteId& write, RegionId region);
-  // False if the agent has ended no call since its last renewal.
+  // The write as another copy is to be told of it. A silent agent's claim goes with only the time
+  // that it has left, or each new copy would begin the wait again.
+  [[nodiscard]] WriteId passed_on(WriteId write, RegionId region) const;
+  // The agent has been heard. True if it has ended calls that `end_below` has not been told of.
   bool on_renew(const Renew& renew, Nanos now);
+  void end_below(NodeId node, std::uint64_t below);
   void on_ended(const CallsEnded& ended);
   // Begins the silence of agents that it has only heard of, and forgets what is over.
   void review(const ClusterMap& map, Nanos now);
@@ -41,21 +45,24 @@ class Claims {
  private:
   using Start = std::pair<NodeId, std::uint64_t>;
   struct Calls {
-    WriteId last;
+    WriteId last;  // It has no claim_seconds if it has only been passed on with its time left.
     std::uint64_t ended_below = 0;
+    Nanos left_ns = 0;     // Counted from the next review,
+    Nanos left_until = 0;  // which moves it here.
   };
   struct Claimant {
     std::uint64_t ended_below = 0;
     Nanos heard_at = kNever;  // kNever: since the last review.
     absl::flat_hash_map<RegionId, Calls> regions;
 
-    [[nodiscard]] bool is_heard(Nanos within_ns, Nanos now) const;
+    [[nodiscard]] Nanos time_left(const Calls& calls, Nanos now) const;
   };
 
   static std::uint64_t start_of(std::uint64_t write) { return write >> 40; }
   [[nodiscard]] const Calls* find(const WriteId& write, RegionId region) const;
 
   absl::btree_map<Start, Claimant> claimants_;
+  Nanos reviewed_at_ = 0;
 };
 
 }  // namespace ff

@@ -29,6 +29,12 @@ void Cuts::on_cut(LinkId link, const Cut& order, Nanos now) {
   }
   const bool is_new_round = std::exchange(cut.order, order).round.number != order.round.number;
   if (order.step == CutStep::kMark) return begin_mark(cut, is_new_round, now);
+  for (const RegionCopy& copy : order.copies) {
+    if (std::ranges::binary_search(order.marked, copy.source) &&
+        !pay_into_images(copy, replica_.store.marks().at(copy.source, order.id))) {
+      return void(end(entry, FF_CORRUPT, now));
+    }
+  }
   copier_.start(order);
 }
 
@@ -76,7 +82,53 @@ void Cuts::mark_if_drained(State& cut, Nanos now) {
     mark.keeps_images = report.is_clear;
     report.count += mark.changes;
   }
+  if (report.is_clear) note_debts(cut.order);
   replica_.network.send(cut.link, Lane::kDemand, report);
+}
+
+// Only a step that failed has left any. Its rows must still have their state in the copy.
+void Cuts::note_debts(const Cut& order) {
+  replica_.store.debts().for_each([&](ShardId shard, const Debt& debt) {
+    if (!std::ranges::binary_search(order.marked, debt.head.state) ||
+        !std::ranges::binary_search(order.shards, shard)) {
+      return;
+    }
+    std::vector<std::byte>& debts = replica_.store.marks().at(debt.head.state, order.id).debts;
+    debts.insert(debts.end(), debt.whole.begin(), debt.whole.end());
+  });
+}
+
+bool Cuts::pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark) {
+  for (Bytes debts = mark.debts; const auto debt = take_debt(debts);) {
+    if (!debt->is_intact()) return false;
+    Bytes rest = debt->bytes();
+    const auto pay = [&](std::uint32_t block, std::size_t offset, std::size_t length) {
+      const Bytes bytes = std::exchange(rest, rest.subspan(length)).first(length);
+      const BlockKey key{copy.source, block};
+      RegionMarks::Image* image =
+          image_of(copy.target.shard_of(block, replica_.map().shards.size()), key, mark);
+      if (image == nullptr || offset + length > image->data.size()) return;
+      image->crc ^= checksum(key, image->data);  // So a damaged image stays damaged.
+      std::ranges::copy(bytes, &image->data[offset]);
+      image->crc ^= checksum(key, image->data);
+    };
+    copy.target.layout().for_each_part(debt->head.offset, rest.size(), pay);
+  }
+  return true;
+}
+
+RegionMarks::Image* Cuts::image_of(ShardId shard, BlockKey key, RegionMarks::Mark& mark) {
+  if (!std::ranges::binary_search(mark.shards, shard)) return nullptr;
+  const auto image = mark.images.find(key.block);
+  if (image != mark.images.end() && !image->second.data.empty()) return &image->second;
+  const Block* block = image == mark.images.end() ? replica_.store.find(shard, key) : nullptr;
+  if (block != nullptr && block->written()) {
+    return mark.add_image(key.block, replica_.store.frames().at(block->frame), block->crc,
+                          block->doubtful);
+  }
+  if (replica_.map().shards[shard].is_lost(key.region)) return nullptr;
+  const BlockCopy zeros = replica_.blank(key);
+  return mark.add_image(key.block, zeros.data, zeros.crc, /*is_doubtful=*/false);
 }
 
 void Cuts::let_writers_go(State& cut, Nanos now) {

@@ -40,6 +40,10 @@ class Cuts {
   void ask_claimants(const State& cut);
   void mark_if_drained(State& cut, Nanos now);
   void mark_drained(Nanos now);
+  void note_debts(const Cut& order);
+  // False if one is damaged.
+  bool pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark);
+  RegionMarks::Image* image_of(ShardId shard, BlockKey key, RegionMarks::Mark& mark);
   void let_writers_go(State& cut, Nanos now);
   void report_progress(const State& cut);
   Table::iterator end(Table::iterator cut, ff_status status, Nanos now);

@@ -118,7 +118,7 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     const Reason reason = replica_.why_missing(shard, from, is_sealed, now);
     return reason == Reason::kUnwritten ? std::nullopt : std::optional(reason);
   }
-  if (block == nullptr || !block->written() || (image != nullptr && image->data.empty())) {
+  if (image != nullptr ? image->data.empty() : block == nullptr || !block->written()) {
     return config.is_lost(from.region) ? std::optional(Reason::kLost) : std::nullopt;
   }
   if (image == nullptr) {
@@ -127,7 +127,7 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     return Reason::kInDoubt;  // Only the block can be mended, for the next try.
   }
   // As a read does, it waits for a write that may yet be undone.
-  if (!is_sealed && block->doubtful && (image == nullptr || image->was_doubtful)) {
+  if (!is_sealed && (image == nullptr || image->was_doubtful) && block->doubtful) {
     writes_.settle(from, shard, *block, now);
     return Reason::kRetry;
   }

@@ -12,7 +12,7 @@ namespace ff {
 class RegionMarks {
  public:
   struct Image {
-    std::vector<std::byte> data;  // Empty if the block had not been written.
+    std::span<std::byte> data;  // Empty if the block had not been written.
     std::uint32_t crc = 0;
     bool was_doubtful = false;
   };
@@ -23,6 +23,12 @@ class RegionMarks {
     bool has_missed_one = false;  // For want of room.
     std::uint64_t copied_below = 0;
     absl::flat_hash_map<std::uint32_t, Image> images;
+    std::vector<std::byte> debts;  // What was owed to the region: see server/debts.h.
+    std::vector<MemoryMap> memory;
+    std::span<std::byte> unused;
+
+    // Copies the bytes. Null if there is no memory for them.
+    Image* add_image(std::uint32_t block, Bytes data, std::uint32_t crc, bool is_doubtful);
   };
 
   // Makes the mark if there is none. The reference lasts until it is erased.
@@ -31,24 +37,7 @@ class RegionMarks {
   [[nodiscard]] bool empty() const { return marks_.empty(); }
 
   void before_change(ShardId shard, BlockKey key, const Block& block, const FramePool& frames,
-                     std::uint64_t room) {
-    for (auto entry = marks_.lower_bound({key.region, 0});
-         entry != marks_.end() && entry->first.first == key.region; ++entry) {
-      Mark& mark = entry->second;
-      if (!std::ranges::binary_search(mark.shards, shard)) continue;
-      ++mark.changes;
-      if (!mark.keeps_images || key.block < mark.copied_below || mark.images.contains(key.block)) {
-        continue;
-      }
-      // An image stands for a block of the copy, which would find no room either.
-      if (mark.images.size() >= room) {
-        mark.has_missed_one = true;
-        continue;
-      }
-      const Bytes data = block.written() ? frames.at(block.frame) : Bytes{};
-      mark.images[key.block] = {{data.begin(), data.end()}, block.crc, block.doubtful};
-    }
-  }
+                     std::uint64_t room);
 
  private:
   std::map<std::pair<RegionId, CutId>, Mark> marks_;

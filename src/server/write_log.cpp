@@ -10,6 +10,11 @@ void remove_from(Vector& vector, Predicate doomed) {
   vector.erase(std::remove_if(vector.begin(), vector.end(), doomed), vector.end());
 }
 
+// A write's claim changes as it is passed on.
+bool is_same(const WriteId& one, const WriteId& other) {
+  return one.id == other.id && one.slot == other.slot && one.node == other.node;
+}
+
 }  // namespace
 
 bool WriteLog::is_stale(const WriteId& write) const {
@@ -26,8 +31,9 @@ bool WriteLog::is_stale(const WriteId& write) const {
 WriteLog::Record& WriteLog::open(const WriteId& write, RegionId region) {
   claims_.note(write, region);
   auto& records = nodes_[write.node].slots[write.slot].records;
-  auto* found = std::ranges::find_if(
-      records, [&](const Record& each) { return each.write == write && each.region == region; });
+  auto* found = std::ranges::find_if(records, [&](const Record& each) {
+    return is_same(each.write, write) && each.region == region;
+  });
   return found != records.end() ? *found : records.emplace_back(Record{write, region});
 }
 
@@ -36,6 +42,7 @@ void WriteLog::retire_before(const WriteId& write) {
 }
 
 void WriteLog::end(const WritesEnded& ended, bool has_writers_map) {
+  claims_.end_below(ended.node, ended.below);
   NodeLog& node = nodes_[ended.node];
   for (const WriteId& write : ended.abandoned) {
     std::uint64_t& below = node.slots[write.slot].ended_below;
@@ -81,12 +88,13 @@ std::span<const WriteId> WriteLog::look_up(ShardId shard, BlockKey key) {
 }
 
 bool WriteLog::contains(ShardId shard, BlockKey key, const WriteId& write) {
-  return std::ranges::count(look_up(shard, key), write) != 0;
+  return std::ranges::any_of(look_up(shard, key), std::bind_front(is_same, write));
 }
 
 std::vector<WriteId> WriteLog::writes_in(ShardId shard, BlockKey key) {
   const auto found = look_up(shard, key);
   std::vector writes(found.begin(), found.end());
+  for (WriteId& write : writes) write = claims_.passed_on(write, key.region);
   std::ranges::sort(writes);  // So that a simulation repeats.
   return writes;
 }

@@ -56,6 +56,11 @@ class SourceUser : public Occupant, public JobPort {
     }
     act(now, node_.host().clock());
   }
+  void close_sources() {
+    for (const RegionInfo& each : sources_) {
+      job_->agent().close(job_->job(), each.id, node_.host().clock());
+    }
+  }
 
  protected:
   virtual void on_agent_lost(Nanos now) = 0;
@@ -84,7 +89,7 @@ class Rank final : public SourceUser {
  private:
   enum class Phase : std::uint8_t { kBetweenSteps, kWriting, kWritten, kEnding };
 
-  Team::Step& step() { return team->steps[number_]; }
+  [[nodiscard]] Team::Step& step() const { return team->steps[number_]; }
 
   // As the library does, it waits until the write can't be applied any more.
   void on_agent_lost(Nanos now) override {

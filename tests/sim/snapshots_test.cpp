@@ -157,20 +157,41 @@ TEST(Snapshots, FailNoWriteAndHoldNoneForLong) {
   }
 }
 
+TEST(Snapshots, WaitForNoNodeThatHadClosedItsRegionsBeforeItDied) {
+  Studio studio({.shards = 8}, 100 * kSecond);
+  studio.add_team({0}, 1, kMillisecond);
+  ASSERT_TRUE(studio.stage.cluster.run_until([&] { return studio.teams[0].steps[1].ended == 1; },
+                                             kMillisecond, kSecond));
+  studio.ranks[0].close_sources();
+  studio.wait(kMillisecond);
+  studio.stage.cluster.nodes[0].stop(false);
+  EXPECT_TRUE(studio.await_picture(studio.add_photographer(1), kSecond));
+}
+
 // The first team's step stays half done, since one of its ranks never comes.
-class StoppedStep : public testing::Test {
+class SnapshotsAndAStoppedStep : public testing::Test {
  protected:
-  StoppedStep() {
+  SnapshotsAndAStoppedStep() {
     studio_.add_team({0}, 2, kMillisecond);
     ++studio_.teams[0].ranks;
     studio_.wait(100 * kMillisecond);
+  }
+
+  void replace_every_server() {
+    for (ServerHost& server : cluster_.servers) {
+      server.stop(true);
+      server.start(nullptr);
+      studio_.wait(kSecond);
+      ASSERT_TRUE(
+          cluster_.run_until([&] { return cluster_.is_whole(); }, kMillisecond, 9 * kSecond));
+    }
   }
 
   Studio studio_{{.world = {.delay_ns = kMillisecond}, .shards = 8}, 20 * kMillisecond};
   Cluster& cluster_ = studio_.stage.cluster;
 };
 
-TEST_F(StoppedStep, HoldsUpSnapshotsAndNoOtherWriter) {
+TEST_F(SnapshotsAndAStoppedStep, HoldsUpSnapshotsAndNoOtherWriter) {
   studio_.add_team({1}, 2, kMillisecond);
   const Photographer& photographer = studio_.add_photographer(1);
   studio_.wait(50 * kMillisecond);
@@ -183,18 +204,20 @@ TEST_F(StoppedStep, HoldsUpSnapshotsAndNoOtherWriter) {
   EXPECT_EQ(studio_.flaw(), "");
 }
 
-TEST_F(StoppedStep, IsKnownAfterEveryServerHasBeenReplaced) {
+TEST_F(SnapshotsAndAStoppedStep, IsKnownAfterEveryServerHasBeenReplaced) {
   studio_.add_team({0}, 2, kMillisecond);
-  for (ServerHost& server : cluster_.servers) {
-    server.stop(true);
-    server.start(nullptr);
-    studio_.wait(kSecond);
-    ASSERT_TRUE(cluster_.run_until([&] { return cluster_.is_whole(); }, kMillisecond, 9 * kSecond));
-  }
+  replace_every_server();
   EXPECT_FALSE(studio_.await_picture(studio_.add_photographer(1), 5 * kSecond));
 }
 
-TEST_F(StoppedStep, FailsOnceItsNodeHasBeenCutOffForSoLongThatASnapshotWentAhead) {
+TEST_F(SnapshotsAndAStoppedStep, OfADeadNodeIsNotAwaitedAnewByEachNewCopy) {
+  cluster_.nodes[0].stop(false);
+  studio_.wait(kSecond);
+  replace_every_server();
+  EXPECT_TRUE(studio_.await_picture(studio_.add_photographer(1), 500 * kMillisecond));
+}
+
+TEST_F(SnapshotsAndAStoppedStep, FailsOnceItsNodeHasBeenCutOffForSoLongThatASnapshotWentAhead) {
   const auto cut_off = [&](bool is_cut) {
     for (ServerHost& server : cluster_.servers) {
       set_cut(server.host(), cluster_.nodes[0].host(), is_cut);
