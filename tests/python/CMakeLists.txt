@@ -29,6 +29,8 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(folder_copies test_folder_copies.py)
   python_test(mount test_mount.py)
   python_test(updates test_updates.py)
+  python_test(snapshots test_snapshots.py)
+  python_test(snapshot_faults test_snapshot_faults.py)
   python_test(entry_point test_entry_point.py)
   python_test(workers test_workers.py)
   python_test(fork_order test_fork_order.py)

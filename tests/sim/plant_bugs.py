@@ -31,6 +31,7 @@ class Bug(NamedTuple):
     compile: list[str] | None = None
     client_test: str = ""
     drill: bool = False
+    suite: str = ""
     in_histories: bool = False
     in_rights: bool = False
     in_leases: bool = False
@@ -128,6 +129,8 @@ def is_caught(bug: Bug) -> bool:
         objects = compile_with(bug, Path(name))
         if bug.in_histories:
             return histories_catch(bug, objects, Path(name))
+        if bug.suite:
+            return suite_catches(bug.suite, bug, objects, Path(name))
         if bug.in_rights:
             return suite_catches("Rights", bug, objects, Path(name))
         if bug.in_leases:
