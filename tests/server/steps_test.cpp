@@ -1,0 +1,114 @@
+#include <gtest/gtest.h>
+
+#include "protocol/state_layout.h"
+#include "server/lone_server.h"
+
+namespace ff {
+namespace {
+
+constexpr BlockKey kRows{1, 0};
+constexpr BlockKey kStates{2, 1};
+
+RegionShape shape_of(std::uint64_t size_bytes, ByteLayout layout) {
+  return {size_bytes, static_cast<std::uint32_t>(layout.block_bytes()),
+          static_cast<std::uint32_t>(layout.first_block_bytes())};
+}
+
+Stepping stepping_of(const StepTerms& terms, const StateLayout& state) {
+  return {terms, kStates.region, shape_of(state.size_bytes(), state.bytes()), state.extents()};
+}
+
+void expect_states_beside_rows(const StepTerms& terms, std::uint64_t first_byte) {
+  const std::uint64_t rows = 3 * kExtentBlocks * kBlockBytes / terms.row_bytes();
+  const std::uint64_t size_bytes = first_byte + rows * terms.row_bytes();
+  const ByteLayout layout = ByteLayout::for_rows(terms.row_bytes(), size_bytes);
+  const RegionShape shape = shape_of(size_bytes, layout);
+  const StateLayout state = StateLayout::of({.size_bytes = size_bytes,
+                                             .block_bytes = shape.block_bytes,
+                                             .first_block_bytes = shape.first_block_bytes},
+                                            first_byte, terms)
+                                .value();
+  ASSERT_TRUE(state.extents().is_sound());
+  for (std::uint64_t row = 0; row < rows; ++row) {
+    const std::uint64_t at = first_byte + row * terms.row_bytes();
+    const std::uint32_t block = layout.block_of(at);
+    const std::int64_t offset = state.first_byte() + row * terms.state_bytes();
+    ASSERT_EQ(BlockStates(shape, stepping_of(terms, state), block).find(layout.within_block(at)),
+              offset);
+    ASSERT_EQ(state.extents().of(state.bytes().block_of(offset)), block / kExtentBlocks);
+  }
+}
+
+TEST(StateLayout, AServerFindsEachStateWhereAReaderDoes) {
+  for (const StepRule rule : {StepRule::kAdagrad, StepRule::kRowWiseAdagrad, StepRule::kAdam}) {
+    for (const std::uint32_t columns : {1, 3, 64, 100, 333, 683, 1021, 2048}) {
+      for (const std::uint64_t first_byte : {0, 128, 4096, 9000}) {
+        expect_states_beside_rows({rule, PatchOp::kAddFloat16, 0, columns}, first_byte);
+      }
+    }
+  }
+}
+
+class Steps : public testing::Test, protected LoneServer {
+ protected:
+  // Of Adagrad with a gradient of ones, so the state counts the steps.
+  void step(std::uint32_t columns = 2, std::size_t offset = 0) {
+    const std::vector gradient(columns, 1.0F);
+    const Bytes bytes = std::as_bytes(std::span(gradient));
+    const StepTerms terms{.rule = StepRule::kAdagrad, .columns = columns, .rate = 1};
+    std::vector<std::byte> buffer;
+    Write write = write_of(++id_, kRows, offset, bytes, 1, buffer);
+    auto patch = read_head<PatchHead>(Bytes(buffer).subspan(sizeof(BlockHead)));
+    patch.crc = patch_checksum(kRows, write.op = PatchOp::kStep, offset, bytes);
+    std::memcpy(&buffer[sizeof(BlockHead)], &patch, sizeof patch);
+    write.write.slot = id_;
+    write.stepping = {stepping_of(terms, StateLayout::of({.size_bytes = 1024}, 0, terms).value())};
+    tell(kWriter, write);
+    run_for();
+  }
+  std::span<std::byte> bytes_of(BlockKey key) {
+    return server.store().frames().writable(server.store().find(0, key)->frame);
+  }
+  float steps() { return read_head<float>(bytes_of(kStates)); }
+  std::size_t debt_bytes() { return server.store().next(0, kRows).value().debts.size(); }
+
+ private:
+  std::uint32_t id_ = 0;
+};
+
+TEST_F(Steps, TheStateIsOwedUntilTheRowIsCommitted) {
+  step();
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  step();
+  step(/*columns=*/4);  // Its debt would overlap the others.
+  EXPECT_EQ(steps(), 1);
+  EXPECT_NE(debt_bytes(), 0);
+  confirm();
+  EXPECT_EQ(steps(), 3);
+  EXPECT_EQ(debt_bytes(), 0);
+}
+
+TEST_F(Steps, NoneIsBuiltOnADamagedRow) {
+  step();
+  step();
+  bytes_of(kRows)[5] ^= std::byte{1};
+  step();
+  EXPECT_EQ(steps(), 2);
+}
+
+TEST_F(Steps, NoneIsBuiltOnADamagedState) {
+  step();
+  bytes_of(kStates)[5] ^= std::byte{1};
+  step();
+  EXPECT_EQ(read_head<float>(bytes_of(kRows)), -1);
+}
+
+TEST_F(Steps, NoneReachesPastItsBlockOrItsState) {
+  step(2, kBlockBytes - 4);
+  step(2, 1024);
+  EXPECT_EQ(server.store().size(), 0);
+}
+
+}  // namespace
+}  // namespace ff
