@@ -43,6 +43,11 @@ ff::StateLayout layout_of(const ff_step& step, const ff::StepTerms& terms) {
          "region '{}' can't have a state: it is to be sealed, or its rows begin after {} blocks",
          table.name, ff::kExtentBlocks);
   }
+  if (!layout->extents().is_sound()) {
+    fail(FF_INVALID,
+         "the state for the {} columns of region '{}' can't be cut into blocks: use an even number",
+         terms.columns, table.name);
+  }
   return *layout;
 }
 

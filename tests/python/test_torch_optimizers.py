@@ -376,6 +376,8 @@ def test_mistakes_are_named(job):
     ]:
         with pytest.raises(error, match=words):
             far.Adam(modules, **options)
+    with pytest.raises(fairfetch.Error, match="use an even number"):
+        far.Adam([far.Embedding(store(job, torch.zeros(3, 2039).half()))])
     with pytest.raises(ValueError, match="doesn't fit"):
         far.Adam([module]).load_state_dict(far.Adagrad([module]).state_dict())
 
