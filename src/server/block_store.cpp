@@ -166,13 +166,15 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
   const BlockHead& head = patches.head;
   FF_ASSERT(head.epoch >= block.epoch);
   const BlockKey key{record.region, head.block};
-  if (!marks_.empty()) marks_.before_change(head.shard, key, block, frames_, room());
   const std::size_t size = frames_.at(block.frame).size();
   const bool is_whole = patches.replaces_block(op, size);
   SectorSums::Sectors touched = 0;
   patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
     touched |= SectorSums::covering(patch.offset, patch.length);
   });
+  if (!marks_.empty()) {
+    marks_.before_change(head.shard, key, block, frames_.at(block.frame), touched, room());
+  }
   const auto write = [&](Bytes old, std::span<std::byte> bytes) {
     std::uint32_t crc = block.crc;
     if (bytes.data() != old.data() && !is_whole) {

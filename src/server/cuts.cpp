@@ -119,10 +119,11 @@ bool Cuts::pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark) {
 
 RegionMarks::Image* Cuts::image_of(ShardId shard, BlockKey key, RegionMarks::Mark& mark) {
   if (!std::ranges::binary_search(mark.shards, shard)) return nullptr;
+  const Block* block = replica_.store.find(shard, key);
+  if (block != nullptr) mark.undo(key.block, replica_.store.frames().at(block->frame));
   const auto image = mark.images.find(key.block);
   if (image != mark.images.end() && !image->second.data.empty()) return &image->second;
-  const Block* block = image == mark.images.end() ? replica_.store.find(shard, key) : nullptr;
-  if (block != nullptr && block->written()) {
+  if (image == mark.images.end() && block != nullptr && block->written()) {
     return mark.add_image(key.block, replica_.store.frames().at(block->frame), block->crc,
                           block->doubtful);
   }

@@ -85,7 +85,9 @@ bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
 
 void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
   const auto staged = staged_.find(transfer.task);
-  if (holds_batches_ && staged != staged_.end() && staged->second.lane == Lane::kBulk) {
+  // A snapshot's copies use memory up, and the writers of its sources must not wait for that.
+  if (holds_batches_ && staged != staged_.end() && staged->second.lane == Lane::kBulk &&
+      !replica_.store.marks().has(staged->second.write.region)) {
     return held_.push_back(transfer);
   }
   apply(transfer.task, now);

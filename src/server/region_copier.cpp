@@ -111,6 +111,9 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
   const BlockKey from{copy.source, task.block};
   const ShardConfig& config = replica_.map().shards[shard];
   Block* block = replica_.store.find(shard, from);
+  if (mark != nullptr && block != nullptr) {
+    mark->undo(from.block, replica_.store.frames().at(block->frame));
+  }
   const RegionMarks::Image* image =
       mark != nullptr && mark->images.contains(from.block) ? &mark->images[from.block] : nullptr;
   const bool is_sealed = mark == nullptr;
