@@ -1,11 +1,13 @@
 """A file that is being written, and becomes a sealed region when it is closed."""
 
+import contextlib
 import io
 import os
 import tempfile
 from typing import IO, Any, Callable, Optional, cast
 
 import numpy as np
+from fsspec.compression import compr
 from fsspec.core import OpenFile
 
 from ._abi import BLOCK_SIZE
@@ -88,8 +90,55 @@ class NewFile(io.RawIOBase):
         self.close() if kind is None else self.discard()
 
 
+class NewCompressed(io.BufferedIOBase):
+    """A NewFile behind a compressor, which by itself would neither close nor discard it."""
+
+    mode = "wb"
+
+    def __init__(self, file: NewFile, codec: str) -> None:
+        self.name, self._file = file.name, file
+        try:
+            self._compressor: IO[bytes] = compr[codec](file, mode="w")
+        except BaseException:
+            super().close()
+            file.discard()
+            raise
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return self._compressor.write(data)
+
+    def seekable(self) -> bool:
+        return self._compressor.seekable()
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        return self._compressor.seek(offset, whence)
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
+    def discard(self) -> None:
+        super().close()
+        try:
+            with contextlib.suppress(OSError, ValueError):  # A write may be what has failed.
+                self._compressor.close()
+        finally:
+            self._file.discard()
+
+    def close(self) -> None:
+        if not self.closed:
+            super().close()
+            with self._file:
+                self._compressor.close()
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        self.close() if kind is None else self.discard()
+
+
 class NewText(io.TextIOWrapper):
-    """A NewFile in text mode."""
+    """Either of those in text mode."""
 
     def __exit__(self, kind: object, *exception: object) -> None:
         self.close() if kind is None else cast(NewFile, self.buffer).discard()

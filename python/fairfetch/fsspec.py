@@ -14,13 +14,14 @@ import weakref
 from typing import TYPE_CHECKING, Any, Iterator, Optional, Union
 
 from fsspec import AbstractFileSystem
+from fsspec.core import get_compression
 from fsspec.utils import stringify_path, tokenize
 
 from . import _shared_jobs
 from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
 from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
-from ._new_file import NewFile, NewText, publish
+from ._new_file import NewCompressed, NewFile, NewText, publish
 from .file import File
 from .job import Job
 from .region import Region
@@ -180,13 +181,24 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             raise OSError(errno.ESTALE, f"it was replaced after pyarrow read it: {advice}", name)
         return region
 
-    def open(self, path: Any, *arguments: Any, **options: Any) -> Any:
+    def open(
+        self,
+        path: Any,
+        mode: str = "rb",
+        block_size: Optional[int] = None,
+        cache_options: object = None,
+        compression: Optional[str] = None,
+        **options: Any,
+    ) -> Any:
         options.setdefault("by_url", str(path).startswith(_URL))  # The base class drops that.
-        file = super().open(path, *arguments, **options)
-        if isinstance(file, io.TextIOWrapper) and isinstance(file.buffer, NewFile):
-            coding = {key: options.get(key) for key in ("encoding", "errors", "newline")}
-            return NewText(file.detach(), **coding)
-        return file
+        if "r" in mode:
+            return super().open(path, mode, block_size, cache_options, compression, **options)
+        if "b" not in mode:
+            file = super().open(path, mode, compression=compression, **options)
+            return NewText(file.detach(), file.encoding, file.errors, options.get("newline"))
+        codec = get_compression(self._strip_protocol(path), compression)
+        file = super().open(path, mode, **options)
+        return NewCompressed(file, codec) if codec else file
 
     def _open(
         self,

@@ -97,6 +97,9 @@ def test_moves_and_copies_that_cannot_be_done_say_so(files):
     fsspec.core.OpenFile,
     lambda files, *rest: fsspec.core.OpenFile(files, *rest, compression="gzip"),
     lambda files, *rest: files.open(*rest),
+    lambda files, *rest: files.open(*rest, compression="gzip"),
+    lambda files, *rest: files.open(*rest, compression="bz2"),
+    lambda files, *rest: files.open(*rest, compression="zip"),
 ])
 def test_a_block_of_fsspec_open_that_raises_leaves_no_file(files, opener, mode, content):
     with pytest.raises(KeyError), opener(files, "part", mode) as file:
@@ -110,6 +113,14 @@ def test_a_block_of_fsspec_open_that_raises_leaves_no_file(files, opener, mode, 
             file.write(content)
     with opener(files, "part", mode.replace("w", "r")) as file:
         assert file.read() == content
+
+
+@pytest.mark.parametrize("name", ["part.gz", "part.xz", "part.zip"])
+def test_closing_a_compressed_file_raises_if_it_cannot_be_published(files, name):
+    with pytest.raises(FileExistsError), files.open(name, "xb", compression="infer") as file:
+        file.write(b"second")
+        files.pipe(name, b"first")
+    assert files.cat(name) == b"first"
 
 
 def test_moves_and_removals(files):
