@@ -17,8 +17,8 @@ class DisksTest : public ControlTest {
   DisksTest() { up(); }
 
   fairfetch::Region seal(const std::string& name, std::uint64_t base) {
-    fairfetch::Region region =
-        attach().create(name, {.size_bytes = kBlocks * kBlockBytes, .kind = FF_REGION_SEALED});
+    fairfetch::Region region = attach().create(
+        name, {.size_bytes = kBlocks * kBlockBytes, .kind = FF_REGION_SEALED, .replace = 1});
     load(region, base);
     region.seal();
     return region;
@@ -96,6 +96,16 @@ TEST_F(DisksTest, ALostRegionFailsTheSyncOfNoOther) {
   seal("later", 5).sync();
   attach().remove("unlucky");
   attach().sync();
+}
+
+TEST_F(DisksTest, LoadingALostRegionAgainMendsSyncThoughTheOldVersionIsOpen) {
+  for (const int id : {0, 1, 2}) break_disk(id);
+  const fairfetch::Region old = seal("unlucky", 9000);
+  kill_and_start_servers();
+  EXPECT_THAT([&] { attach().sync(); }, Fails(FF_DATA_LOST, "load it again"));
+  seal("unlucky", 5);
+  attach().sync();
+  EXPECT_THAT([&] { old.sync(); }, Fails(FF_DATA_LOST, "'unlucky'"));
 }
 
 }  // namespace

@@ -47,7 +47,10 @@ Json sync_state(const Json& request, const Ledger::State& state, Edit& /*edit*/)
   goal.concerns = [&](RegionId id) {
     const auto seal = state.feed->seals.find(id);
     if (!seal || seal->number > goal.up_to || !regions.contains(id)) return false;
-    return only != 0 ? id == only : tenant == 0 || regions.at(id).tenant == tenant;
+    if (only != 0) return id == only;
+    // Readers may hold a lost version for long after it has been loaded again.
+    const RegionRecord& region = regions.at(id);
+    return !region.replaced && (tenant == 0 || region.tenant == tenant);
   };
   if (only != 0) {
     const auto seal = state.feed->seals.find(only);
