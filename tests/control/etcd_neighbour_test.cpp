@@ -85,6 +85,16 @@ TEST_F(EtcdNeighbourTest, LargeRecordsLeaveNoLongHistory) {
   }));
 }
 
+TEST_F(EtcdNeighbourTest, ControllersThatRestartOftenLeaveNoLongHistory) {
+  put("/fairfetch-second/head");
+  std::uint64_t sequence = 0;
+  EXPECT_TRUE(wait_until(kPatience / 3, [&] {
+    const bool is_kept = has_first_revision();
+    Compactor(*etcd).on_commit(++sequence, 1 << 20, 0, 0);
+    return !is_kept;
+  }));
+}
+
 TEST_F(EtcdNeighbourTest, HistoryIsDroppedOnlyWhileNoOtherProgramUsesEtcd) {
   Compactor compactor(*etcd);
   // Others have written whenever the revision has gained on the sequence.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <bit>
+
 #include "base/error.h"
 
 namespace ff {
@@ -16,6 +18,12 @@ constexpr Nanos kGapForEachKey = 50 * kMicrosecond;
 // A program that has deleted its last key is taken to have left after this long.
 constexpr Nanos kRecent = 3600 * kSecond;
 
+// A controller's count of bytes ends with it. This needs none: it picks one commit of such a size
+// for about as many bytes, however often controllers restart.
+bool is_turn_of(std::uint64_t sequence, std::size_t bytes) {
+  return bytes != 0 && sequence % std::bit_ceil(kBytesBetweenCompactions / bytes) == 0;
+}
+
 }  // namespace
 
 void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t keys, Nanos now) {
@@ -24,7 +32,8 @@ void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t
   if (others > std::exchange(others_writes_, others).value_or(others))
     recent_until_ = now + kRecent;
   bytes_since_compaction_ += bytes;
-  const bool is_bulky = bytes_since_compaction_ >= kBytesBetweenCompactions;
+  const bool is_bulky =
+      bytes_since_compaction_ >= kBytesBetweenCompactions || is_turn_of(sequence, bytes);
   if (!is_bulky && (sequence % kCommitsBetweenCompactions != 0 || revision <= kRevisionsKept))
     return;
   if (now < not_before_) return;
