@@ -10,6 +10,21 @@
 namespace ff {
 namespace {
 
+void print_disks(const Json& status) {
+  if (status["lost_sealed_regions"] != 0) {
+    fmt::print("{} sealed regions have blocks that no disk has: see `fairfetch region list`\n",
+               status["lost_sealed_regions"].dump());
+  }
+  if (status["unsaved_bytes"] != 0) {
+    fmt::print("{} of the sealed regions' copies are not on disk yet\n",
+               format_size(status["unsaved_bytes"]));
+  }
+  if (status["unloaded_bytes"] != 0) {
+    fmt::print("{} of the sealed regions' copies are being loaded from disk\n",
+               format_size(status["unloaded_bytes"]));
+  }
+}
+
 void print_shards(const Json& status) {
   const bool is_cut_off = status["degraded_shards"].is_null();
   fmt::print("Map {}: {} shards, {} degraded{}\n", status["epoch"].dump(), status["shards"].dump(),
@@ -37,18 +52,7 @@ void print_shards(const Json& status) {
     fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
                status["lost_shards"].dump());
   }
-  if (status["lost_sealed_regions"] != 0) {
-    fmt::print("{} sealed regions have blocks that no disk has: see `fairfetch region list`\n",
-               status["lost_sealed_regions"].dump());
-  }
-  if (status["unsaved_bytes"] != 0) {
-    fmt::print("{} of the sealed regions' copies are not on disk yet\n",
-               format_size(status["unsaved_bytes"]));
-  }
-  if (status["unloaded_bytes"] != 0) {
-    fmt::print("{} of the sealed regions' copies are being loaded from disk\n",
-               format_size(status["unloaded_bytes"]));
-  }
+  print_disks(status);
   fmt::print("Tenants: {}. Regions: {}, taking {} of {}\n\n", status["tenants"].dump(),
              status["regions"].dump(), format_size(status["reserved_bytes"]),
              format_size(status["room_bytes"]));

@@ -8,7 +8,8 @@ namespace ff {
 std::vector<Omission> omissions_of(const Server& server, const std::filesystem::path& folder) {
   return server.archive().omissions([&](const Segment& segment) {
     std::error_code unknown;
-    return is_regular_file(folder / name_of(server.map()->cluster_id, segment), unknown);
+    return !folder.empty() &&
+           is_regular_file(folder / name_of(server.map()->cluster_id, segment), unknown);
   });
 }
 

@@ -8,7 +8,7 @@
 
 namespace ff {
 
-// Only for files that are still there.
+// Those whose files are still there, and those that the server has yet to load.
 std::vector<Omission> omissions_of(const Server& server, const std::filesystem::path& folder);
 
 // Without a sound file, the blocks fail their checksums.

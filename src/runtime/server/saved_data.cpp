@@ -302,13 +302,13 @@ std::uint64_t write_head(const Server& server, ServerId id, const Layout& layout
 fs::path partial_of(const fs::path& file) { return file.string() + ".partial"; }
 
 FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& path,
-                            const std::vector<Omission>& omissions) {
+                            const fs::path& sealed_folder) {
   // Tenants' data is for the daemon's user alone, from the first byte.
   unlink(path.c_str());
   FileDescriptor created(check_system(
       open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR), "open"));
   std::ofstream out(path, std::ios::binary);
-  write_saved_data(server, id, out, omissions);
+  write_saved_data(server, id, out, sealed_folder);
   out.close();
   if (!out) check_system(-1, "write", FF_FULL);
   check_system(fsync(created.get()), "fsync");
@@ -318,7 +318,8 @@ FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& p
 }  // namespace
 
 void write_saved_data(const Server& server, ServerId id, std::ostream& out,
-                      const std::vector<Omission>& omissions) {
+                      const fs::path& sealed_folder) {
+  const std::vector<Omission> omissions = omissions_of(server, sealed_folder);
   Layout layout;
   layout.blocks = write_head(server, id, layout, omissions, out);
   layout.head_bytes = static_cast<std::uint64_t>(out.tellp());
@@ -389,11 +390,11 @@ fs::path set_aside(const fs::path& file, std::string_view ending) {
 }
 
 void save_server(const Server& server, ServerId id, const fs::path& file,
-                 const std::vector<Omission>& omissions) {
+                 const fs::path& sealed_folder) {
   const fs::path partial = partial_of(file);
   bool may_be_in_place = false;
   try {
-    const FileDescriptor written = write_synced(server, id, partial, omissions);
+    const FileDescriptor written = write_synced(server, id, partial, sealed_folder);
     const int renamed = rename(partial.c_str(), file.c_str());
     may_be_in_place = renamed == 0 || errno == EIO;
     check_system(renamed, "rename");

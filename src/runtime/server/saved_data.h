@@ -5,16 +5,16 @@
 #include <iosfwd>
 #include <memory>
 
-#include "server/disk/omission.h"
 #include "server/server.h"
 
 namespace ff {
 
 inline constexpr std::uint32_t kSavedDataVersion = 4;
 
-// Both streams are at their start, and can seek.
+// Both streams are at their start, and can seek. A save leaves out the segments that the folder
+// has, and those that the server has yet to load.
 void write_saved_data(const Server& server, ServerId id, std::ostream& out,
-                      const std::vector<Omission>& omissions = {});
+                      const std::filesystem::path& sealed_folder = {});
 // `server` is new. Blocks with damaged bytes are restored as such. Throws FF_CORRUPT if it is not
 // known which blocks there were, and another status if it may be sound but can't be used: it can't
 // be read, is another server's, has a newer format or doesn't fit. Either way the server must be
@@ -55,7 +55,7 @@ void for_each_saved_block(std::istream& in, ServerId id, const std::filesystem::
 // Replaces the file in one step, and returns once it is on the disk. Throws FF_WRITE_UNKNOWN if the
 // new file may be in place, and another status if nothing has changed.
 void save_server(const Server& server, ServerId id, const std::filesystem::path& file,
-                 const std::vector<Omission>& omissions = {});
+                 const std::filesystem::path& sealed_folder = {});
 // For when the file can never be resumed from again. Takes what an unfinished save left too.
 void discard_saved_data(const std::filesystem::path& file);
 // A server with all of the file's data, or with none if the file is missing or too damaged. Such a

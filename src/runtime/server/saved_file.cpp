@@ -9,7 +9,6 @@
 #include "base/files.h"
 #include "base/pack.h"
 #include "runtime/server/file_storage.h"
-#include "runtime/server/omissions.h"
 #include "runtime/server/postscripts.h"
 
 namespace ff {
@@ -131,7 +130,7 @@ fs::path SavedFile::save(const Server& server) {
       spdlog::warn("{} was put there after this server started, and is now {}", file_.string(),
                    set_aside(file_, "unused").filename().string());
     }
-    save_server(server, options_.id, file_, omissions_of(server, sealed_folder()));
+    save_server(server, options_.id, file_, sealed_folder());
     return file_;
   } catch (const fs::filesystem_error& error) {
     fail(FF_UNAVAILABLE, "can't save {}: {}", file_.string(), error.code().message());
