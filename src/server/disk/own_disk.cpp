@@ -113,16 +113,19 @@ void OwnDisk::change(std::vector<DiskStep> steps, Nanos now,
                             }});
 }
 
-// A process that was killed may have named files, and not synced their names.
+// A process that was killed may have named files, and not synced their names. A folder that has
+// been deleted is made again only for a write, since the rest of its directory may be about to go
+// too.
 void OwnDisk::begin_listing(Nanos now) {
-  change({{Kind::kMakeFolder}, {Kind::kSyncFolder}, {Kind::kList}}, now,
-         [this](DiskResult& result) {
-           if (!result.error.empty()) return;
-           change_problem_.clear();
-           folder_ = result.folder;
-           listed_ = std::move(result.files);
-           take_listed();
-         });
+  std::vector<DiskStep> steps{{Kind::kMakeFolder}, {Kind::kSyncFolder}, {Kind::kList}};
+  if (folder_) steps.erase(steps.begin());
+  change(std::move(steps), now, [this](DiskResult& result) {
+    if (!result.error.empty() && !result.is_missing) return;
+    change_problem_.clear();
+    folder_ = result.folder;
+    listed_ = std::move(result.files);
+    take_listed();
+  });
 }
 
 // Files of another cluster are left alone.
@@ -131,7 +134,10 @@ void OwnDisk::take_listed() {
     const auto& [found, bytes] = listed_.back();
     if (const auto segment = segment_named(replica_.map().cluster_id, found))
       add(*segment, {bytes});
-    if (found.ends_with(kDraftEnding)) removals_.insert(found);
+    if (found.ends_with(kDraftEnding) &&
+        segment_named(replica_.map().cluster_id, found.substr(0, found.find('.')))) {
+      removals_.insert(found);
+    }
     listed_.pop_back();
   }
   is_listed_ = listed_.empty();
@@ -153,6 +159,7 @@ void OwnDisk::begin_removals(Nanos now) {
 void OwnDisk::begin_writes(Nanos now) {
   std::vector<std::pair<Segment, std::size_t>> batch;
   std::vector<DiskStep> steps;
+  if (folder_ == 0) steps.push_back({Kind::kMakeFolder});
   for (std::size_t total = 0; const auto& [segment, bytes] : writes_) {
     batch.emplace_back(segment, bytes.size());
     steps.push_back({.kind = Kind::kWrite, .name = draft_name(segment), .bytes = bytes});

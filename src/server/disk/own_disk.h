@@ -77,7 +77,7 @@ class OwnDisk {
   Replica& replica_;
   absl::btree_map<Segment, File> files_;
   std::uint64_t bytes_ = 0;
-  std::uint64_t folder_ = 0;
+  std::optional<std::uint64_t> folder_;  // As it was last listed. 0: there was none.
   bool is_listed_ = false;
   std::vector<std::pair<std::string, std::uint64_t>> listed_;  // Still to be looked at.
   absl::btree_map<Segment, FileBytes> writes_;
