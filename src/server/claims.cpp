@@ -3,20 +3,35 @@
 namespace ff {
 namespace {
 
-// In claim_seconds: the other bits are the time left, and the whole is not known.
-constexpr std::uint16_t kIsTimeLeft = 0x8000;
-// Above the longest timeout that a job may have.
-constexpr std::uint16_t kLongestClaimSeconds = 900;
+// The claim_seconds of a silent agent's write, as it is passed on.
+struct Silent {
+  static constexpr Nanos kMostLeft = 1023;
+
+  std::uint16_t left : 10 = 0;       // In units.
+  std::uint16_t whole_bits : 5 = 0;  // The whole claim fits in so many.
+  std::uint16_t is_set : 1 = 1;
+
+  [[nodiscard]] Nanos unit_ns() const { return (kSecond << whole_bits) / 512; }
+  [[nodiscard]] std::uint16_t whole() const { return ((1U << whole_bits) - 1) & INT16_MAX; }
+};
+
+// For how long the claim lasts once its agent has been heard.
+std::uint16_t whole_of(std::uint16_t seconds) {
+  const auto silent = std::bit_cast<Silent>(seconds);
+  return silent.is_set != 0 ? silent.whole() : seconds;
+}
+bool is_silent(std::uint16_t seconds) { return std::bit_cast<Silent>(seconds).is_set != 0; }
 
 // Each of the two clocks may be 1% off.
-Nanos with_margin(std::uint16_t seconds) { return seconds * (kSecond + kSecond / 40); }
+Nanos with_margin(Nanos time_ns) { return time_ns + time_ns / 40; }
 
 }  // namespace
 
 Nanos Claims::Claimant::time_left(const Calls& calls, Nanos now) const {
   const Nanos silent_ns = now - std::min(heard_at, now);
+  const std::uint16_t seconds = is_silent(calls.last.claim_seconds) ? 0 : calls.last.claim_seconds;
   return std::max(
-      {with_margin(calls.last.claim_seconds) - silent_ns, calls.left_ns, calls.left_until - now});
+      {with_margin(seconds * kSecond) - silent_ns, calls.left_ns, calls.left_until - now});
 }
 
 void Claims::note(const WriteId& write, RegionId region) {
@@ -25,15 +40,19 @@ void Claims::note(const WriteId& write, RegionId region) {
   if (write.id < claimant.ended_below) return;
   Calls& calls = claimant.regions[region];
   calls.last.node = write.node;
-  calls.last.id = std::max(calls.last.id, write.id);
-  if (write.claim_seconds >= kIsTimeLeft) {
-    calls.left_ns = std::max(calls.left_ns, with_margin(write.claim_seconds - kIsTimeLeft));
+  const bool is_news = write.id > calls.last.id;
+  if (is_news) calls.last.id = write.id;
+  std::uint16_t& seconds = calls.last.claim_seconds;
+  if (!is_silent(write.claim_seconds)) {
+    claimant.heard_at = kNever;
+    seconds = std::max(whole_of(seconds), write.claim_seconds);
     return;
   }
-  claimant.heard_at = kNever;
-  // That only stood in for the agent's own word.
-  if (calls.last.claim_seconds == kLongestClaimSeconds) calls.last.claim_seconds = 0;
-  calls.last.claim_seconds = std::max(calls.last.claim_seconds, write.claim_seconds);
+  const auto silent = std::bit_cast<Silent>(write.claim_seconds);
+  calls.left_ns = std::max(calls.left_ns, with_margin(silent.left * silent.unit_ns()));
+  // Of a write that it may know already, it takes the rounding for the only difference.
+  if (silent.whole() / (is_news ? 1 : 2) < whole_of(seconds)) return;
+  seconds = seconds == 0 || is_silent(seconds) ? write.claim_seconds : silent.whole();
 }
 
 WriteId Claims::passed_on(WriteId write, RegionId region) const {
@@ -41,9 +60,12 @@ WriteId Claims::passed_on(WriteId write, RegionId region) const {
   write.claim_seconds = calls != nullptr ? calls->last.claim_seconds : 0;
   if (calls == nullptr) return write;
   const Claimant& claimant = claimants_.at({write.node, start_of(write.id)});
-  if (write.claim_seconds == 0 || claimant.heard_at < reviewed_at_ - kSecond / 4) {
-    const Nanos seconds = (claimant.time_left(*calls, reviewed_at_) + kSecond - 1) / kSecond;
-    write.claim_seconds = kIsTimeLeft + std::min<Nanos>(seconds, kIsTimeLeft - 1);
+  if (is_silent(write.claim_seconds) || claimant.heard_at < reviewed_at_ - kSecond / 4) {
+    Silent silent;
+    silent.whole_bits = std::bit_width(whole_of(write.claim_seconds));
+    const Nanos left_ns = claimant.time_left(*calls, reviewed_at_);
+    silent.left = std::min((left_ns + silent.unit_ns() - 1) / silent.unit_ns(), Silent::kMostLeft);
+    write.claim_seconds = std::bit_cast<std::uint16_t>(silent);
   }
   return write;
 }
@@ -52,7 +74,7 @@ bool Claims::on_renew(const Renew& renew, Nanos now) {
   Claimant& claimant = claimants_[{renew.node, start_of(renew.ended_below)}];
   claimant.heard_at = now;
   for (auto& [region, calls] : claimant.regions) {
-    if (calls.last.claim_seconds == 0) calls.last.claim_seconds = kLongestClaimSeconds;
+    calls.last.claim_seconds = whole_of(calls.last.claim_seconds);
   }
   return renew.ended_below > claimant.ended_below;
 }

@@ -130,7 +130,8 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     return Reason::kInDoubt;  // Only the block can be mended, for the next try.
   }
   // As a read does, it waits for a write that may yet be undone.
-  if (!is_sealed && (image == nullptr || image->was_doubtful) && block->doubtful) {
+  const bool is_doubtful = !is_sealed && block != nullptr && block->doubtful;
+  if (is_doubtful && (image == nullptr || image->was_doubtful)) {
     writes_.settle(from, shard, *block, now);
     return Reason::kRetry;
   }
