@@ -29,6 +29,8 @@ byte epoch = 1, joined[3] = 1, forgotten, named = RUNS_ON, named_in_backup = RUN
 
 /* The servers. Their data, in memory or saved, has the epoch of its last join. 0: it is empty. */
 byte running = RUNS_ON, members, seen_join[3] = 1;
+/* Those whose folders show that the process that the map names has left no save. */
+byte crashed;
 
 /*
  * The controller, which waits for nobody before the restore, as if it ran on through the backup.
@@ -51,7 +53,7 @@ bool is_written, is_undone;
 #else
 #define HAVE_ANSWERED ((HOLDERS & ~answered) == 0)
 #endif
-#define NOBODY_IS_ABSENT ((heard_named & HOLDERS) != 0 || HAVE_ANSWERED)
+#define NOBODY_IS_ABSENT ((heard_named & HOLDERS) != 0 || HAVE_ANSWERED || ARE_TWO((answered & crashed)))
 #ifdef WITHOUT_THE_LAST_JOIN
 #define DISPROVES(s) (told_join[s] > epoch)
 #else
@@ -60,7 +62,7 @@ bool is_written, is_undone;
 #define CAN_HEAR(s) (is_undone || !HAS(RUNS_ON, s))
 #define MAY_COMMIT (is_believed && epoch < EPOCHS)
 
-inline set_data(s, join) { seen_join[s] = join; DROP(witnesses, s) }
+inline set_data(s, join) { seen_join[s] = join; DROP(witnesses, s); DROP(crashed, s) }
 
 inline restart() {
   is_believed = false; is_vouched_for = false; answered = 0; heard_running = 0; heard_named = 0;
@@ -77,8 +79,14 @@ end:
   :: d_step { HAS(running, _pid) ->
        DROP(running, _pid); DROP(members, _pid); DROP(named, _pid); DROP(named_in_backup, _pid);
        DROP(heard_running, _pid) }
+  :: d_step { HAS(named, _pid) -> /* It loses its power. */
+       DROP(running, _pid); DROP(members, _pid); DROP(named, _pid); DROP(named_in_backup, _pid);
+       DROP(heard_running, _pid); set_data(_pid, 0); ADD(crashed, _pid) }
   :: d_step { is_undone && !HAS(running, _pid) -> set_data(_pid, 1) } /* Restored. */
   :: d_step { is_undone && !HAS(running, _pid) -> set_data(_pid, 0) } /* Emptied, or killed. */
+#ifdef WITHOUT_NAMING_WHO_CRASHED
+  :: d_step { !HAS(running, _pid) && seen_join[_pid] == 0 -> ADD(crashed, _pid) }
+#endif
   :: d_step { epoch < EPOCHS && HAS(running, _pid) ->
        ADD(answered, _pid); ADD(heard_running, _pid);
        heard_named = heard_named & ~BIT(_pid) | named & BIT(_pid);
@@ -92,7 +100,8 @@ end:
        seen_join[_pid] = joined[_pid]; ADD(members, _pid);
        is_written = is_written || ARE_TWO(members) }
   :: d_step { MAY_COMMIT && is_vouched_for && HAS(heard_running & ~named, _pid) ->
-       new_map(); joined[_pid] = epoch; ADD(named, _pid); DROP(forgotten, _pid) }
+       new_map(); joined[_pid] = epoch; ADD(named, _pid); DROP(forgotten, _pid);
+       DROP(crashed, _pid) }
   :: d_step { MAY_COMMIT && !HAS(forgotten | heard_running, _pid) ->
        new_map(); ADD(forgotten, _pid); DROP(witnesses, _pid) }
   od
@@ -115,6 +124,7 @@ end:
        restart();
        epoch = 1; joined[0] = 1; joined[1] = 1; joined[2] = 1; forgotten = 0;
        named = named_in_backup; members = 0; is_undone = true;
+       crashed = 0;
        witnesses = (seen_join[0] > 1) | (seen_join[1] > 1) << 1 | (seen_join[2] > 1) << 2 }
   od
 }

@@ -87,6 +87,12 @@ TEST_F(DisksTest, AFailingOneShowsInStatusAndFailsSyncUntilItIsMended) {
   attach().sync();
 }
 
+TEST_F(DisksTest, AFolderThatIsDeletedUnderItsServerIsFilledAgain) {
+  seal("sealed", 9000).sync();
+  fs::remove_all(folder(0));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return exists(folder(0)) && !fs::is_empty(folder(0)); }));
+}
+
 TEST_F(DisksTest, ALostRegionFailsTheSyncOfNoOther) {
   for (const int id : {0, 1, 2}) break_disk(id);
   seal("unlucky", 9000);
