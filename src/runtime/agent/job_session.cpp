@@ -479,6 +479,7 @@ class JobSession {
   JobReply snapshot(const SnapshotCall& call) {
     std::vector<RegionId> sources;
     std::vector<RegionId> targets;
+    sources.reserve(call.sources.size());
     for (const HandleId id : call.sources) sources.push_back(handle(id).region);
     for (const HandleId id : call.targets) {
       if (!handle(id).is_owner || !handle(id).writable) fail(FF_INVALID, "a copy must be new");
