@@ -237,28 +237,32 @@ def _named(kind: str, tables: Iterable[Any]) -> dict[str, Any]:
     return {f"{kind}-{index}": table for index, table in enumerate(tables)}
 
 
-def _stored(program: Training, job: fairfetch.Job, arrays: list[Array]) -> list[fairfetch.Table]:
-    """Another job stores them, so that this one's cache starts empty."""
-    named = _named("trained", arrays)
-    with program.testbed.job() as loader:
-        for name, rows in named.items():
-            loader.store(name, rows, replace=True, writable=True)
-    return list(map(job.table, named))
-
-
-class AsToday(_SavesTables):
-    name = "fairfetch"
-
+class _OnFairfetch(_Trains):
     def __init__(self, program: Training) -> None:
         super().__init__(program)
         self.server_pids = program.testbed.start_fairfetch()
 
     def begin_run(self, run: contextlib.ExitStack) -> None:
         super().begin_run(run)
+        self._job = run.enter_context(self.program.testbed.job(self.program.local_bytes))
+
+    def _stored(self, arrays: list[Array]) -> list[fairfetch.Table]:
+        """Another job stores them, so that this one's cache starts empty."""
+        named = _named("trained", arrays)
+        with self.program.testbed.job() as loader:
+            for name, rows in named.items():
+                loader.store(name, rows, replace=True, writable=True)
+        return list(map(self._job.table, named))
+
+
+class AsToday(_OnFairfetch, _SavesTables):
+    name = "fairfetch"
+
+    def begin_run(self, run: contextlib.ExitStack) -> None:
+        super().begin_run(run)
         program = self.program
         zeros = np.zeros((len(program.rows), 1), np.float32)
-        job = run.enter_context(program.testbed.job(program.local_bytes))
-        opened = _stored(program, job, program.tables(program.rows) + program.tables(zeros))
+        opened = self._stored(program.tables(program.rows) + program.tables(zeros))
         self.tables, self.sums = opened[:len(opened) // 2], opened[len(opened) // 2:]
 
     def bags(self) -> Bags:
@@ -298,20 +302,14 @@ class LocalAtItsBest(Local):
         super().save(bags, process)
 
 
-class AtItsBest(_Trains):
+class AtItsBest(_OnFairfetch):
     """One read and one step for all the tables. The checkpoint is a snapshot, at the servers."""
 
     name = "fairfetch-best"
 
-    def __init__(self, program: Training) -> None:
-        super().__init__(program)
-        self.server_pids = program.testbed.start_fairfetch()
-
     def begin_run(self, run: contextlib.ExitStack) -> None:
         super().begin_run(run)
-        program = self.program
-        self._job = run.enter_context(program.testbed.job(program.local_bytes))
-        self._tables = _stored(program, self._job, program.tables(program.rows))
+        self._tables = self._stored(self.program.tables(self.program.rows))
 
     def bags(self) -> _Collection:
         return _Collection(self._tables)
