@@ -86,7 +86,7 @@ class DiskSite : public Cluster, JobPort {
   }
   void stop_cleanly() {
     stop_all_but_servers();
-    for (ServerId id = 0; id < static_cast<ServerId>(servers.size()); ++id) stop_cleanly(id);
+    for (ServerId id = 0; id < server_count(); ++id) stop_cleanly(id);
   }
   void stop_cleanly(ServerId id) {
     saves[id] = servers[id].save();
@@ -97,7 +97,7 @@ class DiskSite : public Cluster, JobPort {
     servers[id].start(save ? &save.mapped() : nullptr);
   }
   void start_all_but(const std::set<ServerId>& absent = {}) {
-    for (ServerId id = 0; id < static_cast<ServerId>(servers.size()); ++id) {
+    for (ServerId id = 0; id < server_count(); ++id) {
       if (!absent.contains(id) && servers[id].server() == nullptr) start(id);
     }
     if (job_) return;
@@ -134,6 +134,7 @@ class DiskSite : public Cluster, JobPort {
   static constexpr std::uint32_t kStride = 5;
   static constexpr Nanos kTimeoutNs = 10 * kSecond;
 
+  [[nodiscard]] ServerId server_count() const { return static_cast<ServerId>(servers.size()); }
   static ShortBlock content_of(BlockKey key) {
     ShortBlock block{};
     if (key.block % kStride == 0) fill_block(block, key, 1);
