@@ -21,6 +21,7 @@ class Studio {
   void add_team(const std::vector<std::size_t>& nodes, std::uint64_t odds, Nanos longest_stop_ns) {
     Team& team = teams.emplace_back(Team{teams.size(), nodes.size()});
     std::vector<BlockKey> left;
+    left.reserve(std::size_t{2} * stage.habits.keys);
     for (std::uint32_t index = 0; index < 2 * stage.habits.keys; ++index) {
       left.push_back(stage.key(sources[index % 2], index / 2));
     }
@@ -67,6 +68,7 @@ class Studio {
   static std::ranges::minmax_result<std::uint32_t> steps_in(const Picture& picture,
                                                             const Team& team) {
     std::vector<std::uint32_t> numbers;
+    numbers.reserve(team.blocks.size());
     for (const BlockKey key : team.blocks) numbers.push_back(picture.blocks.at(key)[team.word]);
     return std::ranges::minmax(numbers);
   }
