@@ -4,18 +4,10 @@ import contextlib
 import os
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 import pytest
-from harness import FAIRFETCH
-
-
-def wait_until(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+from harness import FAIRFETCH, wait_for
 
 
 def contents(folder):
@@ -31,10 +23,10 @@ def mounted(node=0, local="16M", **environment):
     command = [FAIRFETCH, "mount", folder, "--local", local, "--node", str(node)]
     with subprocess.Popen(command, env={**os.environ, **environment}) as process:
         try:
-            wait_until(lambda: folder.is_mount() or process.poll() is not None)
+            wait_for(lambda: folder.is_mount() or process.poll() is not None)
             assert process.poll() is None
             yield folder, process
         finally:
             process.terminate()
-    wait_until(lambda: str(folder) not in Path("/proc/mounts").read_text())
+    wait_for(lambda: str(folder) not in Path("/proc/mounts").read_text())
     folder.rmdir()

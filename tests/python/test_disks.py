@@ -7,8 +7,8 @@ from pathlib import Path
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, kill_all, output
-from mounts import mounted, wait_until
+from harness import FAIRFETCH, kill_all, output, wait_for
+from mounts import mounted
 
 
 def lose_every_server():
@@ -17,7 +17,7 @@ def lose_every_server():
         return all(each["role"] != "server" for each in processes)
 
     kill_all("server")
-    wait_until(have_ended)
+    wait_for(have_ended)
     output(FAIRFETCH, "cluster", "up")
 
 

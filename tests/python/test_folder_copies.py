@@ -7,8 +7,8 @@ import subprocess
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, output
-from mounts import contents, wait_until
+from harness import FAIRFETCH, attempt, output, wait_for
+from mounts import contents
 
 
 @pytest.fixture
@@ -53,7 +53,7 @@ def test_what_cannot_be_copied_stops_all(source, tmp_path, spoil, words):
 def test_killed_copies_can_be_run_again(source, tmp_path):
     copy = tmp_path / "copy"
     with fairfetch.Job() as job, subprocess.Popen([FAIRFETCH, "put", "killed", source]) as put:
-        wait_until(lambda: list(job.entries("killed/")))
+        wait_for(lambda: list(job.entries("killed/")))
         put.kill()
     output(FAIRFETCH, "get", "killed", copy)
     assert contents(copy).items() <= contents(source).items()

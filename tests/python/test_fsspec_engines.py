@@ -11,8 +11,8 @@ import numpy as np
 import pyarrow.compute
 import pyarrow.parquet
 import pytest
-from harness import FAIRFETCH, attempt, first, local_cluster, output, python_blocks
-from mounts import mounted, wait_until
+from harness import FAIRFETCH, attempt, first, local_cluster, output, python_blocks, wait_for
+from mounts import mounted
 
 NUMBERS = np.random.default_rng(1).integers(1 << 40, size=800_000)
 RIGHT = len(NUMBERS), NUMBERS.sum()
@@ -54,7 +54,7 @@ def test_a_query_is_right_or_fails_when_a_process_is_killed(victim):
     def await_two_more(answer):
         """The second has begun after this call."""
         least = {ask: each.count(answer) + 2 for ask, each in answers.items()}
-        wait_until(lambda: all(answers[ask].count(answer) >= least[ask] for ask in answers))
+        wait_for(lambda: all(answers[ask].count(answer) >= least[ask] for ask in answers))
 
     answers, is_over = {ask_duckdb: [], ask_pyarrow: []}, threading.Event()
     table = pyarrow.table({"n": NUMBERS, "part": NUMBERS % 4})
@@ -65,7 +65,7 @@ def test_a_query_is_right_or_fails_when_a_process_is_killed(victim):
             await_two_more(RIGHT)
             os.kill(mount.pid if victim == "mount" else first(victim), signal.SIGKILL)
             if victim == "agent":
-                wait_until(lambda: not attempt(FAIRFETCH, "cluster", "start", victim, 0).returncode)
+                wait_for(lambda: not attempt(FAIRFETCH, "cluster", "start", victim, 0).returncode)
             await_two_more(None if victim == "mount" else RIGHT)
         finally:
             is_over.set()

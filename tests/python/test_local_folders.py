@@ -12,7 +12,7 @@ from pathlib import Path
 from subprocess import PIPE
 
 import pytest
-from harness import FAIRFETCH, attempt, first, local_cluster, output
+from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
 
 
 @pytest.fixture
@@ -79,13 +79,6 @@ def test_a_new_cluster_gets_its_tenant_though_etcds_folder_exists(tmp_path, in_c
     (tmp_path / "copy/etcd").mkdir(parents=True)
     assert in_copy("cluster", "up", "--servers", 1, "--slowdown", 4).returncode == 0
     assert "default" in in_copy("tenant", "list").stdout
-
-
-def wait_for(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
 
 
 def test_up_starts_an_agent_that_was_stopping(folder):

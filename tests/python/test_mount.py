@@ -14,8 +14,8 @@ from pathlib import Path
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, kill_all, local_cluster, output
-from mounts import contents, mounted, wait_until
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
+from mounts import contents, mounted
 
 
 @pytest.fixture(scope="module")
@@ -211,7 +211,7 @@ def test_mapped_pages_stay_within_the_local_bytes(here):
         with open("/proc/self/smaps") as maps:
             return int(maps.read().partition("array.npy")[2].partition("Rss:")[2].split()[0])
 
-    wait_until(lambda: resident_kib() <= 2048)
+    wait_for(lambda: resident_kib() <= 2048)
 
 
 def test_advice_changes_no_read_and_no_mapping(here):
@@ -274,7 +274,7 @@ def test_a_replaced_credential_opens_no_file_that_it_has_opened_before():
 
 def test_it_outlasts_its_agent_and_lost_data_is_an_error():
     def restart(*daemon):
-        wait_until(lambda: attempt(FAIRFETCH, "cluster", "start", *daemon).returncode == 0)
+        wait_for(lambda: attempt(FAIRFETCH, "cluster", "start", *daemon).returncode == 0)
 
     content = random.randbytes(20 << 20)
     with local_cluster(slowdown=2), mounted(local="2M") as (folder, _):
@@ -300,7 +300,7 @@ def test_it_takes_the_place_of_a_killed_mount_that_has_stayed():
         process.wait()
         assert error_of(os.listdir, folder) == errno.ENOTCONN
         with subprocess.Popen(process.args) as second:
-            wait_until(lambda: os.path.ismount(folder) or second.poll() is not None)
+            wait_for(lambda: os.path.ismount(folder) or second.poll() is not None)
             second.terminate()
         assert second.returncode == 0
 
