@@ -25,7 +25,6 @@ class Accuracy {
  private:
   double used_bytes_ = kWireBlockBytes;  // A newcomer is trusted until its first blocks arrive.
   double arrived_bytes_ = kWireBlockBytes;
-  Nanos reported_at_ = 0;
   Nanos faded_at_ = 0;
 };
 

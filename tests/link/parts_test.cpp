@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <numbers>
 #include <set>
 
 #include "link/accuracy.h"
@@ -38,6 +39,15 @@ TEST(Accuracy, CountsUsesThatAreReportedLateBesideTheirOwnBlocks) {
   accuracy.add(0, 5 * kBlock, 2 * kSecond);
   accuracy.add(kBlock, 5 * kBlock, 3 * kSecond);
   EXPECT_NEAR(accuracy.value(), 0.15, 0.01);
+}
+
+// A wasteful tenant with a small share reports only at each of its few uses.
+TEST(Accuracy, FadesUpToTheLatestReport) {
+  Accuracy accuracy;
+  accuracy.add(99 * kBlock, 99 * kBlock, kSecond);
+  accuracy.add(20 * kBlock, 3 * kBlock, kSecond + Accuracy::kFadeNs);
+  const double kept = 100 / std::numbers::e;
+  EXPECT_NEAR(accuracy.value(), (kept + 3) / (kept + 20), 0.001);
 }
 
 TEST(Accuracy, FollowsRecentOutcomes) {
