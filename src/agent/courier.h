@@ -62,8 +62,8 @@ class Courier {
   // so a fragment that comes in parts asks again with `is_first` false.
   FragmentRoom room_for(LinkId line, const Fragment& fragment, bool is_first, Nanos now);
   // The fragment's bytes are in that room, and have crossed the wire. `now` was read after they
-  // came.
-  void on_landed(LinkId line, const Fragment& fragment, Nanos now);
+  // came. See Answer for `path_lag_ns`.
+  void on_landed(LinkId line, const Fragment& fragment, Nanos now, Nanos path_lag_ns = kNever);
   // A fragment that is given here is copied.
   void on_message(LinkId line, const Message& message, Nanos now);
   void on_closed(LinkId line, Nanos now);
@@ -111,6 +111,7 @@ class Courier {
     std::uint32_t left_bytes = 0;
     std::uint32_t arrived_bytes = 0;
     std::uint32_t waited_us = 0;
+    Nanos path_lag_ns = kNever;
     Nanos seen_at = 0;
     Nanos sent_at = 0;
     Nanos awaited_since = kNever;

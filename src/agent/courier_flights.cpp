@@ -74,7 +74,7 @@ FragmentRoom Courier::room_for(LinkId line, const Fragment& fragment, bool is_fi
   return room;
 }
 
-void Courier::on_landed(LinkId line, const Fragment& fragment, Nanos now) {
+void Courier::on_landed(LinkId line, const Fragment& fragment, Nanos now, Nanos path_lag_ns) {
   read_notices(now);
   const auto from = servers_.find(line);
   if (from == servers_.end()) return;
@@ -88,7 +88,8 @@ void Courier::on_landed(LinkId line, const Fragment& fragment, Nanos now) {
   flight.end.sum += fragment.sum;
   flight.arrived_bytes += fragment.range.bytes;
   flight.waited_us = fragment.waited_us;
-  if (flight.sink) flight.sink->on_fragment(fragment, now);
+  flight.path_lag_ns = path_lag_ns;
+  if (flight.sink) flight.sink->on_fragment(fragment, path_lag_ns, now);
   cover(found, fragment.range, now);
 }
 
@@ -183,7 +184,8 @@ Courier::Flights::iterator Courier::land(Flights::iterator entry, ff_status stat
                         .dropped = flight.left_bytes != 0 || arrived == 0,
                         .round_trip_ns = now - flight.sent_at,
                         .waited_ns = flight.waited_us * kMicrosecond,
-                        .server = server},
+                        .server = server,
+                        .path_lag_ns = flight.path_lag_ns},
                        now);
   if (urgency_ != Urgency::kSingle && !job.waiting.empty()) {
     admission_->offer(job.id, now, class_of(urgency_));

@@ -27,7 +27,7 @@ class AnswerSink {
   // emulated wire may ask for the rooms of several before the first has arrived.
   virtual FragmentRoom room_for(const AnswerRange& range) = 0;
   // Its room has been filled, and `data` is empty.
-  virtual void on_fragment(const Fragment& fragment, Nanos now) = 0;
+  virtual void on_fragment(const Fragment& fragment, Nanos path_lag_ns, Nanos now) = 0;
   virtual void on_gap(const Gap& gap, Nanos now) = 0;
   // The last call, after which no room is touched. If the answer is not whole, the line has failed,
   // the server is quiet, or the map has taken shards from it.

@@ -60,7 +60,7 @@ FragmentRoom BlockSink::room_for(const AnswerRange& range) {
   return room;
 }
 
-void BlockSink::on_fragment(const Fragment& fragment, Nanos now) {
+void BlockSink::on_fragment(const Fragment& fragment, Nanos path_lag_ns, Nanos now) {
   const AnswerRange range = fragment.range;
   auto* const landing =
       std::ranges::find(filling_, range, [](const Landing& each) { return each.gap.range; });
@@ -71,6 +71,7 @@ void BlockSink::on_fragment(const Fragment& fragment, Nanos now) {
   }
   landing->kind = sum == fragment.sum ? Landing::Kind::kBlocks : Landing::Kind::kDamagedBlocks;
   landing->waited_us = fragment.waited_us;
+  landing->path_lag_ns = path_lag_ns;
   landings_->push(std::move(*landing));
   filling_.erase(landing);
   if (filling_.empty()) hold_.reset();

@@ -42,6 +42,7 @@ struct Landing {
   Kind kind = Kind::kGap;
   Gap gap;  // Of blocks, only its id and range count.
   std::uint32_t waited_us = 0;
+  Nanos path_lag_ns = kNever;
   std::shared_ptr<SparePages> spares;
   std::vector<Page> pages;
   std::vector<std::byte> overflow;  // In place of pages, if the agent was too far behind.
@@ -80,7 +81,7 @@ class BlockSink final : public AnswerSink {
   void add(BlockKey key) { keys_.push_back(key); }
 
   FragmentRoom room_for(const AnswerRange& range) override;
-  void on_fragment(const Fragment& fragment, Nanos now) override;
+  void on_fragment(const Fragment& fragment, Nanos path_lag_ns, Nanos now) override;
   void on_gap(const Gap& gap, Nanos now) override;
   void on_end(bool is_whole, Nanos now) override;
 

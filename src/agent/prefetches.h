@@ -120,8 +120,8 @@ class Prefetches {
   static void end(Flight& flight, Passenger& passenger);
   // Tells admission that so many blocks of the message have ended.
   enum class Ending : std::uint8_t { kArrived, kWithdrawn, kDropped };
-  void tell_admission(const Flight& flight, std::uint32_t blocks, Ending ending, Nanos waited_ns,
-                      Nanos now) const;
+  void tell_admission(const Flight& flight, std::uint32_t blocks, Ending ending, Nanos now,
+                      const Landing& landing = {}) const;
   void free_if_ended(Flight& flight);
   void take_offer(Job& job, const Intake::Offer& offer, Page& page, Nanos now);
 

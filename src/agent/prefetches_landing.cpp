@@ -79,7 +79,7 @@ void Prefetches::land(Flight& flight, Landing& landing, Nanos now) {
   }
   wake_readers(job);
   note_round_trip(job, now - flight.begun_at, ended);
-  tell_admission(flight, ended, Ending::kArrived, landing.waited_us * kMicrosecond, now);
+  tell_admission(flight, ended, Ending::kArrived, now, landing);
   free_if_ended(flight);
 }
 
@@ -104,8 +104,8 @@ void Prefetches::meet_gap(Flight& flight, const Gap& gap, Nanos now) {
     }
   }
   wake_readers(job);
-  tell_admission(flight, withdrawn, Ending::kWithdrawn, 0, now);
-  tell_admission(flight, dropped, Ending::kDropped, 0, now);
+  tell_admission(flight, withdrawn, Ending::kWithdrawn, now);
+  tell_admission(flight, dropped, Ending::kDropped, now);
   free_if_ended(flight);
 }
 
@@ -144,7 +144,7 @@ void Prefetches::end(Flight& flight, Passenger& passenger) {
 }
 
 void Prefetches::tell_admission(const Flight& flight, std::uint32_t blocks, Ending ending,
-                                Nanos waited_ns, Nanos now) const {
+                                Nanos now, const Landing& landing) const {
   if (blocks == 0) return;
   // The times of a promoted block, or of one that a relay had to fetch, are not those of one path.
   const bool is_timed =
@@ -153,8 +153,9 @@ void Prefetches::tell_admission(const Flight& flight, std::uint32_t blocks, Endi
                              .bytes = blocks * kWireBlockBytes,
                              .dropped = ending == Ending::kDropped,
                              .round_trip_ns = now - flight.leaves_at,
-                             .waited_ns = waited_ns,
-                             .server = is_timed ? flight.to.server : kNoServer},
+                             .waited_ns = landing.waited_us * kMicrosecond,
+                             .server = is_timed ? flight.to.server : kNoServer,
+                             .path_lag_ns = landing.path_lag_ns},
                             now);
 }
 
@@ -234,7 +235,7 @@ void Prefetches::cancel(Job& job, RegionId region, Nanos now) {
       caches_.settle(job, flight.to.server, false, now);
       if (passenger.entry != kNoEntry) discard(job, passenger.entry, now);
     }
-    tell_admission(flight, ended, Ending::kDropped, 0, now);
+    tell_admission(flight, ended, Ending::kDropped, now);
     free_if_ended(flight);
   }
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/types.h"
@@ -25,6 +26,21 @@ class IdlePath {
   Nanos least_ns_ = kNever;
   Nanos least_before_ns_ = kNever;
   Nanos renewed_at_ = 0;
+};
+
+// The same, from the times at which a peer sent its frames: microseconds on its clock, which wrap.
+class IdleTransit {
+ public:
+  Nanos lag_of(std::uint32_t sent_us, Nanos now) {
+    const std::uint32_t transit_us = static_cast<std::uint32_t>(now / kMicrosecond) - sent_us;
+    if (!first_transit_us_) first_transit_us_ = transit_us;
+    const auto change_us = static_cast<std::int32_t>(transit_us - *first_transit_us_);
+    return path_.lag_of(change_us * kMicrosecond, now);
+  }
+
+ private:
+  std::optional<std::uint32_t> first_transit_us_;
+  IdlePath path_;
 };
 
 }  // namespace ff

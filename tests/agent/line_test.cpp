@@ -35,11 +35,11 @@ class LineTest : public testing::Test, public CourierRig {
   }
   void arrive(std::string_view bytes) {
     ASSERT_EQ(send(server_.get(), bytes.data(), bytes.size(), 0), bytes.size());
-    while (line_.receive(scratch_) != Line::Received::kNothing) continue;
-    while (const auto message = line_.take()) {
-      const auto* landed = std::get_if<Fragment>(&*message);
+    while (line_.receive(scratch_, clock_now()) != Line::Received::kNothing) continue;
+    while (const auto arrival = line_.take(now)) {
+      const auto* landed = std::get_if<Fragment>(&arrival->message);
       landed != nullptr ? asked_.courier->on_landed(asked_.line, *landed, now)
-                        : asked_.courier->on_message(asked_.line, *message, now);
+                        : asked_.courier->on_message(asked_.line, arrival->message, now);
     }
     deliver(asked_, Echo{});  // Gives the courier its turn.
   }
@@ -87,6 +87,22 @@ TEST_F(LineTest, StopsWritingInTheMiddleOfAFragmentWhoseParcelHasEnded) {
   asked_ = take_sent();
   arrive(fragment(0, kPieces));
   EXPECT_TRUE(parcel_.has_ended() && parcel_.end.status == FF_OK);
+}
+
+TEST_F(LineTest, BlamesThePathForNoTimeInWhichItsThreadDidNotLook) {
+  const auto path_lag_ns = [&](Nanos sent_at, Nanos looked_at) {
+    std::string echo = frame(Echo{});
+    stamp_times(echo, sent_at, 0);
+    EXPECT_EQ(send(server_.get(), echo.data(), echo.size(), 0), echo.size());
+    EXPECT_EQ(line_.receive(scratch_, looked_at), Line::Received::kAll);
+    return line_.take(now).value_or(Line::Arrival{.path_lag_ns = -1}).path_lag_ns;
+  };
+  constexpr Nanos kLongNs = 1000 * kSecond;
+  const Nanos start = clock_now();
+  ASSERT_EQ(path_lag_ns(2 * kLongNs, start), 0);
+  EXPECT_EQ(path_lag_ns(kLongNs, start - kLongNs), 0);
+  const Nanos lag_ns = path_lag_ns(kLongNs, start);
+  EXPECT_GE(lag_ns, kLongNs - (clock_now() - start));
 }
 
 TEST_F(LineTest, FailsOnAFragmentThatIsLongerThanItsRange) {

@@ -28,6 +28,8 @@ struct Answer {
   Nanos round_trip_ns = 0;
   Nanos waited_ns = 0;          // The part of that which it spent in its server's scheduler.
   ServerId server = kNoServer;  // Who answered, if these times are those of the request's own lane.
+  // How much of its lag is surely the path's, and no thread's. kNever: it can't be told.
+  Nanos path_lag_ns = kNever;
 };
 
 class Admission {

@@ -10,8 +10,11 @@ void Arrivals::add(const Answer& answer, bool is_shared, Pacer& pacer, Nanos now
   if (answer.server >= paths_.size()) paths_.resize(answer.server + 1);
   const Nanos path_ns = answer.round_trip_ns - answer.waited_ns;
   const Nanos lag_ns = paths_[answer.server].lag_of(path_ns, now);
-  if (!had_turn || (is_shared && answer.traffic == TrafficClass::kPrefetch))
-    control.witness(lag_ns);
+  // A queue that delays no read matters only if it decides the jobs' shares, and those are decided
+  // where prefetches wait longest.
+  const bool decides_shares =
+      is_shared && answer.traffic == TrafficClass::kPrefetch && lag_ns > answer.waited_ns;
+  if (!had_turn || decides_shares) control.witness(lag_ns);
   if (!had_turn) return;
 
   // A server that holds requests back for about as long as the path does is the narrow place. The
@@ -25,12 +28,15 @@ void Arrivals::add(const Answer& answer, bool is_shared, Pacer& pacer, Nanos now
   if (!least_ || lag_ns <= least_->lag_ns)
     least_ = {now - path_ns, bytes_, lag_ns, path_ns - lag_ns};
   least_->is_excused = is_excused || was_excused;
+  least_path_lag_ns_ = std::min(least_path_lag_ns_, answer.path_lag_ns);
   drain(lag_ns, pacer, now);
   if (now < next_at_) return;
   next_at_ = now + std::max(control.sample_gap_ns(), control.round_trip_ns() / 2);
   const double since_bytes =
       static_cast<double>(answer.round_trip_ns + now - least_->sent_at - path_ns) *
       control.bytes_per_ns();
+  // Lag that a thread at either end has made delays no read, and tells nothing of the path's rate.
+  least_->is_excused |= std::exchange(least_path_lag_ns_, kNever) < least_->lag_ns / 2;
   control.add(*least_, least_->bytes + since_bytes, now);
   least_.reset();
 }

@@ -11,10 +11,10 @@
 namespace ff {
 
 // A node needs no echoes, since each answer says how long its server held the request. The rest of
-// its round trip is the path's, and that includes the node's own sockets.
+// its round trip is spent on the path, or waiting for a thread.
 class Arrivals {
  public:
-  // `is_shared`: prefetches that queue in the sockets would delay other jobs', and so count too.
+  // `is_shared`: prefetches that queue on the path would delay other jobs', and so count too.
   void add(const Answer& answer, bool is_shared, Pacer& pacer, Nanos now);
 
  private:
@@ -32,6 +32,7 @@ class Arrivals {
   double bytes_ = 0;
   std::optional<PathSample> least_;  // Since the last sample.
   Nanos prompt_at_ = 0;
+  Nanos least_path_lag_ns_ = kNever;
   Nanos next_at_ = 0;
 };
 

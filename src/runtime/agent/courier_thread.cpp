@@ -162,9 +162,11 @@ void CourierThread::lodge_with(Host& host, Host::Thread thread) {
 }
 
 bool CourierThread::poll(Nanos now) {
-  const auto events = has_unread_ ? poller_.wait(0) : std::span<const epoll_event>();
-  has_unread_ = !events.empty();
-  handle(events);
+  if (has_unread_ || courier_.has_flights()) {
+    has_unread_ = look();
+  } else {
+    looked_at_ = now;
+  }
   do_due_work();
   return worked_at_ >= now;
 }
@@ -198,6 +200,14 @@ void CourierThread::flush() {
   });
 }
 
+bool CourierThread::look() {
+  const Nanos now = clock_now();
+  const auto events = poller_.wait(0);
+  handle(events);
+  looked_at_ = now;
+  return !events.empty();
+}
+
 void CourierThread::handle(std::span<const epoll_event> events) {
   for (const epoll_event& event : events) {
     if (event.data.u64 % 2 == 1) {
@@ -220,7 +230,7 @@ void CourierThread::receive(Line& line) {
   for (int left = kReceivesPerTurn;
        left > 0 && received == Line::Received::kSome && !line.has_ended; --left) {
     try {
-      received = line.receive(scratch_.bytes());
+      received = line.receive(scratch_.bytes(), looked_at_);
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) spdlog::warn("closing a line: {}", error.what());
       return courier_.on_closed(line.link, clock_now());
@@ -231,15 +241,16 @@ void CourierThread::receive(Line& line) {
 
 void CourierThread::deliver(Line& line) {
   const Nanos now = clock_now();
-  while (const auto message = line.take()) {
+  while (const auto arrival = line.take(now)) {
     if (line.has_ended) return;
-    if (const auto* fragment = std::get_if<Fragment>(&*message)) {
-      courier_.on_landed(line.link, *fragment, now);
+    const auto& [message, path_lag_ns] = *arrival;
+    if (const auto* fragment = std::get_if<Fragment>(&message)) {
+      courier_.on_landed(line.link, *fragment, now, path_lag_ns);
       window_.note_work(worked_at_ = now);
-    } else if (const auto answer = answer_to_echo(*message, now)) {
+    } else if (const auto answer = answer_to_echo(message, now)) {
       send(line.link, *answer);
     } else {
-      courier_.on_message(line.link, *message, now);
+      courier_.on_message(line.link, message, now);
     }
   }
 }
@@ -272,22 +283,27 @@ Nanos CourierThread::timer_margin_ns(Nanos now) const {
 }
 
 void CourierThread::spin(Nanos now) {
-  const auto events = poller_.wait(0);
-  if (events.empty()) window_.note_idle();
-  // With a high priority, it would otherwise starve a program on its core and never notice.
-  if (events.empty() && (!spins_ || (stands_ground() && !window_.is_fresh(now))))
-    std::this_thread::yield();
-  handle(events);
+  if (!look()) {
+    window_.note_idle();
+    // With a high priority, it would otherwise starve a program on its core and never notice.
+    if (!spins_ || (stands_ground() && !window_.is_fresh(now))) std::this_thread::yield();
+  }
   crowding_.note_step(now, clock_now());
 }
 
 Nanos CourierThread::before_sleep(Nanos now) {
   is_asleep_ = true;
+  asleep_since_ = clock_now();
   Nanos until = courier_.rest(now);
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
     until = std::min(until, due - timer_margin_ns(now));
   }
   return is_woken_.exchange(false) || has_unread_ || !unflushed_.empty() ? now : until;
+}
+
+void CourierThread::after_sleep() {
+  is_asleep_ = false;
+  looked_at_ += clock_now() - asleep_since_;
 }
 
 void CourierThread::sleep(Nanos now) {
@@ -297,7 +313,9 @@ void CourierThread::sleep(Nanos now) {
   const Nanos until = std::min(before_sleep(now), holds_any ? now + kCoreCheckNs : kNever);
   const auto events = poller_.wait(until == kNever ? kNever : until - now);
   after_sleep();
+  const Nanos woken_at = clock_now();
   handle(events);
+  looked_at_ = woken_at;
 }
 
 }  // namespace ff

@@ -52,13 +52,15 @@ class CourierThread final : private CourierHost, private WorkSource {
 
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
-  void after_sleep() override { is_asleep_ = false; }
+  void after_sleep() override;
   void on_bell(int fd) override { has_unread_ |= fd == poller_.descriptor(); }
 
   void run();
   Nanos do_due_work();
   void open(LinkId id, FileDescriptor socket);
   void flush();
+  // Polls, and handles what has come. False if nothing has.
+  bool look();
   void handle(std::span<const epoll_event> events);
   void receive(Line& line);
   void deliver(Line& line);
@@ -82,6 +84,9 @@ class CourierThread final : private CourierHost, private WorkSource {
   net::DelayLine delay_line_;
   net::PollWindow window_;
   Nanos worked_at_ = 0;
+  // When it last polled. Whatever comes wakes it, so this moves on by the time that it sleeps.
+  Nanos looked_at_ = 0;
+  Nanos asleep_since_ = 0;
   bool has_unread_ = false;  // Only a guest's: its poller may have events.
   Crowding crowding_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;

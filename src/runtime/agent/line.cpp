@@ -37,7 +37,8 @@ FragmentRoom Line::rest_of_room(Nanos now) {
   return rest;
 }
 
-Line::Received Line::receive(std::span<std::byte> scratch) {
+Line::Received Line::receive(std::span<std::byte> scratch, Nanos looked_at) {
+  if (std::exchange(is_drained_, true)) empty_at_ = looked_at;
   absl::InlinedVector<iovec, kMostFragmentBytes / kBlockBytes + 1> parts;
   std::size_t in_place = 0;
   if (missing_bytes_ != 0) {
@@ -67,7 +68,8 @@ Line::Received Line::receive(std::span<std::byte> scratch) {
     rest = missing_bytes_ != 0 ? take_data(rest, now) : take_head(rest, now);
   }
   partial_head_.assign(rest.begin(), rest.end());
-  return count == in_place + beyond ? Received::kSome : Received::kAll;
+  is_drained_ = count != in_place + beyond;
+  return is_drained_ ? Received::kAll : Received::kSome;
 }
 
 Bytes Line::take_head(Bytes bytes, Nanos now) {
@@ -104,16 +106,16 @@ void Line::note_landed(std::size_t bytes, Nanos now) {
 }
 
 void Line::finish(Message message, Nanos now) {
-  messages_.push_back(std::move(message));
+  messages_.push_back({std::move(message), header_.sent_us, now - empty_at_});
   if (!delay_line_.hold(*this, header_, now)) ++ready_;
 }
 
-std::optional<Message> Line::take() {
+std::optional<Line::Arrival> Line::take(Nanos now) {
   if (ready_ == 0) return std::nullopt;
   --ready_;
-  Message message = std::move(messages_.front());
+  auto [message, sent_us, unseen_ns] = std::move(messages_.front());
   messages_.pop_front();
-  return message;
+  return Arrival{std::move(message), std::max<Nanos>(transit_.lag_of(sent_us, now) - unseen_ns, 0)};
 }
 
 }  // namespace ff

@@ -17,17 +17,29 @@ class Line final : public net::Connection {
 
   enum class Received : std::uint8_t { kNothing, kAll, kSome };
   // Makes one system call. What is not received in place passes through `scratch`. Throws if the
-  // connection has ended, or brings anything but answers.
-  Received receive(std::span<std::byte> scratch);
+  // connection has ended, or brings anything but answers. The thread last polled at `looked_at`,
+  // and then called this if the socket held anything.
+  Received receive(std::span<std::byte> scratch, Nanos looked_at);
   // The delay line has let so many more messages go.
   void release(std::size_t messages) { ready_ += messages; }
-  // The next that has crossed the wire. A fragment has no data.
-  std::optional<Message> take();
+  struct Arrival {
+    Message message;  // A fragment has no data.
+    // How much longer it took than on an idle path, less all that it may have lain in the socket.
+    Nanos path_lag_ns = 0;
+  };
+  // The next that has crossed the wire.
+  std::optional<Arrival> take(Nanos now);
 
   std::size_t unsent_bytes = 0;  // Pushed since the outbox was last empty.
 
  private:
   static constexpr std::size_t kLongestHead = 128;
+
+  struct Whole {
+    Message message;
+    std::uint32_t sent_us = 0;
+    Nanos unseen_ns = 0;
+  };
 
   FragmentRoom rest_of_room(Nanos now);
   Bytes take_head(Bytes bytes, Nanos now);
@@ -42,8 +54,11 @@ class Line final : public net::Connection {
   Fragment fragment_;  // The latest.
   std::size_t missing_bytes_ = 0;
   bool has_asked_for_room_ = false;
-  std::deque<Message> messages_;
+  std::deque<Whole> messages_;
   std::size_t ready_ = 0;
+  bool is_drained_ = true;
+  Nanos empty_at_ = 0;  // What the socket holds has come since then.
+  IdleTransit transit_;
 };
 
 }  // namespace ff

@@ -48,8 +48,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
   bool has_ended = false;
   std::size_t held_frames = 0;
   Nanos last_arrival = 0;
-  std::optional<std::uint32_t> first_transit_us;
-  IdlePath idle_path;
+  IdleTransit idle_transit;
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;

@@ -31,10 +31,7 @@ Nanos DelayLine::set_out_at(const Connection& connection, const FrameHeader& hea
 // Two clocks differ by an unknown amount, so only a transit's excess over the least one counts.
 Nanos DelayLine::lateness(Connection& connection, const FrameHeader& header, Nanos now) const {
   if (!wire_.is_emulated() || !wire_.counts_receiving() || connection.lane != Lane::kBulk) return 0;
-  const std::uint32_t transit_us = static_cast<std::uint32_t>(now / kMicrosecond) - header.sent_us;
-  if (!connection.first_transit_us) connection.first_transit_us = transit_us;
-  const auto change_us = static_cast<std::int32_t>(transit_us - *connection.first_transit_us);
-  return connection.idle_path.lag_of(change_us * kMicrosecond, now);
+  return connection.idle_transit.lag_of(header.sent_us, now);
 }
 
 DelayLine::Release DelayLine::release(Nanos now) {

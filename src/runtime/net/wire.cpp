@@ -24,7 +24,7 @@ Nanos Wire::carry(std::size_t bytes, Nanos now, Nanos late_ns) {
 
 void Wire::send(std::string& head, std::size_t payload_bytes, Nanos now) {
   const Nanos carried_at = counts_sending() ? carry(head.size() + payload_bytes, now) : now;
-  if (is_emulated()) stamp_times(head, now, carried_at - now);
+  stamp_times(head, now, carried_at - now);
 }
 
 void Wire::throttle(double gbps, Nanos now) {
