@@ -1,6 +1,8 @@
-// One window of unconfirmed bulk bytes, after Swift (SIGCOMM 2020). It grows while samples are
-// within a target, and shrinks once a round trip in proportion to their excess.
+// Finds how fast bulk traffic may go without a queue on its path, where nothing could reorder it.
+// A server has one for what it sends, and a node for what it asks for.
 #pragma once
+
+#include <vector>
 
 #include "link/link.h"
 
@@ -15,37 +17,97 @@ struct PathSample {
   bool is_excused = false;  // Its lag is another's to remove, and tells only of the noise.
 };
 
+// Noise delays some samples, and a queue delays all. While there is a queue the path runs flat out,
+// so its samples measure its rate. Bulk traffic then pauses until the queue is gone, and holds a
+// little under that rate. Now and then it tries more, and either meets the queue again
+// or speeds up to the configured rate. See journal/one-controller.md.
 class RateControl {
  public:
   explicit RateControl(double ceiling_bytes_per_ns)
       : ceiling_(ceiling_bytes_per_ns), limit_(ceiling_) {}
 
+  // `sent_bytes` is the count of PathSample::bytes, with all that is on its way.
   void add(const PathSample& sample, double sent_bytes, Nanos now);
-  void witness(Nanos /*lag_ns*/) {}
-  void note_unpaused(double /*bytes*/, Nanos /*now*/) {}
+  // The lag on the demand lane. A queue that is not there too may be in a thread's socket, where it
+  // delays no read, so it sets no new limit.
+  void witness(Nanos lag_ns) { witnessed_ns_ = lag_ns; }
+  // Traffic that waits for no pause, and so makes it longer.
+  void note_unpaused(double bytes, Nanos now) {
+    if (now >= paused_until_) return;
+    paused_until_ = std::min(paused_until_ + static_cast<Nanos>(bytes / limit_), pause_ends_by_);
+  }
 
-  // The window is this much for a round trip and the slack, and is paced at this rate.
   [[nodiscard]] double bytes_per_ns() const { return limit_; }
-  [[nodiscard]] double limit() const { return limit_ < ceiling_ ? limit_ : 0; }
-  [[nodiscard]] Nanos slack_ns() const;
-  // The target.
+  // The same, but 0 at the configured rate.
+  [[nodiscard]] double limit() const { return is_limiting() ? limit_ : 0; }
+  [[nodiscard]] Nanos paused_until() const { return paused_until_; }
+  // Lag up to this is the path's own noise.
   [[nodiscard]] Nanos tolerance_ns() const;
   [[nodiscard]] Nanos round_trip_ns() const { return static_cast<Nanos>(round_trip_ns_); }
-  [[nodiscard]] Nanos sample_gap_ns() const { return tolerance_ns() / 3; }
-
-  [[nodiscard]] static Nanos paused_until() { return 0; }
-  [[nodiscard]] static Nanos own_part(Nanos lag_ns) { return lag_ns; }
-  [[nodiscard]] static bool is_trying() { return false; }
+  // How much longer than usual an answer may take on a path with no queue.
+  [[nodiscard]] Nanos slack_ns() const;
+  // Of a lag, what is not known to come from others' queue or a longer route.
+  [[nodiscard]] Nanos own_part(Nanos lag_ns) const { return lag_ns - std::min(floor_ns_, lag_ns); }
+  [[nodiscard]] bool is_trying() const { return is_limiting() && hop_.is_tried(); }
+  // How often it wants a sample.
+  [[nodiscard]] Nanos sample_gap_ns() const;
 
  private:
+  // What has been learnt of a hop that is slower than the configured rate.
+  struct Hop {
+    double rate = 0;                       // At which its queue was served. 0: none was, lately.
+    double burst_bytes = kWireBurstBytes;  // What it absorbs with no queue.
+    Nanos hold_ns = 0;
+    Nanos last_hold_ns = 0;   // A rate that was long held is not soon forgotten.
+    Nanos calm_ns = 0;        // Time with traffic since that queue.
+    double excess_bytes = 0;  // What a try has got through beyond that rate.
+    Nanos age_ns = 0;         // Time with traffic since it was found.
+
+    [[nodiscard]] bool is_tried() const { return rate > 0 && calm_ns >= hold_ns; }
+  };
+  // From when a queue is believed until the last sample that was already on its way.
+  struct Queue {
+    Nanos believed_at = 0;
+    Hop before;
+  };
+
+  void learn_noise(const PathSample& sample);
+  void pass_time(const PathSample& sample);
+  void judge(Nanos now);  // The last sample of late_.
+  [[nodiscard]] bool is_queue();
+  void measure_queue(double sent_bytes, Nanos now);
+  [[nodiscard]] Nanos refill_ns(double rate) const;
+  [[nodiscard]] Hop revised(Hop hop, double served) const;
+  [[nodiscard]] double limit_of(const Hop& hop) const;
+  [[nodiscard]] Nanos first_hold_ns() const;
+  [[nodiscard]] Nanos hold_after_try_ns() const;
+  [[nodiscard]] bool is_limiting() const { return limit_ < ceiling_; }
+  // It sends much faster than a hop that was lately there, and may well come back.
+  [[nodiscard]] bool is_wary() const;
+  [[nodiscard]] bool is_narrow(double rate) const {
+    return 2 * rate * round_trip_ns_ < kWireBlockBytes;
+  }
+
   double ceiling_;
   double limit_;
+  Nanos paused_until_ = 0;
+  Nanos pause_ends_by_ = 0;
+
   PathSample last_;
   double samples_ = 0;
-  double spread_ns_ = 0;
+  double spread_ns_ = 0;  // The mean change in lag from one sample to the next.
+  double usual_lag_ns_ = 0;
   double round_trip_ns_ = 0;
-  Nanos round_from_ = 0;
-  Nanos least_lag_ns_ = kNever;  // In this round.
+  Nanos floor_ns_ = 0;       // Lag that is taken for others' queue, or a longer route.
+  bool has_paused_ = false;  // Since the last prompt sample.
+  Nanos witnessed_ns_ = 0;
+  Nanos peak_ns_ = 0;             // Of lag, since the last prompt sample.
+  double stall_ns_ = 0;           // The highest peak that lately cleared with no pause.
+  std::vector<PathSample> late_;  // The newest of an unbroken run.
+
+  Hop hop_;
+  Hop former_;  // The last that a try confirmed. Its `calm_ns` is the time with traffic since.
+  Queue queue_;
 };
 
 }  // namespace ff

@@ -20,9 +20,6 @@ namespace {
 constexpr std::uint32_t kSharedTurnBytes = 16 * kWireBlockBytes;
 constexpr std::uint32_t kLoneTurnBytes = 32 * kWireBlockBytes;
 
-// A node has credit for this many round trips of its link, as in Homa.
-constexpr double kOvercommitment = 4;
-
 // Whether more than one job, or tenant, has lately wanted the link.
 class Company {
  public:
@@ -72,7 +69,7 @@ class FairAdmission final : public Admission {
     end_pauses();
     if (batch_due() > now_) return std::nullopt;
     if (const auto turn = next_in(TrafficClass::kBatch)) return turn;
-    return pacer_.bulk_room() > 0 && has_credit() ? next_in(TrafficClass::kPrefetch) : std::nullopt;
+    return pacer_.bulk_room() > 0 ? next_in(TrafficClass::kPrefetch) : std::nullopt;
   }
 
   void asked(const Turn& turn, std::uint32_t bytes, Nanos now) override {
@@ -84,7 +81,6 @@ class FairAdmission final : public Admission {
     FF_ASSERT(asker.place == Place::kInTurn);
     asker.place = Place::kNowhere;
     asker.has_more |= bytes >= turn.bytes;
-    if (turn.traffic == TrafficClass::kPrefetch) granted_bytes_ += bytes;
     if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
     jobs_asking_.note(job->program, now_);
     if (turn.traffic == TrafficClass::kBatch) tenants_.note(job->flow, now_);
@@ -108,10 +104,10 @@ class FairAdmission final : public Admission {
     }
     if (!answer.dropped) {
       arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_, now);
+      allowances_.add(answer, pacer_.control().bytes_per_ns(), now_);
     }
     Job* job = answer.traffic == TrafficClass::kPrefetch ? find(answer.job) : nullptr;
     if (job == nullptr) return;
-    granted_bytes_ -= answer.bytes;
     if (!answer.dropped) {
       job->window.arrived(answer, now);
     } else if (const Nanos mean_ns = job->window.dropped(answer, now); mean_ns > 0) {
@@ -125,7 +121,7 @@ class FairAdmission final : public Admission {
       return !lines_[index_of(traffic)].order.empty();
     };
     if (waits(TrafficClass::kBatch)) return batch_due();
-    return std::min(waits(TrafficClass::kPrefetch) && has_credit() ? pacer_.bulk_due() : kNever,
+    return std::min(waits(TrafficClass::kPrefetch) ? pacer_.bulk_due() : kNever,
                     pauses_.empty() ? kNever : pauses_.begin()->first);
   }
 
@@ -193,12 +189,6 @@ class FairAdmission final : public Admission {
   // prefetches are no company: they must not make a batch slower than it is without them.
   [[nodiscard]] Nanos batch_due() const {
     return tenants_.is_shared(now_) ? pacer_.wire_due() : now_;
-  }
-
-  [[nodiscard]] bool has_credit() const {
-    const RateControl& control = pacer_.control();
-    const auto trip_ns = static_cast<double>(control.round_trip_ns() + control.tolerance_ns());
-    return granted_bytes_ < kOvercommitment * trip_ns * control.bytes_per_ns();
   }
 
   // No server knows of a slow hop before this node.
@@ -271,7 +261,6 @@ class FairAdmission final : public Admission {
     }
   }
 
-  double granted_bytes_ = 0;
   Shares shares_;
   Pacer pacer_;
   Arrivals arrivals_;
