@@ -21,6 +21,11 @@ class IdlePath {
     least_ns_ = std::min(least_ns_, delay_ns);
     return delay_ns - std::min(least_ns_, least_before_ns_);
   }
+  // The idle path is known to take at least so long.
+  void raise_to(Nanos delay_ns) {
+    least_ns_ = std::max(least_ns_, delay_ns);
+    least_before_ns_ = std::max(least_before_ns_, delay_ns);
+  }
 
  private:
   Nanos least_ns_ = kNever;

@@ -64,7 +64,8 @@ void Pacer::advance(Nanos now, double other_bytes) {
 // also passes for noise. So there the bucket is a part of the noise, unless that is very brief.
 void Pacer::set_depth(bool is_limited) {
   const Nanos trip_ns = std::max(control_.round_trip_ns() / (is_limited ? 1 : 2), kLeastDepthNs);
-  const auto [less_ns, more_ns] = std::minmax({trip_ns, control_.tolerance_ns()});
+  const Nanos noise_ns = std::max(control_.tolerance_ns(), unevenness_ns_);
+  const auto [less_ns, more_ns] = std::minmax({trip_ns, noise_ns});
   const Nanos depth_ns = is_limited ? std::max(less_ns / 3, std::min(less_ns, kBriefNs)) : more_ns;
   const double depth = std::max(static_cast<double>(depth_ns) * control_.bytes_per_ns(), kBlock);
   path_batch_ = std::min<double>(whole_blocks(depth / (is_limited ? 2 : 1)), kBatchBytes);

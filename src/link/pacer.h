@@ -32,6 +32,8 @@ class Pacer {
     window_bytes_ = bytes;
     is_owed_ &= !is_window_full();
   }
+  // How late the threads at the path's ends often come. A burst as short as that is lost in it.
+  void set_unevenness(Nanos unevenness_ns) { unevenness_ns_ = unevenness_ns; }
   [[nodiscard]] bool is_window_full() const { return window_bytes_ <= 0; }
 
   // In bytes, which the last item may overdraw. Bulk room is 0 until it is enough for a batch.
@@ -73,6 +75,7 @@ class Pacer {
   double path_level_ = 0;
   double path_depth_ = 0;
   double path_batch_ = 0;
+  Nanos unevenness_ns_ = 0;
   double window_bytes_ = std::numeric_limits<double>::infinity();
   Nanos crawl_at_ = 0;    // From then on, one item may go whatever the path's bucket holds.
   bool is_owed_ = false;  // Bulk traffic took all its room, and so probably waits for more.

@@ -16,8 +16,8 @@ constexpr Nanos kLongestSampleNs = 10 * kMillisecond;  // A longer gap between t
 constexpr Nanos kCalmGapNs = 250 * kMicrosecond;
 constexpr Nanos kHiccupNs = kMillisecond;  // A thread's.
 
-// A queue is believed from this many late samples if it grows, or one fewer in a try, and from the
-// most if it stands. One at a new rate must also be twice as long, and show on the demand lane.
+// A queue is believed from this many late samples if it grows, and from the most if it stands.
+// One at a new rate must also be twice as long, and show on the demand lane.
 constexpr std::size_t kLateSamples = 4;
 constexpr std::size_t kMostLateSamples = 12;
 constexpr Nanos kLeastQueueNs = 18 * kMicrosecond;
@@ -44,6 +44,7 @@ constexpr Nanos kLaterHold = 1600;
 // Each try makes reads late, and a hop that has lasted will probably last.
 constexpr Nanos kHoldsPerAge = 8;
 constexpr double kUsualHoldNs = 800 * kMillisecond;
+constexpr double kNarrowHoldNs = 1100 * kMillisecond;  // There a try makes reads late for longest.
 constexpr double kLongestHoldNs = 3 * kSecond;
 constexpr Nanos kHoldsToForget = 8;
 constexpr Nanos kWaryNs = 10 * kSecond;
@@ -174,14 +175,21 @@ void RateControl::judge(Nanos now) {
   queue_ = {now, hop_};
 }
 
+Nanos RateControl::long_lag_ns() const { return std::max(2 * tolerance_ns(), kLeastNewQueueNs); }
+
+// A try expects its queue. On a narrow path each further sample adds a whole block to it.
+std::size_t RateControl::least_late_samples() const {
+  if (!hop_.is_tried()) return kLateSamples;
+  return kLateSamples - (is_limiting() && is_narrow(hop_.rate) ? 2 : 1);
+}
+
 bool RateControl::is_queue() {
-  if (late_.size() < kLateSamples - (hop_.is_tried() ? 1 : 0)) return false;
-  const Nanos long_ns = std::max(2 * tolerance_ns(), kLeastNewQueueNs);
-  const auto is_short = [&](const PathSample& each) { return own_part(each.lag_ns) <= long_ns; };
+  if (late_.size() < least_late_samples()) return false;
+  const auto is_short = [&](const PathSample& each) { return !is_long(each.lag_ns); };
   const std::span long_run(std::find_if(late_.rbegin(), late_.rend(), is_short).base(),
                            late_.end());
-  const bool is_long = long_run.size() >= kLateSamples && 2 * witnessed_ns_ > long_ns;
-  const std::span run = is_long ? long_run : std::span(late_);
+  const bool is_witnessed = long_run.size() >= kLateSamples && 2 * witnessed_ns_ > long_lag_ns();
+  const std::span run = is_witnessed ? long_run : std::span(late_);
   const Train train(run);
   const double served = train.served();
   if (train.is_clearing() || served > kAlike * limit_) {
@@ -192,7 +200,7 @@ bool RateControl::is_queue() {
   const bool has_stood = run.size() == kMostLateSamples;
   const bool holds_own_bytes = served * static_cast<double>(train.to.lag_ns) >= 2 * kWireBlockBytes;
   const bool is_back = is_wary() && are_alike(served, former_.rate);
-  const bool is_new = (is_long || is_back) && holds_own_bytes && (has_grown || has_stood);
+  const bool is_new = (is_witnessed || is_back) && holds_own_bytes && (has_grown || has_stood);
   const bool is_expected = hop_.rate > 0 && ((has_grown && hop_.is_tried()) || has_stood) &&
                            served * kAlike > hop_.rate &&
                            (is_limiting() || are_alike(ceiling_, hop_.rate));
@@ -292,8 +300,9 @@ Nanos RateControl::hold_after_try_ns() const {
       kLaterHold * (queue_ns + round_trip_ns_ / 8) * std::max(1.0, queue_ns / (round_trip_ns_ + 1));
   const double usual_ns = std::max({stall_ns_, 3 * stall_ns_ - 2 * queue_ns, round_trip_ns_ / 2});
   const double over_ns = static_cast<double>(own_part(Train(late_).to.lag_ns)) - usual_ns;
-  return static_cast<Nanos>(std::max(std::min(hold_ns, kUsualHoldNs),
-                                     std::min(2 * kLaterHold * over_ns, kLongestHoldNs)));
+  const double most_ns = is_narrow(hop_.rate) ? kNarrowHoldNs : kUsualHoldNs;
+  return static_cast<Nanos>(
+      std::max(std::min(hold_ns, most_ns), std::min(2 * kLaterHold * over_ns, kLongestHoldNs)));
 }
 
 // A try is as steep as the round trip allows, since its queue grows until that is seen. It speeds

@@ -51,12 +51,10 @@ TEST(Dips, AfterTheFirstAreNotTriedUntilTheyHaveLastedAsLong) {
 }
 
 TEST(Dips, OnANarrowPathKeepP99AtTwelveOtherSeeds) {
-  expect_known_issue([] {
-    for (std::uint64_t seed = 2; seed < 14; ++seed) {
-      for (const double burst_bytes : {Trial().burst_bytes, 0.0})
-        EXPECT_LE(judge({kPaths.back(), Hop::kDrops, burst_bytes, seed}).p99_ratio, 1.5) << seed;
-    }
-  });
+  for (std::uint64_t seed = 2; seed < 14; ++seed) {
+    for (const double burst_bytes : {Trial().burst_bytes, 0.0})
+      EXPECT_LE(judge({kPaths.back(), Hop::kDrops, burst_bytes, seed}).p99_ratio, 1.5) << seed;
+  }
 }
 
 TEST(Dips, LeaveBatchesAQuarterOfTheConfiguredRateWhateverLimitRemains) {

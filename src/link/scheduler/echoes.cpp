@@ -13,6 +13,7 @@ constexpr Nanos kWitnessGapNs = 3 * kMillisecond;
 constexpr double kClearPathBytes = kWireBurstBytes / 2.0;
 constexpr double kClearWitnessBytes = 8 * kClearPathBytes;
 constexpr Nanos kLongPathNs = kMillisecond;
+constexpr Nanos kPromptLifeNs = 100 * kMillisecond;  // A peer that was prompt before may be dead.
 constexpr Nanos kSmoothing = 8;
 
 }  // namespace
@@ -73,16 +74,17 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   // round trip does not, and bounds it.
   const auto [both_ways_ns, way_out_ns] = lags(0);
   const Nanos lag_ns = std::min(both_ways_ns, way_out_ns);
-  if (lag_ns <= control.tolerance_ns() && sent.bulk_bytes >= acknowledged_bytes_ &&
-      prompt_[0] != link)
-    prompt_ = {link, prompt_[0]};
-  if (lag_ns > 2 * control.tolerance_ns() && link == prompt_[0] && prompt_[1] != kNoLink)
-    std::swap(prompt_[0], prompt_[1]);
+  peer->second.way_out.raise_to(out_ns - lag_ns);
+  rank(sent, lag_ns, control.tolerance_ns(), now);
   if (sent.lane == Lane::kDemand) return control.witness(lag_ns);
   control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns}, pacer.all_bytes(), now);
   if (sent.bulk_bytes < acknowledged_bytes_) return;
   acknowledged_bytes_ = sent.bulk_bytes;
   unqueued_ns_ += (round_trip_ns - control.own_part(lag_ns) - unqueued_ns_) / kSmoothing;
+  pacer.set_unevenness(
+      std::min(2 * (unqueued_ns_ - control.round_trip_ns()), control.round_trip_ns()));
+  // A queue sets no limit until it shows on the demand lane too, and grows until then.
+  if (control.is_long(lag_ns) && !control.is_long(last_lag_ns_)) next_witness_at_ = now;
   // Opened by each answer, a full window keeps a queue standing until that is believed. A stall's
   // lag falls, and a short path's window holds too few echoes to show a rate.
   const Nanos tolerance_ns = control.tolerance_ns();
@@ -92,6 +94,21 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
                  lag_ns > last_lag_ns_ - tolerance_ns / 2;
   last_lag_ns_ = lag_ns;
   set_window(pacer);
+}
+
+// A witness may go on another connection than the bulk traffic, so it can't vouch for one.
+void Echoes::rank(const Sent& sent, Nanos lag_ns, Nanos tolerance_ns, Nanos now) {
+  if (lag_ns <= tolerance_ns) {
+    peers_[sent.link].prompt_at = now;
+    const bool is_newest = sent.lane == Lane::kBulk && sent.bulk_bytes >= acknowledged_bytes_;
+    if (is_newest && prompt_[0] != sent.link) prompt_ = {sent.link, prompt_[0]};
+  }
+  if (const auto second = peers_.find(prompt_[1]);
+      second == peers_.end() || now - second->second.prompt_at > kPromptLifeNs) {
+    prompt_[1] = kNoLink;
+  } else if (lag_ns > 2 * tolerance_ns && sent.link == prompt_[0]) {
+    std::swap(prompt_[0], prompt_[1]);
+  }
 }
 
 Nanos Echoes::overdue_ns(const Pacer& pacer) const {

@@ -38,8 +38,10 @@ class Echoes {
   struct Peer {
     IdlePath way_out;
     IdlePath round_trip;
+    Nanos prompt_at = 0;  // When it last answered with no lag.
   };
 
+  void rank(const Sent& sent, Nanos lag_ns, Nanos tolerance_ns, Nanos now);
   // By how much sending time the unacknowledged bytes exceed what a clear path holds.
   [[nodiscard]] Nanos overdue_ns(const Pacer& pacer) const;
   void set_window(Pacer& pacer) const;

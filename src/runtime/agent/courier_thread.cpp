@@ -243,11 +243,11 @@ void CourierThread::deliver(Line& line) {
   const Nanos now = clock_now();
   while (const auto arrival = line.take(now)) {
     if (line.has_ended) return;
-    const auto& [message, path_lag_ns] = *arrival;
+    const auto& [message, socket_lag_ns, path_lag_ns] = *arrival;
     if (const auto* fragment = std::get_if<Fragment>(&message)) {
       courier_.on_landed(line.link, *fragment, now, path_lag_ns);
       window_.note_work(worked_at_ = now);
-    } else if (const auto answer = answer_to_echo(message, now)) {
+    } else if (const auto answer = answer_to_echo(message, now - socket_lag_ns)) {
       send(line.link, *answer);
     } else {
       courier_.on_message(line.link, message, now);

@@ -115,7 +115,9 @@ std::optional<Line::Arrival> Line::take(Nanos now) {
   --ready_;
   auto [message, sent_us, unseen_ns] = std::move(messages_.front());
   messages_.pop_front();
-  return Arrival{std::move(message), std::max<Nanos>(transit_.lag_of(sent_us, now) - unseen_ns, 0)};
+  const Nanos lag_ns = transit_.lag_of(sent_us, now);
+  const Nanos socket_lag_ns = std::min(lag_ns, unseen_ns);
+  return Arrival{std::move(message), socket_lag_ns, lag_ns - socket_lag_ns};
 }
 
 }  // namespace ff

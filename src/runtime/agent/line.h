@@ -24,7 +24,9 @@ class Line final : public net::Connection {
   void release(std::size_t messages) { ready_ += messages; }
   struct Arrival {
     Message message;  // A fragment has no data.
-    // How much longer it took than on an idle path, less all that it may have lain in the socket.
+    // It took longer than on an idle path by these two: all that it may have lain in the socket,
+    // and the rest.
+    Nanos socket_lag_ns = 0;
     Nanos path_lag_ns = 0;
   };
   // The next that has crossed the wire.
