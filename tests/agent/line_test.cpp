@@ -95,7 +95,7 @@ TEST_F(LineTest, BlamesThePathForNoTimeInWhichItsThreadDidNotLook) {
     stamp_times(echo, sent_at, 0);
     EXPECT_EQ(send(server_.get(), echo.data(), echo.size(), 0), echo.size());
     EXPECT_EQ(line_.receive(scratch_, looked_at), Line::Received::kAll);
-    return line_.take(now).value_or(Line::Arrival{.path_lag_ns = -1}).path_lag_ns;
+    return line_.take(now).value_or(Line::Arrival{.lag = {-1, -1}}).lag.path_ns;
   };
   constexpr Nanos kLongNs = 1000 * kSecond;
   const Nanos start = clock_now();

@@ -165,7 +165,7 @@ bool CourierThread::poll(Nanos now) {
   if (has_unread_ || courier_.has_flights()) {
     has_unread_ = look();
   } else {
-    looked_at_ = now;
+    last_look_.set(now);
   }
   do_due_work();
   return worked_at_ >= now;
@@ -204,7 +204,7 @@ bool CourierThread::look() {
   const Nanos now = clock_now();
   const auto events = poller_.wait(0);
   handle(events);
-  looked_at_ = now;
+  last_look_.set(now);
   return !events.empty();
 }
 
@@ -230,7 +230,7 @@ void CourierThread::receive(Line& line) {
   for (int left = kReceivesPerTurn;
        left > 0 && received == Line::Received::kSome && !line.has_ended; --left) {
     try {
-      received = line.receive(scratch_.bytes(), looked_at_);
+      received = line.receive(scratch_.bytes(), last_look_.at());
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) spdlog::warn("closing a line: {}", error.what());
       return courier_.on_closed(line.link, clock_now());
@@ -243,11 +243,11 @@ void CourierThread::deliver(Line& line) {
   const Nanos now = clock_now();
   while (const auto arrival = line.take(now)) {
     if (line.has_ended) return;
-    const auto& [message, socket_lag_ns, path_lag_ns] = *arrival;
+    const auto& [message, lag] = *arrival;
     if (const auto* fragment = std::get_if<Fragment>(&message)) {
-      courier_.on_landed(line.link, *fragment, now, path_lag_ns);
+      courier_.on_landed(line.link, *fragment, now, lag.path_ns);
       window_.note_work(worked_at_ = now);
-    } else if (const auto answer = answer_to_echo(message, now - socket_lag_ns)) {
+    } else if (const auto answer = answer_to_echo(message, now - lag.socket_ns)) {
       send(line.link, *answer);
     } else {
       courier_.on_message(line.link, message, now);
@@ -293,7 +293,7 @@ void CourierThread::spin(Nanos now) {
 
 Nanos CourierThread::before_sleep(Nanos now) {
   is_asleep_ = true;
-  asleep_since_ = clock_now();
+  last_look_.before_sleep();
   Nanos until = courier_.rest(now);
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
     until = std::min(until, due - timer_margin_ns(now));
@@ -303,7 +303,7 @@ Nanos CourierThread::before_sleep(Nanos now) {
 
 void CourierThread::after_sleep() {
   is_asleep_ = false;
-  looked_at_ += clock_now() - asleep_since_;
+  last_look_.after_sleep();
 }
 
 void CourierThread::sleep(Nanos now) {
@@ -315,7 +315,7 @@ void CourierThread::sleep(Nanos now) {
   after_sleep();
   const Nanos woken_at = clock_now();
   handle(events);
-  looked_at_ = woken_at;
+  last_look_.set(woken_at);
 }
 
 }  // namespace ff

@@ -84,9 +84,7 @@ class CourierThread final : private CourierHost, private WorkSource {
   net::DelayLine delay_line_;
   net::PollWindow window_;
   Nanos worked_at_ = 0;
-  // When it last polled. Whatever comes wakes it, so this moves on by the time that it sleeps.
-  Nanos looked_at_ = 0;
-  Nanos asleep_since_ = 0;
+  net::LastLook last_look_;
   bool has_unread_ = false;  // Only a guest's: its poller may have events.
   Crowding crowding_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;

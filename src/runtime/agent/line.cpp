@@ -38,7 +38,7 @@ FragmentRoom Line::rest_of_room(Nanos now) {
 }
 
 Line::Received Line::receive(std::span<std::byte> scratch, Nanos looked_at) {
-  if (std::exchange(is_drained_, true)) empty_at_ = looked_at;
+  lag.note_readable(looked_at);
   absl::InlinedVector<iovec, kMostFragmentBytes / kBlockBytes + 1> parts;
   std::size_t in_place = 0;
   if (missing_bytes_ != 0) {
@@ -55,6 +55,8 @@ Line::Received Line::receive(std::span<std::byte> scratch, Nanos looked_at) {
   msghdr request{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const ssize_t result = in_place == 0 ? recv(socket.get(), &scratch[kept], beyond, 0)
                                        : recvmsg(socket.get(), &request, 0);
+  const bool is_drained = std::cmp_less(result, in_place + beyond);
+  if (is_drained) lag.note_drained();
   if (result < 0 && errno == EAGAIN) return Received::kNothing;
   if (result <= 0) fail(FF_UNAVAILABLE, "the server hung up");
 
@@ -68,8 +70,7 @@ Line::Received Line::receive(std::span<std::byte> scratch, Nanos looked_at) {
     rest = missing_bytes_ != 0 ? take_data(rest, now) : take_head(rest, now);
   }
   partial_head_.assign(rest.begin(), rest.end());
-  is_drained_ = count != in_place + beyond;
-  return is_drained_ ? Received::kAll : Received::kSome;
+  return is_drained ? Received::kAll : Received::kSome;
 }
 
 Bytes Line::take_head(Bytes bytes, Nanos now) {
@@ -106,18 +107,16 @@ void Line::note_landed(std::size_t bytes, Nanos now) {
 }
 
 void Line::finish(Message message, Nanos now) {
-  messages_.push_back({std::move(message), header_.sent_us, now - empty_at_});
+  messages_.emplace_back(std::move(message), lag.receipt(header_.sent_us, now));
   if (!delay_line_.hold(*this, header_, now)) ++ready_;
 }
 
 std::optional<Line::Arrival> Line::take(Nanos now) {
   if (ready_ == 0) return std::nullopt;
   --ready_;
-  auto [message, sent_us, unseen_ns] = std::move(messages_.front());
+  auto [message, receipt] = std::move(messages_.front());
   messages_.pop_front();
-  const Nanos lag_ns = transit_.lag_of(sent_us, now);
-  const Nanos socket_lag_ns = std::min(lag_ns, unseen_ns);
-  return Arrival{std::move(message), socket_lag_ns, lag_ns - socket_lag_ns};
+  return Arrival{std::move(message), lag.divide(receipt, now)};
 }
 
 }  // namespace ff

@@ -24,10 +24,7 @@ class Line final : public net::Connection {
   void release(std::size_t messages) { ready_ += messages; }
   struct Arrival {
     Message message;  // A fragment has no data.
-    // It took longer than on an idle path by these two: all that it may have lain in the socket,
-    // and the rest.
-    Nanos socket_lag_ns = 0;
-    Nanos path_lag_ns = 0;
+    net::SocketLag::Parts lag;
   };
   // The next that has crossed the wire.
   std::optional<Arrival> take(Nanos now);
@@ -36,12 +33,6 @@ class Line final : public net::Connection {
 
  private:
   static constexpr std::size_t kLongestHead = 128;
-
-  struct Whole {
-    Message message;
-    std::uint32_t sent_us = 0;
-    Nanos unseen_ns = 0;
-  };
 
   FragmentRoom rest_of_room(Nanos now);
   Bytes take_head(Bytes bytes, Nanos now);
@@ -56,11 +47,8 @@ class Line final : public net::Connection {
   Fragment fragment_;  // The latest.
   std::size_t missing_bytes_ = 0;
   bool has_asked_for_room_ = false;
-  std::deque<Whole> messages_;
+  std::deque<std::pair<Message, net::SocketLag::Receipt>> messages_;
   std::size_t ready_ = 0;
-  bool is_drained_ = true;
-  Nanos empty_at_ = 0;  // What the socket holds has come since then.
-  IdleTransit transit_;
 };
 
 }  // namespace ff

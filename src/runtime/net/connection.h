@@ -1,10 +1,12 @@
 #pragma once
 
-#include "link/idle_path.h"
+#include <deque>
+
 #include "protocol/machine.h"
 #include "runtime/net/inbox.h"
 #include "runtime/net/outbox.h"
 #include "runtime/net/poller.h"
+#include "runtime/net/socket_lag.h"
 
 namespace ff::net {
 
@@ -48,7 +50,9 @@ struct Connection : std::enable_shared_from_this<Connection> {
   bool has_ended = false;
   std::size_t held_frames = 0;
   Nanos last_arrival = 0;
-  IdleTransit idle_transit;
+  IdleTransit idle_transit;  // Without the emulated wire.
+  SocketLag lag;
+  std::deque<SocketLag::Receipt> echoes;  // Those in the inbox.
 };
 
 using ConnectionPtr = std::shared_ptr<Connection>;
