@@ -59,7 +59,8 @@ void Switchboard::deliver(Connection& connection, const Message& message) {
   if (is_hanging_up()) return lose(connection.link);
   errands_.moved_data |= !is_upkeep(message);
   connector_.log().on_received(connection.link, message, now_);
-  if (const auto answer = answer_to_echo(message, now_)) {
+  if (auto answer = answer_to_echo(message, now_)) {
+    answer->answered_us = std::get<Echo>(message).answered_us;  // Its worker has stamped that.
     push(connection, *answer, Custody::kCopied);
     // It says when its question came, and a send would hold up the data behind that.
     return connection.lane == Lane::kBulk

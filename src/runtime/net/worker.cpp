@@ -8,6 +8,7 @@
 #include "base/own_core.h"
 #include "base/parallel.h"
 #include "base/precedence.h"
+#include "link/echo.h"
 #include "runtime/net/memory_reserve.h"
 #include "runtime/net/socket.h"
 
@@ -32,6 +33,14 @@ bool is_part_of_a_write(const Message& message) {
   return std::holds_alternative<Write>(message) ||
          std::holds_alternative<ReplicatePatches>(message) ||
          std::holds_alternative<Replicated>(message);
+}
+
+// Neither the wait for this thread nor that for the lock is the path's.
+void stamp_arrival(Echo& echo, Connection& connection) {
+  const Nanos now = clock_now();
+  const Nanos socket_ns = connection.lag.divide(connection.echoes.front(), now).socket_ns;
+  connection.echoes.pop_front();
+  if (!echo.is_answer) echo.answered_us = echo_stamp_us(now - socket_ns);
 }
 
 }  // namespace
@@ -146,7 +155,10 @@ void Worker::run() {
       poll(now);
     } else {
       flush_idly(true, now);
-      handle(sleep(now));
+      const auto events = sleep(now);
+      now = clock_now();
+      handle(events);
+      last_look_.set(now);
     }
     if (!ended_.empty()) forget_ended();
   }
@@ -178,6 +190,7 @@ void Worker::poll(Nanos now) {
                          (stands_ground_ && !window_.is_fresh(now));
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
+  last_look_.set(now);
   crowding_.note_step(now, clock_now());
 }
 
@@ -235,6 +248,7 @@ void Worker::handle(std::span<const epoll_event> events) {
 }
 
 void Worker::receive(Connection& connection, bool more_follow) {
+  connection.lag.note_readable(last_look_.at());
   // The kernel would put this thread to sleep until that write ends. The next poll comes back.
   if (options_.spin && connection.outbox.is_writing() && !crowding_.is_crowded(clock_now())) return;
   Inbox& inbox = connection.inbox;
@@ -245,12 +259,16 @@ void Worker::receive(Connection& connection, bool more_follow) {
       return inbox.room();
     }();
     const ssize_t bytes = recv(connection.socket.get(), room.data(), room.size(), 0);
+    if (std::cmp_less(bytes, room.size())) connection.lag.note_drained();
     if (bytes < 0 && errno == EAGAIN) return inbox.trim();
     if (bytes <= 0) return end(connection);
     inbox.received(bytes);
     if (static_cast<std::size_t>(bytes) == room.size()) drained_at_ = 0;
     const Nanos now = clock_now();
     while (const auto header = inbox.scan()) {
+      if (header->type == Message(Echo{}).index()) {
+        connection.echoes.push_back(connection.lag.receipt(header->sent_us, now));
+      }
       if (!delay_line_.hold(connection, *header, now)) ++ready;
     }
   } catch (const std::exception& error) {
@@ -277,6 +295,7 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     try {
       for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
         messages_.push_back(decode(connection.inbox.take()));
+        if (auto* echo = std::get_if<Echo>(&messages_.back())) stamp_arrival(*echo, connection);
       }
     } catch (const Error& error) {
       messages_.clear();
@@ -400,7 +419,9 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   until = std::max(dozes ? std::min(until, look_at) : until, now);
   asleep_until_ = until;
   const Nanos timeout_ns = until == kNever ? kNever : until - now;
+  last_look_.before_sleep();
   const auto events = dozes ? poller_.doze(timeout_ns) : poller_.wait(timeout_ns);
+  last_look_.after_sleep();
   if (may_doze_ && events.size() < Poller::kMostEvents) drained_at_ = clock_now();
   asleep_until_ = kAwake;
   for (WorkSource* source : sources_) source->after_sleep();
