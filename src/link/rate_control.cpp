@@ -175,8 +175,6 @@ void RateControl::judge(Nanos now) {
   queue_ = {now, hop_};
 }
 
-Nanos RateControl::long_lag_ns() const { return std::max(2 * tolerance_ns(), kLeastNewQueueNs); }
-
 // A try expects its queue. On a narrow path each further sample adds a whole block to it.
 std::size_t RateControl::least_late_samples() const {
   if (!hop_.is_tried()) return kLateSamples;
@@ -185,11 +183,12 @@ std::size_t RateControl::least_late_samples() const {
 
 bool RateControl::is_queue() {
   if (late_.size() < least_late_samples()) return false;
-  const auto is_short = [&](const PathSample& each) { return !is_long(each.lag_ns); };
+  const Nanos long_ns = std::max(2 * tolerance_ns(), kLeastNewQueueNs);
+  const auto is_short = [&](const PathSample& each) { return own_part(each.lag_ns) <= long_ns; };
   const std::span long_run(std::find_if(late_.rbegin(), late_.rend(), is_short).base(),
                            late_.end());
-  const bool is_witnessed = long_run.size() >= kLateSamples && 2 * witnessed_ns_ > long_lag_ns();
-  const std::span run = is_witnessed ? long_run : std::span(late_);
+  const bool is_long = long_run.size() >= kLateSamples && 2 * witnessed_ns_ > long_ns;
+  const std::span run = is_long ? long_run : std::span(late_);
   const Train train(run);
   const double served = train.served();
   if (train.is_clearing() || served > kAlike * limit_) {
@@ -200,7 +199,7 @@ bool RateControl::is_queue() {
   const bool has_stood = run.size() == kMostLateSamples;
   const bool holds_own_bytes = served * static_cast<double>(train.to.lag_ns) >= 2 * kWireBlockBytes;
   const bool is_back = is_wary() && are_alike(served, former_.rate);
-  const bool is_new = (is_witnessed || is_back) && holds_own_bytes && (has_grown || has_stood);
+  const bool is_new = (is_long || is_back) && holds_own_bytes && (has_grown || has_stood);
   const bool is_expected = hop_.rate > 0 && ((has_grown && hop_.is_tried()) || has_stood) &&
                            served * kAlike > hop_.rate &&
                            (is_limiting() || are_alike(ceiling_, hop_.rate));

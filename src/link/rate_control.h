@@ -48,8 +48,6 @@ class RateControl {
   [[nodiscard]] Nanos slack_ns() const;
   // Of a lag, what is not known to come from others' queue or a longer route.
   [[nodiscard]] Nanos own_part(Nanos lag_ns) const { return lag_ns - std::min(floor_ns_, lag_ns); }
-  // Whether a queue with this lag could set a new limit.
-  [[nodiscard]] bool is_long(Nanos lag_ns) const { return own_part(lag_ns) > long_lag_ns(); }
   [[nodiscard]] bool is_trying() const { return is_limiting() && hop_.is_tried(); }
   // How often it wants a sample.
   [[nodiscard]] Nanos sample_gap_ns() const;
@@ -81,7 +79,6 @@ class RateControl {
   [[nodiscard]] Nanos refill_ns(double rate) const;
   [[nodiscard]] Hop revised(Hop hop, double served) const;
   [[nodiscard]] double limit_of(const Hop& hop) const;
-  [[nodiscard]] Nanos long_lag_ns() const;
   [[nodiscard]] std::size_t least_late_samples() const;
   [[nodiscard]] Nanos first_hold_ns() const;
   [[nodiscard]] Nanos hold_after_try_ns() const;

@@ -77,13 +77,19 @@ TEST(Dips, LeaveTheLinkFullOnceTheyAreOver) {
   for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
 }
 
-TEST(Dips, SoDoThoseOnANoisyPath) {
+void expect_noisy_dips_to_leave_the_link_full(std::uint64_t seed) {
   Path path = kPath;
   path.jitter_ns = 40 * kMicrosecond;
-  RivalRig rig(path);
+  RivalRig rig(path, true, seed);
   rig.run_for(kGapNs);
-  expect_known_issue([&] {
-    for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8);
+  for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8) << seed;
+}
+
+TEST(Dips, SoDoThoseOnANoisyPath) { expect_noisy_dips_to_leave_the_link_full(1); }
+
+TEST(Dips, SoDoThoseOnANoisyPathAtFourOtherSeeds) {
+  expect_known_issue([] {
+    for (std::uint64_t seed = 2; seed < 6; ++seed) expect_noisy_dips_to_leave_the_link_full(seed);
   });
 }
 

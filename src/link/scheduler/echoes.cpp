@@ -83,8 +83,6 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   unqueued_ns_ += (round_trip_ns - control.own_part(lag_ns) - unqueued_ns_) / kSmoothing;
   pacer.set_unevenness(
       std::min(2 * (unqueued_ns_ - control.round_trip_ns()), control.round_trip_ns()));
-  // A queue sets no limit until it shows on the demand lane too, and grows until then.
-  if (control.is_long(lag_ns) && !control.is_long(last_lag_ns_)) next_witness_at_ = now;
   // Opened by each answer, a full window keeps a queue standing until that is believed. A stall's
   // lag falls, and a short path's window holds too few echoes to show a rate.
   const Nanos tolerance_ns = control.tolerance_ns();
