@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs cases of `fairfetch drill` in turn, and prints one line for each run. Exits 0 if all held."""
+"""Runs cases of `fairfetch drill` in turn, and prints a line for each run. Exits 0 if all held."""
 import argparse
 import json
 import multiprocessing
@@ -12,12 +12,12 @@ import tempfile
 import time
 from pathlib import Path
 
-CASES = ["flood:plain", "flood:split", "flood:reconnect", "flood:demand", "share:2", "share:30", "share:900",
-         "shrink:throttle", "shrink:kill", "path:healthy", "path:slow", "path:drops",
-         "incast:one-server", "incast:one-node"]
-FIGURES = {"Gb/s": "link_gbps", "p99": "p99_ratio", "control": "control_p99_ratio", "share": "share_error",
-           "link": "link_utilization", "withheld": "cores_withheld"}
-# The end of a reader's row: p99 off and on, ratio, control, p99.9 off and on, and the longest read.
+CASES = ["flood:plain", "flood:split", "flood:reconnect", "flood:demand",
+         "share:2", "share:30", "share:900", "shrink:throttle", "shrink:kill",
+         "path:healthy", "path:slow", "path:drops", "incast:one-server", "incast:one-node"]
+FIGURES = {"Gb/s": "link_gbps", "p99": "p99_ratio", "control": "control_p99_ratio",
+           "share": "share_error", "link": "link_utilization", "withheld": "cores_withheld"}
+# The end of a reader's row: p99 off and on, ratio, control, p99.9 off and on, and the longest.
 READER_ROW = re.compile(r"(?m)" + r" +([\d.]+)" * 7 + r" *$")
 
 
@@ -39,7 +39,8 @@ def run_case(command: str, case: str, options: list[str]) -> bool:
         run = subprocess.run([command, "drill", drill, "--case", name, "--json", file, *options],
                              capture_output=True, text=True)
         figures = json.loads(file.exists() and file.read_text() or "{}")
-    words = [f"{label} {figures[key]:.3g}" for label, key in FIGURES.items() if figures.get(key) is not None]
+    words = [f"{label} {figures[key]:.3g}"
+             for label, key in FIGURES.items() if figures.get(key) is not None]
     if rows := [[float(cell) for cell in row] for row in READER_ROW.findall(run.stdout)]:
         off, on, _, _, _, rare, longest = max(rows, key=lambda row: row[2])
         words.append(f"us {off:.0f} to {on:.0f}, p99.9 {rare:.0f}, longest {longest:.0f}")
@@ -49,10 +50,13 @@ def run_case(command: str, case: str, options: list[str]) -> bool:
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to each drill.")
-    parser.add_argument("--cases", default=",".join(CASES), help="such as flood:plain,share:900 (default: all)")
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     epilog="Other options go to each drill.")
+    parser.add_argument("--cases", default=",".join(CASES),
+                        help="such as flood:plain,share:900 (default: all)")
     parser.add_argument("--runs", type=int, default=1)
-    parser.add_argument("--take-cores", action="store_true", help=f"{take_cores.__doc__} Needs root.")
+    parser.add_argument("--take-cores", action="store_true",
+                        help=f"{take_cores.__doc__} Needs root.")
     parser.add_argument("--command", default="build/release/bin/fairfetch")
     arguments, options = parser.parse_known_args()
     if arguments.take_cores:
