@@ -44,16 +44,18 @@ void Pacer::advance(Nanos now, double other_bytes) {
   const auto passed_ns = static_cast<double>(now - std::exchange(now_, now));
   all_bytes_ += other_bytes;
   control_.note_unpaused(other_bytes, now);
-  // Nobody knows when the other traffic came, so it can fill the burst and no more.
-  const auto drain = [&](double& level, double rate, double least) {
+  // Nobody knows when the other traffic came, so it can fill the burst and no more. Under a limit
+  // that is on top of the bucket, which bulk traffic keeps full.
+  const auto drain = [&](double& level, double rate, double least, double depth) {
     const double own =
         std::min(level - passed_ns * rate, 2 * kWireBurstBytes + kLongestDebtNs * rate);
-    level = std::clamp(own + other_bytes, least, std::max<double>(kWireBurstBytes, own));
+    level = std::clamp(own + other_bytes, least, std::max(depth + kWireBurstBytes, own));
   };
   const bool is_limited = control_.limit() > 0;
-  drain(wire_level_, ceiling_, 0);
+  drain(wire_level_, ceiling_, 0, 0);
   // At the configured rate, a sender that comes late for what it was owed may use the wire's burst.
-  drain(path_level_, control_.bytes_per_ns(), is_owed_ && !is_limited ? -kBulkDepth : 0);
+  drain(path_level_, control_.bytes_per_ns(), is_owed_ && !is_limited ? -kBulkDepth : 0,
+        is_limited ? path_depth_ : 0);
   set_depth(is_limited);
   // A pause earns no burst, which would put back some of the queue that it removed.
   if (now - static_cast<Nanos>(passed_ns) < control_.paused_until())

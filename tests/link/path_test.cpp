@@ -384,6 +384,23 @@ TEST_F(LimitedPacer, LeavesBulkTrafficAPartOfALimitThatDemandExceeds) {
   EXPECT_NEAR(blocks, 300, 50);
 }
 
+// Reads have a scheduler of their own. On a noisy path the bucket is deeper than the wire's burst.
+TEST(Pacer, LeavesRoomUnderItsLimitForAnothersTraffic) {
+  Pacer pacer(25);
+  for (Nanos ms = 0; pacer.control().limit() == 0; ++ms) {
+    const auto bytes = static_cast<double>(3 * ms * kMillisecond);
+    pacer.control().witness(2 * ms * kMillisecond);
+    pacer.control().add({(1 + ms) * kMillisecond, bytes, 2 * ms * kMillisecond, kMillisecond},
+                        bytes, (2 + 3 * ms) * kMillisecond);
+  }
+  const double before = pacer.all_bytes();
+  for (Nanos now = kSecond; now < 2 * kSecond; now += 20 * kMicrosecond) {
+    pacer.advance(now, kWireBlockBytes);
+    if (const std::uint32_t room = pacer.bulk_room(); room > 0) pacer.spend(Lane::kBulk, room);
+  }
+  EXPECT_NEAR((pacer.all_bytes() - before) / kSecond / pacer.control().limit(), 1, 0.01);
+}
+
 TEST_F(LimitedPacer, SoonForgivesWhatDemandSentBeyondTheLimit) {
   pacer_.advance(kSecond);
   pacer_.spend(Lane::kDemand, 10'000.0 * kWireBlockBytes);
