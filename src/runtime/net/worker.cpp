@@ -35,12 +35,16 @@ bool is_part_of_a_write(const Message& message) {
          std::holds_alternative<Replicated>(message);
 }
 
-// Neither the wait for this thread nor that for the lock is the path's.
-void stamp_arrival(Echo& echo, Connection& connection) {
-  const Nanos now = clock_now();
-  const Nanos socket_ns = connection.lag.divide(connection.echoes.front(), now).socket_ns;
-  connection.echoes.pop_front();
-  if (!echo.is_answer) echo.answered_us = echo_stamp_us(now - socket_ns);
+// An echo is stamped here, since neither its wait for this thread nor for the lock is the path's.
+Message take_message(Connection& connection) {
+  Message message = decode(connection.inbox.take());
+  if (auto* echo = std::get_if<Echo>(&message)) {
+    const Nanos now = clock_now();
+    const Nanos socket_ns = connection.lag.divide(connection.echoes.front(), now).socket_ns;
+    connection.echoes.pop_front();
+    if (!echo->is_answer) echo->answered_us = echo_stamp_us(now - socket_ns);
+  }
+  return message;
 }
 
 }  // namespace
@@ -294,8 +298,7 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     messages_.clear();
     try {
       for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
-        messages_.push_back(decode(connection.inbox.take()));
-        if (auto* echo = std::get_if<Echo>(&messages_.back())) stamp_arrival(*echo, connection);
+        messages_.push_back(take_message(connection));
       }
     } catch (const Error& error) {
       messages_.clear();
