@@ -75,7 +75,7 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   const auto [both_ways_ns, way_out_ns] = lags(0);
   const Nanos lag_ns = std::min(both_ways_ns, way_out_ns);
   peer->second.way_out.raise_to(out_ns - lag_ns);
-  rank(sent, lag_ns, control.tolerance_ns(), now);
+  rank(sent, lag_ns, control, now);
   if (sent.lane == Lane::kDemand) return control.witness(lag_ns);
   control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns}, pacer.all_bytes(), now);
   if (sent.bulk_bytes < acknowledged_bytes_) return;
@@ -95,7 +95,10 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
 }
 
 // A witness may go on another connection than the bulk traffic, so it can't vouch for one.
-void Echoes::rank(const Sent& sent, Nanos lag_ns, Nanos tolerance_ns, Nanos now) {
+void Echoes::rank(const Sent& sent, Nanos lag_ns, const RateControl& control, Nanos now) {
+  const Nanos tolerance_ns = control.tolerance_ns();
+  // On a long path, one node's queue that passes for a slow hop costs a hold of most of a second.
+  const bool is_strict = sent.lane == Lane::kBulk && control.round_trip_ns() > kLongPathNs;
   if (lag_ns <= tolerance_ns) {
     peers_[sent.link].prompt_at = now;
     const bool is_newest = sent.lane == Lane::kBulk && sent.bulk_bytes >= acknowledged_bytes_;
@@ -104,7 +107,7 @@ void Echoes::rank(const Sent& sent, Nanos lag_ns, Nanos tolerance_ns, Nanos now)
   if (const auto second = peers_.find(prompt_[1]);
       second == peers_.end() || now - second->second.prompt_at > kPromptLifeNs) {
     prompt_[1] = kNoLink;
-  } else if (lag_ns > 2 * tolerance_ns && sent.link == prompt_[0]) {
+  } else if (lag_ns > (is_strict ? 1 : 2) * tolerance_ns && sent.link == prompt_[0]) {
     std::swap(prompt_[0], prompt_[1]);
   }
 }

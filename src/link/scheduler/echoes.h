@@ -41,7 +41,7 @@ class Echoes {
     Nanos prompt_at = 0;  // When it last answered with no lag.
   };
 
-  void rank(const Sent& sent, Nanos lag_ns, Nanos tolerance_ns, Nanos now);
+  void rank(const Sent& sent, Nanos lag_ns, const RateControl& control, Nanos now);
   // By how much sending time the unacknowledged bytes exceed what a clear path holds.
   [[nodiscard]] Nanos overdue_ns(const Pacer& pacer) const;
   void set_window(Pacer& pacer) const;
