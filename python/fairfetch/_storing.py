@@ -73,6 +73,7 @@ def _write_header(region: Region, header: bytes) -> None:
 def store_zeros(
     create: Create, dtype: "np.dtype[Any]", shape: tuple[int, ...], is_padded: bool
 ) -> Region:
+    dtype = np.empty(0, dtype).dtype  # NumPy gives a string of no length one character.
     header, row_bytes = _header(dtype, shape, is_padded)
     region = create(Layout(dtype, shape, len(header)).size_bytes, row_bytes)
     _write_header(region, header)

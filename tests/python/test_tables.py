@@ -40,6 +40,7 @@ def test_any_node_fills_an_empty_table(job, other):
     table[:700], other.table("blank")[700:] = ROWS[:700], ROWS[700:]
     assert_array_equal(table[:], ROWS)
     assert job.empty("pairs", 5, "(2,)f4").shape == (5, 2)
+    assert_array_equal(job.empty("pairs", 3, str, replace=True)[:], np.zeros(3, str), strict=True)
     for shape, dtype, error in (-1, "f4", ValueError), ((), "f4", ValueError), (3, "O", TypeError):
         with pytest.raises(error):
             job.empty("bad", shape, dtype)
