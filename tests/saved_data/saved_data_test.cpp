@@ -103,6 +103,20 @@ TEST_F(SavedData, KeepsHowFarItsBlocksHaveEveryWrite) {
   EXPECT_EQ(coverage.filled, (BlockKey{5, 1}));
 }
 
+// Without them a row would keep a step that its optimizer's state has lost.
+TEST_F(SavedData, KeepsTheDebtsOfItsBlocks) {
+  save_sample();
+  const auto server = load();
+  const BlockKey key{5, 2};
+  const auto data = content(key.block);
+  const std::vector<std::uint8_t> debts{0, 1, 200};
+  ASSERT_TRUE(server->restore(1, {key, {3, 8}, checksum(key, data), true, {}, data, debts}));
+  save_server(*server, kId, file_);
+  std::vector<std::vector<std::uint8_t>> found;
+  load()->for_each_block(1, [&](const BlockCopy& copy) { found.push_back(copy.debts); });
+  EXPECT_EQ(found, (std::vector<std::vector<std::uint8_t>>{{}, {}, debts}));
+}
+
 // Never regenerate the fixture: add one for each new format.
 TEST_F(SavedData, FormatOneStillOpens) {
   fs::copy_file(FIXTURES "/format-1.data", file_);
