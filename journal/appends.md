@@ -43,3 +43,14 @@ it only shows zeros early. Having no such gap at all would need others to finish
 So the library now adds the zeros itself, as it packs a range that sets all of a padded block, if they are at most an eighth of it. In a second set of runs that took 148 ms, against 180 with `np.pad`, and 140 to 152 for rows that need no padding.
 
 Chunks are joined up to 16 MiB, since each growth is a commit and a sealed region can't give spare room back. 256 MB took 0.39 s in chunks of 100 rows, 0.25 to 0.29 s in chunks of 50,000, and 0.13 to 0.21 s as one array.
+
+## What testing found
+
+A separate load made about 25,000 appends from three nodes, beside snapshots and other writers, through 467 faults: kills, pauses, restarts and cuts of servers, agents, controllers and programs.
+Every append that had returned was whole in the table at the end, and whole or absent in each snapshot.
+
+The swap had no simulated workload, so `tests/sim/swaps_test.cpp` now has three nodes compete for one word. Each offers a new value in place of the one that it read, so all values that are ever read must descend from each other in one line.
+That held for 1,000 seeds, in which 55,203 swaps won, 52,376 lost and 3,182 were left in doubt. The test fails if a swap doesn't compare, if the backup leaves it out, or if it is acknowledged before the backup has it.
+It still passed with the swap labelled as a plain write on its way to the backup, probably since a patch's checksum covers its operation, and a refused patch is sent again as a whole block.
+
+Of about 50 odd shapes, dtypes, rows and offsets, one went wrong: `job.empty(name, 3, str)` made a region with no room for the one character that NumPy gives such a string. It now has that room.

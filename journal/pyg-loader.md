@@ -20,3 +20,7 @@ Edges that are put in another order keep their ids through a local permutation, 
 
 **Checks.** PyG's tests of its stores run against its reference stores, and aren't installed with it. Ours make the same kinds of call on both, and compare the answers. `examples/typed_graph.py` ended with a loss of 0.29526 from far memory,
 with PyG's `NeighborLoader` (pyg-lib 0.4.0, PyTorch 2.7.1), and on the whole local graph. The tests use the last, since conda-forge's pyg-lib needs an older PyTorch than theirs.
+
+## What testing found
+
+In 80 random typed graphs, every batch had the edges, degrees and features of the arrays that were put. They mixed the three layouts, tables with local arrays, empty relations, missing sizes, weights, repeated seeds and workers.

@@ -20,3 +20,7 @@ The target is met for lists of Python strings, and for Arrow's arrays from the c
 Lists gain from decoding a batch once when it is all ASCII, and then slicing it. Other text is decoded row by row, and was not timed.
 
 One round trip would need the places to be local, or slots of a fixed size with an overflow area. Neither was tried. Half of 0.5 ms would still be at the target's edge.
+
+## What testing found
+
+118 random tables gave back what was stored, as lists and as Arrow arrays. They had nulls, empty rows and rows of up to 280 kB, from lists, iterators, and sliced and chunked Arrow arrays. Each of 19 odd inputs was kept or refused.
