@@ -172,8 +172,8 @@ FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region
  */
 FF_API ff_status ff_seal(ff_region* region);
 /* Waits until all that the tenant has sealed is on the servers' disks, where it outlasts a loss of
- * power. It takes as long as they keep writing. FF_UNAVAILABLE or FF_TIMEOUT name the disk or server
- * that is in the way, and FF_DATA_LOST a region that was lost before it was written. */
+ * power. It takes as long as they keep writing. FF_UNAVAILABLE or FF_TIMEOUT name the disk or
+ * server that is in the way, and FF_DATA_LOST a region that was lost before it was written. */
 FF_API ff_status ff_sync(ff_job* job);
 /* The same for one sealed region. */
 FF_API ff_status ff_sync_region(ff_region* region);
