@@ -1,6 +1,7 @@
 """A table that is being stored can't be seen, and no value changes on its way there."""
 
 import collections
+import multiprocessing
 import os
 
 import numpy as np
@@ -77,13 +78,21 @@ def test_parts_that_a_common_dtype_holds_are_stored(job):
 
 
 def test_a_worker_reads_no_row_early_while_its_parent_loads(job):
-    region = job.create("loading", 4096, "sealed")
+    region = job.create("loading", 8192, "sealed")
+    parent, worker = multiprocessing.Pipe()
     if (child := os.fork()) == 0:
         try:
-            region.read(0)
-            os._exit(int(fairfetch.File(region)._ahead is not None))
+            file = fairfetch.File(region)
+            worker.send(file.read(8))
+            worker.recv()
+            worker.send(file.read())
         finally:
-            os._exit(2)
-    assert os.waitpid(child, 0)[1] == 0
+            os._exit(0)
+    worker.close()
+    assert parent.recv() == bytes(8)
+    region.write(range(2), b"x" * 8192)
     region.seal()
-    assert fairfetch.File(region)._ahead is not None
+    parent.send("sealed")
+    assert parent.recv() == b"x" * 8184
+    os.waitpid(child, 0)
+
