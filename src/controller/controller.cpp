@@ -398,6 +398,10 @@ class ControllerMachine final : public Controller {
         *map_, [this](ServerId id) { return may_be_up(id); }, now);
     for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
     for (ServerId id = 0; id < kMaxServers; ++id) {
+      if (id < map_->servers.size() && !map_->servers[id].rack.empty() &&
+          (!is_named(servers_[id].last) || servers_[id].last.map_epoch < epoch())) {
+        news.behind.insert(id);
+      }
       if (!detector_.is_heard(id)) {
         if (id < map_->servers.size() && map_->servers[id].up) news.silent.insert(id);
         continue;
@@ -445,6 +449,7 @@ class ControllerMachine final : public Controller {
     const std::uint64_t reserved = store_.reserved_blocks();
     if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
     if (std::exchange(silent_, news.silent) != news.silent) repaired_ = false;
+    if (std::exchange(behind_, news.behind) != news.behind) repaired_ = false;
     if (!repaired_ || !news.empty()) {
       ClusterMap known = *map_;
       known.deleted = feed_.deletions.all();
@@ -453,7 +458,9 @@ class ControllerMachine final : public Controller {
       repaired_ = true;
       awaits_room_ = count_without_room(*map_, holdings_) != 0;
     }
-    if (!balanced_ && now >= balance_at_) {
+    // A drain can bring two copies into one rack, which must not have died unnoticed.
+    const auto is_up = [&](ServerId id) { return map_->servers[id].up; };
+    if (!balanced_ && now >= balance_at_ && std::ranges::none_of(behind_, is_up)) {
       auto next = std::make_shared<ClusterMap>(rebalance(*map_, holdings_, reserved));
       if (next->epoch != epoch()) return next;
       // Moves that only lack room are tried again.
@@ -489,6 +496,7 @@ class ControllerMachine final : public Controller {
   Sequence told_lessees_ = 0;
   CommitMark mark_;
   std::set<ServerId> silent_;
+  std::set<ServerId> behind_;
   std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;
   bool repaired_ = false;

@@ -18,9 +18,10 @@ enum class Return : std::uint8_t { kNone, kResumed, kGone };
 class Repairer {
  public:
   Repairer(const ClusterMap& map, const ClusterMap& next, std::vector<Return> returns,
-           std::vector<ServerId> present, const Holdings& holdings)
+           std::vector<ServerId> present, const News& news, const Holdings& holdings)
       : map_(map),
         next_(next),
+        news_(news),
         returns_(std::move(returns)),
         present_(std::move(present)),
         placement_(next.servers, next.shards, holdings) {}
@@ -118,7 +119,7 @@ class Repairer {
     // A gone primary's place is only a name, and its empty successor may be the one with room.
     const ServerId keeper = shard.primary_gone ? shard.backup : shard.primary;
     const bool must_stay = shard.merging || !shard.filling;
-    if (must_stay && placement_.partner_for(id, shard.group, keeper) == kNoServer) return;
+    if (must_stay && partner_for(id, keeper) == kNoServer) return;
     drop_backup(shard);
     shard.primary = keeper;
     add_backup(id, shard);
@@ -144,9 +145,21 @@ class Repairer {
     shard.backup = kNoServer;
   }
 
+  // A rack may have died unnoticed while the shard was sound. Named for both copies, it would seem
+  // to have taken writes that the copy outside it lacks. So the partner from the keeper's rack must
+  // have reported a map in which the shard was at risk already. See
+  // journal/bugs/a-dead-racks-pair.md.
+  ServerId partner_for(ShardId id, ServerId keeper) const {
+    const ShardConfig& old = map_.shards[id];
+    const ServerId partner = placement_.partner_for(id, old.group, keeper);
+    const std::string& rack = next_.servers[keeper].rack;
+    if (partner == kNoServer || rack.empty() || next_.servers[partner].rack != rack) return partner;
+    const bool was_at_risk = is_degraded(map_, old) || is_in_one_rack(map_, old);
+    return was_at_risk && !news_.behind.contains(partner) ? partner : kNoServer;
+  }
+
   void add_backup(ShardId id, ShardConfig& shard) const {
-    shard.backup =
-        next_.copies > 1 ? placement_.partner_for(id, shard.group, shard.primary) : kNoServer;
+    shard.backup = next_.copies > 1 ? partner_for(id, shard.primary) : kNoServer;
     // Only a backup can merge, so one is named even if it has to be waited for.
     if (shard.backup == kNoServer && shard.primary_gone) shard.backup = shard.bases.front();
     shard.filling = shard.backup != kNoServer;
@@ -173,6 +186,7 @@ class Repairer {
 
   const ClusterMap& map_;
   const ClusterMap& next_;
+  const News& news_;
   std::vector<Return> returns_;
   std::vector<ServerId> present_;
   Placement placement_;
@@ -254,7 +268,7 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   // There is no way back, and writes wait wherever a second copy doesn't fit.
   if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
   note_eras(next, news);
-  Repairer repairer(map, next, std::move(returns), std::move(present), holdings);
+  Repairer repairer(map, next, std::move(returns), std::move(present), news, holdings);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;

@@ -22,6 +22,7 @@ struct News {
   std::set<ShardRegion> rewrites;
   std::set<Recovery> recoveries;
   std::set<ServerId> silent;  // Up in the map, and not heard. That is no news by itself.
+  std::set<ServerId> behind;  // In a named rack, and yet to report the map. Nor is that.
 
   [[nodiscard]] bool empty() const {
     return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&

@@ -98,12 +98,15 @@ bool Cluster::is_whole() const {
   return can_take_a_loss() && std::ranges::none_of(map().shards, &ShardConfig::filling);
 }
 
+bool Cluster::has_died_unnoticed(std::size_t id) const {
+  const ServerEntry& entry = map().servers[id];
+  return entry.up &&
+         (servers[id].server() == nullptr || servers[id].incarnation() != entry.incarnation);
+}
+
 bool Cluster::can_take_a_loss() const {
   for (std::size_t id = 0; id < map().servers.size(); ++id) {
-    const ServerEntry& entry = map().servers[id];
-    const bool runs =
-        servers[id].server() != nullptr && servers[id].incarnation() == entry.incarnation;
-    if (entry.up && !runs) return false;
+    if (has_died_unnoticed(id)) return false;
   }
   return std::ranges::none_of(map().shards,
                               [&](const ShardConfig& shard) { return is_degraded(map(), shard); });

@@ -44,6 +44,7 @@ class Cluster {
   [[nodiscard]] bool is_whole() const;
   // The same, but shards may be moving: docs/guarantees.md then allows another loss.
   [[nodiscard]] bool can_take_a_loss() const;
+  [[nodiscard]] bool has_died_unnoticed(std::size_t id) const;
   [[nodiscard]] const ClusterMap& map() const { return *control.map(); }
 
   // Gives the id a new host, at another address. Returns the old process, which runs on.

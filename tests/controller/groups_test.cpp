@@ -315,5 +315,22 @@ TEST_F(Groups, AFullClusterTradesHotShardsForColdOnes) {
   EXPECT_LE(most_held(map, sizes()), kNearlyFull);
 }
 
+// Servers 0 and 1 are dead, and are not yet missed when the other rack is.
+TEST_F(Groups, ARackThatDiedUnnoticedIsGivenNoSecondCopy) {
+  found(4, 2);
+  map = repair(map, {.up = {{2, false}, {3, false}}});
+  map = repair(map, {.behind = {0, 1}});
+  News returns{.up = {{2, true}, {3, true}}};
+  for (const ServerId id : {0, 1}) ++(returns.joins[id].entry = map.servers[id]).incarnation;
+  settle(returns);
+  for (const ShardConfig& shard : map.shards) EXPECT_EQ(shard.reset_epoch, 0);
+}
+
+TEST_F(Groups, ARackThatHasOutlivedTheOtherIs) {
+  found(4, 2);
+  map = repair(repair(map, {.up = {{2, false}, {3, false}}}), {});
+  for (const ShardConfig& shard : map.shards) EXPECT_TRUE(shard.primary < 2 && shard.backup < 2);
+}
+
 }  // namespace
 }  // namespace ff

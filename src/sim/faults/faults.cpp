@@ -385,7 +385,10 @@ void Faults::suspect(ServerId id) {
   if (id >= cluster_.map().servers.size() || !cluster_.map().servers[id].up) return;
   note("false suspicion", std::to_string(id));
   cluster_.control.edit([&](ClusterMap& next) {
-    next = repair(cluster_.map(), {.up = {{id, false}}});
+    News news{.up = {{id, false}}};
+    // No heartbeats come here, so none has reported the map.
+    for (std::size_t each = 0; each < next.servers.size(); ++each) news.behind.insert(each);
+    next = repair(cluster_.map(), news);
   });
 }
 
@@ -411,7 +414,11 @@ void Faults::lend_shards() {
     for (ShardConfig& shard : next.shards) {
       if (one_in(random_, 2)) shard.group = group;
     }
-    // Sooner than a controller would, which waits for the servers to settle.
+    // Sooner than a controller would, which waits for the servers to settle. But none moves shards
+    // among racks until each server that is up has reported the map, as a dead one can't.
+    for (std::size_t id = 0; id < next.servers.size(); ++id) {
+      if (!next.servers[id].rack.empty() && cluster_.has_died_unnoticed(id)) return;
+    }
     ClusterMap planned = next;
     --planned.epoch;
     planned = rebalance(planned);
