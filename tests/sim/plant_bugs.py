@@ -37,6 +37,7 @@ class Bug(NamedTuple):
     in_leases: bool = False
     in_answers: bool = False
     in_disks: bool = False
+    in_swaps: bool = False
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -137,6 +138,8 @@ def is_caught(bug: Bug) -> bool:
             return suite_catches("Leases", bug, objects, Path(name))
         if bug.in_disks:
             return suite_catches("Disks", bug, objects, Path(name))
+        if bug.in_swaps:
+            return suite_catches("Swaps", bug, objects, Path(name))
         if bug.in_answers:
             return suite_catches("Answers", bug, objects, Path(name))
         return (
