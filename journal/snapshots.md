@@ -54,3 +54,8 @@ so the noise is as large as the effect there. On the row above it:
 The copies are ordinary writes, so a snapshot costs each server a copy in memory and a transfer to the backup. For 1 GiB on four servers at 25 Gb/s
 the links need 86 ms. Sharing frames between a table and its snapshot would need neither, and move the cost to each block's next write. It was
 not built: a frame's sums for pieces depend on the block's key, and readers derive them without the lock.
+
+## Replacing a checkpoint
+
+With `replace=True` and 400 tables, 1 kill in 25 left some names with the new moment and the rest with the old, and so no whole checkpoint. The catalog has no call that publishes many names in one commit.
+Until it has, a snapshot of several writable tables refuses `replace`. A restore keeps it, since its sealed sources let it be repeated.

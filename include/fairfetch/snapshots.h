@@ -11,7 +11,7 @@ extern "C" {
 
 typedef struct ff_snapshot_options {
   int writable; /* The copies are shared regions, and not sealed ones. */
-  int replace;  /* As in ff_region_options. */
+  int replace;  /* As in ff_region_options. With several regions, they must all be sealed. */
 } ff_snapshot_options;
 
 /* Copies each region to a new one of that name, at the servers, and opens the copies. All show one

@@ -48,6 +48,7 @@ class Snapshot {
   ~Snapshot() { drop_cut(); }
 
   OwnedRegions take() {
+    check_replacing();
     for (pause_ns_ = 0; !try_once(); drop_cut()) {
       state_copies_.clear();
       copies_.clear();
@@ -65,6 +66,18 @@ class Snapshot {
 
     bool operator==(const State&) const = default;
   };
+
+  // Names change one by one. Only from sealed sources can a second call finish what a first began.
+  void check_replacing() const {
+    if (options_.replace == 0 || tables_.size() == 1) return;
+    for (ff_region* table : tables_) {
+      check(ff_refresh(table));
+      if (table->handle->info().sealed_epoch != 0) continue;
+      fail(FF_INVALID,
+           "a snapshot of several writable tables can't replace another, since a crash could leave "
+           "half of each: give it new names, and then delete the old ones");
+    }
+  }
 
   bool try_once() {
     const std::vector<State> states = list_states();

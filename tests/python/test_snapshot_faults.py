@@ -65,11 +65,13 @@ class Picture(NamedTuple):
     steps: list  # Of each team, the oldest and the newest.
 
 
-def take_picture(job, teams):
+def take_picture(job, teams, number):
     began = time.monotonic()
-    copies = job.snapshot({f"{name} then": job.table(name) for name in "ab"}, replace=True)
+    copies = job.snapshot({f"{name} {number}": job.table(name) for name in "ab"})
     ended = time.monotonic()
     rows = np.hstack([each[:] for each in copies])
+    if number != 0:
+        job.delete_many([f"{name} {number - 1}" for name in "ab"])
     return Picture(began, ended, [(rows[each.rows].min(), rows[each.rows].max()) for each in teams])
 
 
@@ -119,14 +121,14 @@ def test_every_snapshot_shows_one_moment():
                 each.start()
             while not pictures or not all(oldest for oldest, _ in pictures[-1].steps):
                 assert all(each.is_alive() for each in writers)
-                pictures.append(take_picture(job, teams))
+                pictures.append(take_picture(job, teams, len(pictures)))
             for fault in faults * int(os.environ.get("SNAPSHOT_ROUNDS", 1)):
                 await_full_copies()
                 nemesis = FORK.Process(target=fault)
                 nemesis.start()
                 while nemesis.is_alive():
-                    pictures.append(take_picture(job, teams))
-                pictures.append(take_picture(job, teams))
+                    pictures.append(take_picture(job, teams, len(pictures)))
+                pictures.append(take_picture(job, teams, len(pictures)))
                 assert nemesis.exitcode == 0
             assert all(each.is_alive() for each in writers)
         finally:
@@ -138,8 +140,9 @@ def test_every_snapshot_shows_one_moment():
             check(picture, records)
         print(len(pictures), "snapshots;", *(f"{ok.sum()}/{len(ok) - 1}" for *_, ok in records))
 
-        kept = job.table("a then")[:]
+        last = f"a {len(pictures) - 1}"
+        kept = job.table(last)[:]
         await_full_copies()
         os.kill(first("server"), signal.SIGKILL)
         with fairfetch.Job(timeout_ms=120_000) as reader:
-            np.testing.assert_array_equal(reader.table("a then")[:], kept)
+            np.testing.assert_array_equal(reader.table(last)[:], kept)

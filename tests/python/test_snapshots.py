@@ -145,3 +145,13 @@ def test_the_example_in_the_docs(job):
     for block in python_blocks("snapshots.md"):
         exec(block, scope)
     assert scope["users"][:].sum() == scope["items"][:].sum() == 32
+
+
+def test_a_checkpoint_of_several_tables_replaces_no_other(job):
+    tables = {f"saved {name}": job.store(name, np.ones(4), writable=True) for name in "ab"}
+    saved = job.snapshot(tables)
+    job.table("a")[:] = 2
+    status, message = status_of(job.snapshot, tables, replace=True)
+    assert status == "INVALID" and "new names" in message
+    restored = job.snapshot(dict(zip("ab", saved)), writable=True, replace=True)
+    assert [each[:].tolist() for each in restored] == [[1] * 4] * 2
