@@ -32,6 +32,8 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [catalog-leases](catalog-leases.md): Taking the catalog out of the map
 - [catalog-records](catalog-records.md): A million records in etcd, and names as paths
 - [stamps](stamps.md): Ending the rows that programs have cached
+- [snapshots](snapshots.md): Snapshots of tables that are being written
+- [disks](disks.md): Sealed regions on disk
 
 ## Sharing a link
 
@@ -47,6 +49,8 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [first-queue](first-queue.md): Why the promises still broke with one controller
 - [incast](incast.md): The p99 of an incast's own jobs
 - [relays](relays.md): Relays for crowded extents
+- [late-threads](late-threads.md): Late threads that passed for a slow path
+- [one-window](one-window.md): One window in place of the rate control
 
 ## The data path
 
@@ -71,6 +75,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [block-misses](block-misses.md): A program fetches its own missed blocks
 - [extents](extents.md): A scan travels in extents
 - [batched-writes](batched-writes.md): Batched writes beside their floor
+- [cached-opens](cached-opens.md): Opening a file again without the agent
 
 ## Predicting and caching
 
@@ -83,6 +88,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [row-cache](row-cache.md): A row cache that programs fill
 - [row-hints](row-hints.md): Hints and started reads, on a thread of the library's
 - [pinning](pinning.md): Pinning a table
+- [columns](columns.md): Learning a query's columns
+- [kept-tables](kept-tables.md): Tables that the cache pins by itself
+- [rewritten-rows](rewritten-rows.md): Not caching what training rewrites
 
 ## Programs
 
@@ -105,6 +113,11 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [evictors-rights](evictors-rights.md): The evictor gives up its capabilities
 - [mount](mount.md): Regions as files
 - [python-futures](python-futures.md): A started read as a Future
+- [pooled-lookups](pooled-lookups.md): Pooling the bags of many tables
+- [optimizers](optimizers.md): Optimizers at the servers
+- [appends](appends.md): Appending to a table from several nodes
+- [ragged-tables](ragged-tables.md): Strings and lists
+- [pyg-loader](pyg-loader.md): Typed graphs, and one read for a batch's features
 
 ## Measuring
 

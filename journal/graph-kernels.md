@@ -12,7 +12,7 @@ All figures here are rough: real processes over loopback, on a 32-core VM whose 
 | question | chosen | rejected, and why |
 |---|---|---|
 | How do kernels read? | One call, `Column::read`, for ranges of any lengths. It covers them with aligned 64-byte pieces, or with blocks where they are long or dense, in two `ff_gather`s. | A call each for single values, pairs and lists. The cache finds a piece only by its start and length, so they wouldn't share what is cached. |
-| How do they wait? | A thread moves 16,384 walkers of a far graph together, or 1,024 of a local one, and takes new ones as others finish. `ff_gather` copies hits while its misses travel. Computing overlaps waiting only across threads. | Hinting one half of the walkers while the other computes. Not built: an agent caches hinted pieces at 2 to 3 million a second ([rows](../docs/rows.md#with-the-next-batch-hinted)), which is less than it serves on demand. |
+| How do they wait? | A thread moves 16,384 walkers of a far graph together, or 1,024 of a local one, and takes new ones as others finish. `ff_gather` copies hits while its misses travel. Computing overlaps waiting only across threads. | Hinting one half of the walkers while the other computes. Not built: an agent caches hinted pieces at 2 to 3 million a second ([rows](row-benchmarks.md)), which is less than it serves on demand. |
 | Where do random numbers come from? | SplitMix64, named by the seed and the vertex's place, or by the walker, the step and the trial. | One stream for a call, as before. Its result would depend on the threads and the batches. |
 | How does Ctrl-C get in? | The calling thread takes the GIL every 100 ms and checks for signals. | Short calls from a Python loop. One step at a hub can be long. |
 | What about other stores' arrays? | A callback, on one thread. `tools/python_programs` gives `Graph` a client of Redis. | Refusing them, which would have ended that comparison. |
