@@ -58,3 +58,14 @@ Finding the piles of 64 rows before storing to any took 12% off the library's so
 
 **Left.** The parameter server keeps one copy, has no checksums, and steps on two threads for each server. A fairfetch server applies both copies' writes on one thread, under one lock, and no function takes over 6% of that thread any more.
 Only dividing a server's shards among threads that each have their own commits would close the gap.
+
+## What testing found
+
+A separate load had two trainers and a pair of ranks step the same hot rows under faults. In one run, with clean restarts among 46 faults, a row-wise state fell behind its rows for good, and their weights fitted no serial order.
+Saved files left the debts out then, and `SavedData.KeepsTheDebtsOfItsBlocks` fails without them. The other runs before that fix held, through 421 faults, and so have all since, through more than 500.
+
+- A second backward pass that reached all parameters, such as a regulariser's, added zero to the switch's minus zero, and the table silently took no step.
+- A table in two groups took two steps, and an array took a rate of NaN.
+- After `torch.save` of a whole model and its optimizer, the loaded pair could not step.
+
+All of these are fixed. 91 random cases of rule, width, length and options equalled their references. So did 70 on three ranks, which mixed accumulation, `no_sync`, unused tables, clipping and overflows under `GradScaler`.

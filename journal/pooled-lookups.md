@@ -59,3 +59,9 @@ A table that is being trained gets no hints, since each step voids every block t
 
 With every row cached, hints made loops take up to 1.43 times as long. Now a loop tries to do without them at growing intervals, and resumes at the first miss: 0.97 to 1.05 for loops of 120 to 500 batches.
 Timing the loop both ways would also cover a single core and rare misses, but would make hints depend on noise.
+
+## What testing found
+
+336 random lookups and their steps were compared with `embedding_bag` in float64. They mixed every dtype, mode and form of input with strided ids, empty bags, local arrays and caches of one block.
+One step missed the tolerance of 1e-4. It summed 28,000 gradients into one float32 row, where a plain float32 sum of equal terms is itself off by 1.4e-4.
+A wrong id raises `IndexError`, and ids of floats `TypeError`, where PyTorch's `EmbeddingBag` raises `RuntimeError`.
