@@ -59,3 +59,9 @@ not built: a frame's sums for pieces depend on the block's key, and readers deri
 
 With `replace=True` and 400 tables, 1 kill in 25 left some names with the new moment and the rest with the old, and so no whole checkpoint. The catalog has no call that publishes many names in one commit.
 Until it has, a snapshot of several writable tables refuses `replace`. A restore keeps it, since its sealed sources let it be repeated.
+
+## What testing found
+
+A separate load checked over 600 snapshots and restored copies through about 1,000 faults, against a record of adds, scatters, steps, appends, optimizers' steps and those of two ranks. None divided a call that had succeeded, or lacked one that had returned.
+What broke was progress. A dead agent's lapsed claim began again at each new copy of a shard, so every later failover stopped snapshots for longer than their timeout. With the first fix one mix of faults let 2 snapshots through, and with the second 71.
+A table that was restored from a sealed copy could not grow. And killing a program while it replaced a snapshot of 400 tables left names of two moments once in 25 tries, and never in 60 with 26 tables.
