@@ -80,14 +80,16 @@ std::size_t Cutter::cut_short_rows(std::span<Piece> pieces, Excerpt* excerpts) {
   for (; range != part.ids.size() && count != pieces.size(); ++range, at += part.row_bytes) {
     const std::uint64_t offset = part.offset(range);
     const std::uint64_t block = layout.block_of(offset);
-    const std::uint64_t size = std::min(part.row_bytes, layout.start_of(block + 1) - offset);
+    const std::uint64_t rest_of_block = layout.start_of(block + 1) - offset;
+    const std::uint64_t size = std::min(part.row_bytes, rest_of_block);
     if (size != part.row_bytes && count + 1 == pieces.size()) break;
     fill_in(pieces[count], excerpts[count], block, offset - layout.start_of(block), size, spare,
             at);
     if (spare != 0 && size == part.row_bytes) {
       // The rows that follow it in the same piece, as a list's do, need no lookup of their own.
       std::uint64_t joined = size;
-      const std::uint64_t room = pieces[count].length - excerpts[count].skip;
+      std::uint64_t room = pieces[count].length - excerpts[count].skip;
+      if (kIsPadded) room = std::min(room, rest_of_block);  // A piece may end in the padding.
       for (; range + 1 != part.ids.size() && part.offset(range + 1) == offset + joined &&
              joined + size <= room;
            ++range, at += size) {

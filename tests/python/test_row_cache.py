@@ -55,6 +55,20 @@ def test_runs_and_ranges_of_rows(row_bytes: int, is_pinned: bool) -> None:
             assert_array_equal(table.ranges(starts, stops)[0], rows[ids])
 
 
+@pytest.mark.parametrize("is_pinned", [False, True])
+@pytest.mark.parametrize("width", [3, 25, 1000])
+def test_runs_of_values_pass_over_the_padding_of_longer_rows(width: int, is_pinned: bool) -> None:
+    values = np.arange(1, 30_001, dtype=np.int32)
+    ids = np.arange(len(values))
+    with fairfetch.Job() as job:
+        job.store("padded", values.reshape(-1, width), replace=True, writable=True)
+        flat = job.table("padded", np.int32, ())
+        if is_pinned:
+            flat.pin()
+        assert_array_equal(flat.take_async(ids).result(), values)
+        assert_array_equal(flat[ids], values)
+
+
 def test_tables_of_short_rows_are_kept_in_turn_beside_features() -> None:
     """Each would fill more than the cache as rows, so it can only stop missing if it is kept."""
     count, size = 1_720_000, 8 << 20
