@@ -392,16 +392,19 @@ class ControllerMachine final : public Controller {
            (map_->servers[id].up || server.last.map_epoch >= server.settled);
   }
 
+  void note_if_behind(ServerId id, News& news) const {
+    if (id >= map_->servers.size() || map_->servers[id].rack.empty()) return;
+    const Heartbeat& last = servers_[id].last;
+    if (!is_named(last) || last.map_epoch < epoch()) news.behind.insert(id);
+  }
+
   [[nodiscard]] News gather_news(Nanos now) {
     News news;
     const ServerId culprit = complaints_.culprit(
         *map_, [this](ServerId id) { return may_be_up(id); }, now);
     for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
     for (ServerId id = 0; id < kMaxServers; ++id) {
-      if (id < map_->servers.size() && !map_->servers[id].rack.empty() &&
-          (!is_named(servers_[id].last) || servers_[id].last.map_epoch < epoch())) {
-        news.behind.insert(id);
-      }
+      note_if_behind(id, news);
       if (!detector_.is_heard(id)) {
         if (id < map_->servers.size() && map_->servers[id].up) news.silent.insert(id);
         continue;
