@@ -95,4 +95,3 @@ def test_a_worker_reads_no_row_early_while_its_parent_loads(job):
     parent.send("sealed")
     assert parent.recv() == b"x" * 8184
     os.waitpid(child, 0)
-
