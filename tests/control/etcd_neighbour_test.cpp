@@ -86,11 +86,12 @@ TEST_F(EtcdNeighbourTest, LargeRecordsLeaveNoLongHistory) {
 }
 
 TEST_F(EtcdNeighbourTest, ControllersThatRestartOftenLeaveNoLongHistory) {
-  put("/fairfetch-second/head");
-  std::uint64_t sequence = 0;
+  Json large = key("/fairfetch-second/head");
+  large["value"] = absl::Base64Escape(std::string(256 << 10, 'x'));
+  for (int count = 0; count < 20; ++count) call("kv/put", large);
   EXPECT_TRUE(wait_until(kPatience / 3, [&] {
     const bool is_kept = has_first_revision();
-    Compactor(*etcd).on_commit(++sequence, 1 << 20, 0, 0);
+    Compactor(*etcd).on_commit(256, 1, 0, 0);
     return !is_kept;
   }));
 }

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <bit>
+#include <nlohmann/json.hpp>
 
 #include "base/error.h"
 
@@ -18,10 +18,9 @@ constexpr Nanos kGapForEachKey = 50 * kMicrosecond;
 // A program that has deleted its last key is taken to have left after this long.
 constexpr Nanos kRecent = 3600 * kSecond;
 
-// A controller's count of bytes ends with it. This needs none: it picks one commit of such a size
-// for about as many bytes, however often controllers restart.
-bool is_turn_of(std::uint64_t sequence, std::size_t bytes) {
-  return bytes != 0 && sequence % std::bit_ceil(kBytesBetweenCompactions / bytes) == 0;
+std::size_t bytes_in_use(EtcdClient& etcd) {
+  const auto status = etcd.call("maintenance/status", nlohmann::json::object());
+  return std::strtoull(status.value("dbSizeInUse", "0").c_str(), nullptr, 10);
 }
 
 }  // namespace
@@ -32,14 +31,14 @@ void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t
   if (others > std::exchange(others_writes_, others).value_or(others))
     recent_until_ = now + kRecent;
   bytes_since_compaction_ += bytes;
-  const bool is_bulky =
-      bytes_since_compaction_ >= kBytesBetweenCompactions || is_turn_of(sequence, bytes);
-  if (!is_bulky && (sequence % kCommitsBetweenCompactions != 0 || revision <= kRevisionsKept))
-    return;
-  if (now < not_before_) return;
-  not_before_ = now + static_cast<Nanos>(keys) * kGapForEachKey;
-  bytes_since_compaction_ = 0;
+  const bool wrote_much = bytes_since_compaction_ >= kBytesBetweenCompactions;
+  if ((!wrote_much && sequence % kCommitsBetweenCompactions != 0) || now < not_before_) return;
   try {
+    // Only etcd knows how much the other controllers and earlier ones have written.
+    const bool is_bulky = wrote_much || bytes_in_use(etcd_) >= kBytesBetweenCompactions;
+    if (!is_bulky && revision <= kRevisionsKept) return;
+    not_before_ = now + static_cast<Nanos>(keys) * kGapForEachKey;
+    bytes_since_compaction_ = 0;
     if (!is_shared(now)) etcd_.compact(is_bulky ? revision : revision - kRevisionsKept);
   } catch (const Error& error) {
     spdlog::warn("can't drop etcd's old revisions: {}", error.what());
