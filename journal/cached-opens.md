@@ -31,3 +31,8 @@ The mount's figure includes letting lookups in one folder overlap. fsspec's incl
 `test_a_replaced_credential_opens_no_file_that_it_has_opened_before` failed without that.
 
 **Left.** A node's first opening of each name still asks a controller, one at a time for each process. That is probably why DuckDB's first run on a new cluster took 0.3 to 0.8 s longer than its second.
+
+## What testing found
+
+One node replaced, renamed, unlinked and deleted files 1,801 times, while another opened them 1,901 times through `ff_open_cached` and 1,144 times through a mount. Meanwhile 76 grants were revoked and 99 credentials replaced.
+The reader's agent was paused, cut off, stopped or killed 46 times, mostly along with a fault of the controllers, and a cached file was replaced during each. No opening got an old version, missed a present one or outlasted its right.

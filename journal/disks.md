@@ -44,3 +44,15 @@ Nothing is written before the seal, so the difference in `store` is not of this 
 A lone server loaded 1 GiB in 1.41 s, and answered its first read after 20 ms. Reading its files alone gave 1.7 GiB/s, so that is 42% of the disk's rate, and the aim of 70% is **missed**.
 My guess was that too few reads were under way. With twice as many it took 1.85 and 1.49 s, so that was undone. A profile puts a third of the time in the kernel's clearing of fresh pages,
 a fifth in the sums that the first read of a row had asked for, and 15% in copying blocks under the server's lock. Reading files straight into frames would save the last.
+
+## What testing found
+
+Real daemons, 3 to 16 servers, went through about 230 rounds of 24 kinds of fault, while readers checked every block. The regions had unwritten blocks, some were snapshots, and they were replaced and deleted between rounds.
+The faults were kills of everything, files that were cut short, swapped, damaged or deleted, two servers destroyed, clean stops, drains and restored backups, also with a second fault during the recovery.
+Of about 4.9 million blocks none was wrong, and none that had been synced was lost. In 63 more rounds that followed damage to every disk, blocks read right or failed, and never as zeros. Clusters that two earlier commits had saved opened whole.
+
+- `sync` advises loading a lost region again, but went on failing while any program had the old version open. A replaced version's loss now fails only its own `ff_sync_region`.
+- All four first runs filled an etcd whose quota was 16 MB, since each new controller counted its bytes from zero. Choosing commits by their size and number was only a chance, and one of two runs still filled it.
+  Controllers now ask etcd for its size at every 256th commit, and the same run lasted all its 45 rounds. The tests of both fixes failed before them.
+- **Not mended.** In 6 of 84 rounds in which two or three servers got their disks late, a few shards still counted as lost 15 to 30 s later, though all written blocks were back.
+  My guess is that rule 4 deletes a file which a save still needs. Sparing those files gave 0 of 34, but larger regions, which should have made it certain, did not make it more frequent. So that change was left out.
