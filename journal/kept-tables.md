@@ -54,3 +54,24 @@ Pinned rows of a sealed region also skip the cutting into pieces (`reading/pinne
 With a cache of 15 MB and 50 µs of delay, a sample with its 120 MB of features took 500 ms, against 30 on local arrays. Windows follow from the cache's size, and can be as narrow as 128 KiB. Fixed windows of 512 KiB to 2 MiB halved four threads' time with that delay, and changed nothing without it,
 but would take every job's memory for good. So a read's window now grows to an eighth of what it has already brought, and the pages are given back when it ends. The call then took 113 ms.
 I had first dropped this idea, since full-sized caches have wide windows anyway.
+
+## What testing found
+
+**Runs of consecutive rows gave wrong bytes in padded regions.** A run was joined up to the end of its 64-byte piece, but a piece can reach into a block's padding. A table's own rows never fit there, which is why no test saw it.
+Shorter ones do, as when a writable table of vectors is opened as single numbers, and then the padding was given for the next block's first rows. Reading the code suggested it, and 136 of 288 combinations of layout, row size, pin and call showed it;
+none did before runs were joined. A run now also ends with its block. All six cases of `test_runs_of_values_pass_over_the_padding_of_longer_rows` failed without that.
+
+All else held, on real processes on four busy cores, with every row compared:
+
+| trial | count |
+|---|---|
+| Four forked workers of three threads read 13 sealed tables, with rows of 1 to 5,000 bytes, and a graph, by ids, runs, ranges, hints and started reads. Caches had 64 KiB to 8 MiB, and the hot table changed every second or so. | 160,000 calls and 760 million rows, beside 427 stops and 249 kills of workers, 16 agent restarts, 8 pauses of a server and 636 pins |
+| A kept table is replaced or closed under three readers, or revoked or deleted while its agent runs, is paused or is dead | 16 times. No call that began after a revocation or deletion gave rows. |
+| Four workers are stopped or killed half way through filling a kept table, and another table is then pinned | 190 times, with no refusal |
+| Graph kernels on tables against the same on arrays: three sets of dtypes, sealed and writable, caches of 16 KiB to 16 MiB | 144 equal results |
+| Ranges of each length from 1 to 520 bytes, for their checksums | 200 of each |
+
+Twelve threads that each read 38 MB through a cache of 4 MiB had 16 MB of windows at the peak, and 144 KiB afterwards.
+
+One weakness was seen only in the code. A process that is stopped while it copies a block into a pin keeps that pin's whole stretch of the table of pinned blocks, even after the pin has ended.
+Two large ones could get a third refused with `FF_FULL` until one of them goes on. The 190 trials were aimed at that, and did not hit it.
