@@ -75,7 +75,7 @@ class PrimaryWrites {
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
     std::uint32_t commits = 0;    // And payments, that have not ended.
     Written answer;
-    std::optional<Payment> payment;  // If it is one.
+    std::unique_ptr<Payment> payment;  // If it is one.
   };
   struct Waiter {
     Transfer transfer;

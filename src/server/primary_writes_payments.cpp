@@ -31,7 +31,7 @@ void PrimaryWrites::stage_payment(const Commits::Commit& commit) {
                           .tenant = step.write.tenant,
                           .region = stepping.state,
                           .shape = stepping.state_shape},
-                .payment = std::move(payment)};
+                .payment = std::make_unique<Payment>(std::move(payment))};
   woken_writes_.push_back(next_task_);
   staged_[next_task_++] = std::move(staged);
 }
