@@ -131,18 +131,24 @@ void run_snapshot_trial(std::uint64_t seed, Marks& marks) {
   for (const auto& [name, times] : studio.stage.marks) marks[name] += times;
 }
 
-TEST(Snapshots, ShowOneMomentUnderRandomFaults) {
+// Takes every fifth seed, since a sanitizer makes all of them too long for one test.
+void run_fifth(std::uint64_t first) {
   const char* more = std::getenv("SNAPSHOT_SEEDS");  // NOLINT(concurrency-mt-unsafe)
   const std::uint64_t seeds = more != nullptr ? std::stoull(more) : 100;
   Marks marks;
-  for (std::uint64_t seed = 1; seed <= seeds && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first; seed <= seeds && !testing::Test::HasFailure(); seed += 5) {
     run_snapshot_trial(seed, marks);
   }
   for (const char* name : {"pictures among faults", "marks failed", "copies failed"}) {
     EXPECT_GT(marks[name], 0) << name;
-    RecordProperty(name, std::to_string(marks[name]));
   }
 }
+
+TEST(Snapshots, ShowOneMomentUnderRandomFaults1) { run_fifth(1); }
+TEST(Snapshots, ShowOneMomentUnderRandomFaults2) { run_fifth(2); }
+TEST(Snapshots, ShowOneMomentUnderRandomFaults3) { run_fifth(3); }
+TEST(Snapshots, ShowOneMomentUnderRandomFaults4) { run_fifth(4); }
+TEST(Snapshots, ShowOneMomentUnderRandomFaults5) { run_fifth(5); }
 
 TEST(Snapshots, FailNoWriteAndHoldNoneForLong) {
   Studio studio({.world = {.delay_ns = 200 * kMicrosecond}, .nodes = 3, .shards = 8});
