@@ -140,8 +140,9 @@ TEST_F(Forget, AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks) {
   store("a", 100);
   store("b", 200);
   cluster->signal(Role::kController, 0, SIGSTOP);
-  cluster->signal(Role::kServer, 2, SIGSTOP);
+  // Only a shard's last copy gives it back, so server 2 must be missed last. A kill can be slow.
   cluster->kill(Role::kServer, 3);
+  cluster->signal(Role::kServer, 2, SIGSTOP);
   cluster->signal(Role::kController, 0, SIGCONT);
   ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 2 3`"));
   forget("2 3");
