@@ -20,9 +20,11 @@ TEST_P(TrialsFrom, Hold) {
 
 INSTANTIATE_TEST_SUITE_P(Seed, TrialsFrom, testing::Range<std::uint64_t>(1, 301, kSeedsPerTest));
 
-TEST(Trials, HoldOnGroupsAndRacks) {
+using GroupedTrialsFrom = TrialsFrom;
+
+TEST_P(GroupedTrialsFrom, Hold) {
   Marks marks;
-  for (std::uint64_t seed = kFirstGroupedSeed; seed < kFirstGroupedSeed + kSeedsPerTest; ++seed) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + kSeedsPerTest / 2; ++seed) {
     const TrialResult result = run_trial(seed);
     EXPECT_EQ(result.failure, "") << "replay it with: sim_seeds " << seed;
     for (const auto& [name, times] : result.marks) marks[name] += times;
@@ -31,6 +33,9 @@ TEST(Trials, HoldOnGroupsAndRacks) {
     EXPECT_GT(marks[name], 0) << name;
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Seed, GroupedTrialsFrom,
+                         testing::Values(kFirstGroupedSeed, kFirstGroupedSeed + kSeedsPerTest / 2));
 
 INSTANTIATE_TEST_SUITE_P(DamagingSeed, TrialsFrom,
                          testing::Values(kFirstDamagingSeed, kFirstDamagingSeed + kSeedsPerTest));
