@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "cluster_fixture.h"
+#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
@@ -119,15 +120,18 @@ TEST_F(RowsTest, BlocksAndPiecesTakeTheCacheFromEachOther) {
   const auto read_blocks = [&] {
     for (int i = 0; i < 100; ++i) read(region, kBlocks / 2 + random.below(200));
   };
-  const auto misses_once_warm = [&](const auto& step) {
+  // The agent moves the pages, so how soon depends on when it has a core.
+  const auto comes_to_miss_under = [&](std::uint64_t limit, const auto& step) {
     for (int i = 0; i < 60; ++i) step();
-    const std::uint64_t before = job.stats().demand_reads;
-    step();
-    return job.stats().demand_reads - before;
+    return wait_until(30 * kSecond, [&] {
+      const std::uint64_t before = job.stats().demand_reads;
+      for (int i = 0; i < 5; ++i) step();
+      return job.stats().demand_reads - before < 5 * limit;
+    });
   };
-  EXPECT_LT(misses_once_warm(read_rows), 25);
-  EXPECT_LT(misses_once_warm(read_blocks), 10);
-  EXPECT_LT(misses_once_warm(read_rows), 50);
+  EXPECT_TRUE(comes_to_miss_under(25, read_rows));
+  EXPECT_TRUE(comes_to_miss_under(10, read_blocks));
+  EXPECT_TRUE(comes_to_miss_under(50, read_rows));
 }
 
 TEST_F(RowsTest, HintedRowsArriveAsPiecesAndCountAsUsed) {
