@@ -323,6 +323,7 @@ class Job:
 
         Writers go on meanwhile, and each call or step that succeeds is wholly in it or wholly out.
         The copies are sealed, unless `writable`. A table's optimizers' states are copied with it.
+        With `replace` there must be one table, or only sealed ones.
         """
         return _snapshots.snapshot(self, tables, writable, replace)
 

@@ -140,8 +140,9 @@ TEST_F(Forget, AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks) {
   store("a", 100);
   store("b", 200);
   cluster->signal(Role::kController, 0, SIGSTOP);
-  // Only a shard's last copy gives it back, so server 2 must be missed last. A kill can be slow.
+  // Only a shard's last copy gives it back, so server 2 must be the last to be heard.
   cluster->kill(Role::kServer, 3);
+  std::this_thread::sleep_for(std::chrono::nanoseconds(4 * cluster->config().timing.heartbeat_ns));
   cluster->signal(Role::kServer, 2, SIGSTOP);
   cluster->signal(Role::kController, 0, SIGCONT);
   ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 2 3`"));
