@@ -14,6 +14,7 @@ struct Handle {
   OpenFile file;
   bool writes = false;
   std::uint32_t stream = 0;
+  std::atomic<bool> has_unflushed_writes = false;
   std::atomic<bool> has_read = false;
   std::atomic<bool> has_faulted = false;
 
@@ -200,6 +201,7 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
   const Bytes all = std::as_bytes(std::span(bytes, size));
   Draft& draft = *handle_of(info).file.draft;
   std::size_t written = draft.write(offset, all);
+  handle_of(info).has_unflushed_writes = true;
   // The kernel takes a short write of mapped pages for a whole one.
   while (info->writepage != 0 && written < size) {
     written += draft.write(offset + written, all.subspan(written));
@@ -208,7 +210,9 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
 }
 
 void on_flush(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  if (const Handle& handle = handle_of(info); handle.writes) handle.file.draft->publish();
+  Handle& handle = handle_of(info);
+  handle.has_unflushed_writes = false;
+  if (handle.writes) handle.file.draft->publish();
   fuse_reply_err(request, 0);
 }
 
@@ -219,10 +223,12 @@ void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_
   fuse_reply_err(request, 0);
 }
 
-// A mapping can write after the last close.
+// A mapping can write after the last close. Other changes are not this handle's to publish: a
+// release comes late, when the file may have been opened and truncated again.
 void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const std::unique_ptr<Handle> handle(&handle_of(info));
-  if (handle->writes && handle->file.draft->has_changes()) handle->file.draft->publish();
+  if (handle->has_unflushed_writes && handle->file.draft->has_changes())
+    handle->file.draft->publish();
   fuse_reply_err(request, 0);
 }
 
