@@ -32,7 +32,7 @@ include(cmake/precompiled.cmake)
 
 # Each folder depends only on those before it.
 foreach(folder base workload report protocol predict cache link reading server agent controller
-    runtime client mapping files mount preload checkers bench sim cli lab)
+    runtime local client mapping files mount preload checkers bench sim cli lab)
   add_subdirectory(src/${folder})
 endforeach()
 

@@ -33,6 +33,9 @@ install(FILES ${PROJECT_BINARY_DIR}/fairfetch.pc DESTINATION lib/pkgconfig COMPO
 install(DIRECTORY python/fairfetch python/fairfetch_fsspec-1.dist-info
   DESTINATION lib/python3/dist-packages COMPONENT python PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples DESTINATION share/doc/fairfetch COMPONENT documents)
+install(DIRECTORY spec scenarios DESTINATION share/doc/fairfetch COMPONENT documents
+  FILES_MATCHING PATTERN *.md)
+install(FILES packaging/alerts.yml DESTINATION share/fairfetch COMPONENT documents)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/fairfetch COMPONENT documents)
 
 # The units name the program by its path, which is known only when it is installed.

@@ -40,11 +40,10 @@ function(install_licenses)
   endforeach()
 endfunction()
 # Of the code that is compiled in, and of the libraries that only the wheel carries.
-install_licenses(WITH COMPONENT runtime PACKAGES libabsl-dev libcli11-dev libcpp-httplib-dev
+install_licenses(WITH COMPONENT runtime PACKAGES libabsl-dev libcli11-dev
   libfccp-dev libfmt-dev libmsgpack-cxx-dev libspdlog-dev libtomlplusplus-dev libxxhash-dev
   nlohmann-json3-dev)
-install_licenses(WITH COMPONENT wheel EXCLUDE_FROM_ALL PACKAGES libbrotli-dev libfuse3-dev
-  libisal-dev libssl-dev zlib1g-dev)
+install_licenses(WITH COMPONENT wheel EXCLUDE_FROM_ALL PACKAGES libfuse3-dev libisal-dev libssl-dev)
 # The notices of Abseil and OpenSSL only name it.
 install(FILES /usr/share/common-licenses/Apache-2.0 DESTINATION share/fairfetch/licenses OPTIONAL
   COMPONENT runtime)

@@ -6,6 +6,9 @@ Each line of the file has a user and then the items that the user bought, in ord
 review sequences of S3-Rec do. With no file, it makes such data up. The model guesses the next item
 from those before it. Each user's last item is kept from training. The server ranks it among 99
 random items, and prints how often it is in the top ten, which by chance is 0.1.
+
+An item's id is any signed 64-bit number. The tables start empty, and gain a row for each id as the
+trainer meets it. A second run goes on from the first.
 """
 
 import argparse
@@ -28,8 +31,13 @@ Sample = list[int]  # Some items, and last the one that followed them.
 def made_up_users() -> list[list[int]]:
     """Each buys from one of 50 shelves of 100 items, of which a few are popular."""
     rng = np.random.default_rng(0)
+    ids = rng.integers(-1 << 63, 1 << 63, (50, 100))
     shelves = zip(rng.integers(50, size=3000), rng.integers(3, 15, 3000))
-    return [(shelf + 50 * (100 * rng.random(n) ** 2).astype(int)).tolist() for shelf, n in shelves]
+    return [ids[shelf, (100 * rng.random(n) ** 2).astype(int)].tolist() for shelf, n in shelves]
+
+
+def some(items: torch.Tensor, count: int) -> torch.Tensor:
+    return items[torch.randint(len(items), (count,))]
 
 
 def scores(model: torch.nn.Module, samples: list[Sample], others: torch.Tensor) -> torch.Tensor:
@@ -42,29 +50,30 @@ def scores(model: torch.nn.Module, samples: list[Sample], others: torch.Tensor) 
     return torch.cat([(users * true).sum(1, keepdim=True), users @ false.T], 1)
 
 
-def serve(samples: list[Sample], is_serving: Any, has_trained: Any) -> None:
+def serve(samples: list[Sample], items: torch.Tensor, is_serving: Any, has_trained: Any) -> None:
     """It never reloads anything: its cached rows are dropped as the trainer writes them."""
     with fairfetch.Job(node=1, local_bytes=2 << 20) as job, torch.no_grad():
-        model = fairfetch.torch.EmbeddingBagCollection(map(job.table, NAMES), "mean")
-        items, is_last = len(model.tables[0]), False
+        model = fairfetch.torch.EmbeddingBagCollection(map(job.keyed_table, NAMES), "mean")
+        is_last = False
         while True:
             hits = 0
             for at in range(0, len(samples), 256):
-                found = scores(model, samples[at:at + 256], torch.randint(items, (99,)))
+                found = scores(model, samples[at:at + 256], some(items, 99))
                 hits += int(((found[:, 1:] >= found[:, :1]).sum(1) < 10).sum())
-            print(f"served: {hits / len(samples):.3f} in the top ten", flush=True)
+            rows = len(model.tables[0])
+            print(f"served: {hits / len(samples):.3f} in the top ten, from {rows} rows", flush=True)
             is_serving.set()
             if is_last:
                 return
             is_last = has_trained.wait(0.5)
 
 
-def train(model: torch.nn.Module, samples: list[Sample], items: int, epochs: int) -> None:
+def train(model: torch.nn.Module, samples: list[Sample], items: torch.Tensor, epochs: int) -> None:
     optimizer = fairfetch.torch.RowWiseAdagrad([model], lr=0.1)
     for _ in range(epochs):
         for chosen in torch.randperm(len(samples)).split(BATCH):
             batch = [samples[each] for each in chosen.tolist()]
-            loss = -scores(model, batch, torch.randint(items, (512,))).log_softmax(1)[:, 0].mean()
+            loss = -scores(model, batch, some(items, 512)).log_softmax(1)[:, 0].mean()
             optimizer.zero_grad()
             loss.backward()
             optimizer.step()  # Every node sees it from here on.
@@ -78,16 +87,16 @@ def main() -> None:
     lines = options.file.read_text().splitlines() if options.file else []
     users = [list(map(int, line.split()[1:])) for line in lines] or made_up_users()
     users = [user for user in users if len(user) > 1]
-    items = 1 + max(item for user in users for item in user)
+    items = torch.tensor([item for user in users for item in user]).unique()
     known = [user[:end][-HISTORY - 1:] for user in users for end in range(2, len(user))]
 
     with fairfetch.Job() as job:
-        starts = {name: 0.01 * torch.randn(items, WIDTH) for name in NAMES}
-        tables = [job.store(*each, writable=True, replace=True) for each in starts.items()]
+        tables = [job.keyed_table(name, WIDTH, seed=seed) for seed, name in enumerate(NAMES)]
         spawn = multiprocessing.get_context("spawn")
         is_serving, has_trained = spawn.Event(), spawn.Event()
         requests = [user[-HISTORY - 1:] for user in users]
-        server = spawn.Process(target=serve, args=(requests, is_serving, has_trained), daemon=True)
+        arguments = requests, items, is_serving, has_trained
+        server = spawn.Process(target=serve, args=arguments, daemon=True)
         server.start()
         while server.is_alive() and not is_serving.wait(0.1):
             pass

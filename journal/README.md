@@ -34,6 +34,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [stamps](stamps.md): Ending the rows that programs have cached
 - [snapshots](snapshots.md): Snapshots of tables that are being written
 - [disks](disks.md): Sealed regions on disk
+- [one-commit-for-a-snapshot](one-commit-for-a-snapshot.md): Naming a snapshot's tables in one commit
+- [slow-servers](slow-servers.md): Slow servers
+- [short-absences](short-absences.md): Short absences
 
 ## Sharing a link
 
@@ -51,6 +54,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [relays](relays.md): Relays for crowded extents
 - [late-threads](late-threads.md): Late threads that passed for a slow path
 - [one-window](one-window.md): One window in place of the rate control
+- [floods-of-single-reads](floods-of-single-reads.md): Floods of single reads on the couriers' path
 
 ## The data path
 
@@ -76,6 +80,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [extents](extents.md): A scan travels in extents
 - [batched-writes](batched-writes.md): Batched writes beside their floor
 - [cached-opens](cached-opens.md): Opening a file again without the agent
+- [cost-of-a-step](cost-of-a-step.md): What a row's step costs a server
+- [shared-frames](shared-frames.md): A snapshot that shares its table's frames
+- [serving-lookups](serving-lookups.md): Where a serving request's lookups spend their time
 
 ## Predicting and caching
 
@@ -118,6 +125,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [appends](appends.md): Appending to a table from several nodes
 - [ragged-tables](ragged-tables.md): Strings and lists
 - [pyg-loader](pyg-loader.md): Typed graphs, and one read for a batch's features
+- [keyed-tables](keyed-tables.md): Tables under any 64-bit id
 
 ## Measuring
 
@@ -135,6 +143,9 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [separate-machines](separate-machines.md): Separate machines
 - [scale-runs](scale-runs.md): The scale runs of the first release
 - [block-job-times](block-job-times.md): Job times of block traces, before rows and with them
+- [main-job](main-job.md): The main job: four programs and a flooder on real links
+- [release-figures](release-figures.md): The release beside its alternatives and earlier versions
+- [tarnwell](tarnwell.md): Tarnwell after groups and the new read path
 
 ## Checking and running it
 
@@ -147,3 +158,5 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [standalone-wheel](standalone-wheel.md): A wheel that needs only the C and C++ runtimes
 - [local-ports](local-ports.md): Ports for clusters that share a machine
 - [daemon-logs](daemon-logs.md): What daemons log
+- [last-opened](last-opened.md): When a region was last opened
+- [manual](manual.md): What the manual leaves out

@@ -36,3 +36,12 @@ The mount's figure includes letting lookups in one folder overlap. fsspec's incl
 
 One node replaced, renamed, unlinked and deleted files 1,801 times, while another opened them 1,901 times through `ff_open_cached` and 1,144 times through a mount. Meanwhile 76 grants were revoked and 99 credentials replaced.
 The reader's agent was paused, cut off, stopped or killed 46 times, mostly along with a fault of the controllers, and a cached file was replaced during each. No opening got an old version, missed a present one or outlasted its right.
+
+## Thousands of files
+
+With the same data in 3,200 files, DuckDB's queries took 24.3 s through the mount, and 1.46 s on local files. Its 141,000 lookups took 51 s of the mount's threads.
+A name beyond the 2,048 that were kept cost an opening and a closing at the agent each time, and every first opening asked a controller, one at a time.
+
+A process now keeps 12,288. One that opens many new names also gets the next ones in its top folder opened ahead, up to 128 in a call. Each new name earns one such opening and each use of one earns two, so a process that skips about wastes little.
+The queries then took 7.2 s, the lookups 2.2 s, and etcd 0.3 s of CPU in place of 5.2. These are single runs on 16 busy cores, and the two changes were not measured apart.
+The opening thread makes the calls itself, so a controller that fails just then can cost it a second timeout.

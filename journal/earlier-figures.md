@@ -6,7 +6,7 @@ These stood in the manual until the read path that they measured had been replac
 
 From here on, figures are of release 0.1.0, from real processes at full rate on a 32-core AMD EPYC virtual machine, with a quarter of each job's data local
 and, unless said otherwise, emulated 25 Gb/s links. Every read was checked, and none was wrong. A job's time is its median over three
-alternating runs, and means are geometric. [benchmarks.md](../docs/benchmarks.md#scenarios) describes the jobs.
+alternating runs, and means are geometric. [benchmarks.md](../scenarios/README.md) describes the jobs.
 
 ![Times as fast as the best alternative, by class](headline.svg)
 
@@ -155,7 +155,7 @@ Not measured: separate machines at full rate, and one daemon on each of 520 mach
 
 With release 0.1.0, on 11 AMD EPYC VMs with a round trip of 3 ms, six runs checked 96 million reads and 21 million writes of blocks and rows, under 102 faults: power losses,
 partitions, pauses, clock steps, restarts, bad disks, and two servers lost at once. No read was wrong, no add was lost or repeated, and no call failed for one
-server's fault. One run failed the check of hints after a drain, which [has not shown again](../docs/fairness.md#results).
+server's fault. One run failed the check of hints after a drain, which [has not shown again](../docs/performance.md#the-link).
 
 The table includes batches, of up to 256 blocks or 4,096 rows. With an agent cut off, the slowest write of a single block took 504 ms.
 
@@ -173,3 +173,56 @@ The table includes batches, of up to 256 blocks or 4,096 rows. With an agent cut
 
 On hosts with several times more busy threads than cores, no answer was wrong either, but hints stopped for seconds and one server's fault
 [made calls time out](independent-check.md#rows-workers-and-attaching-again).
+
+## Noisy and slow paths
+
+All machines are AMD EPYC VMs. No run had a wrong read or a lost write. Shares are the worst tenant's in its worst second.
+The targets are a p99 ratio of 1.2 and shares within 3%. **Bold** breaks a promise, or leaves the link too idle.
+
+Do the promises hold on a noisy or slow path? Links are set to 0.3 Gb/s, and a slow hop has a third of that. Each figure is a run, and a range spans all runs.
+
+| where | path | p99 ratio | share error | link |
+|---|---|---|---|---|
+| Six machines of 8 cores, round trip 2 to 3 ms: [`slices`](../tools/promise_check/README.md#load-in-phases) | healthy | **1.92**, 1.35, 1.11, 1.33, 1.14; pooled 1.39 | **27**, **58**, 6, 6, 4% | 95% or more |
+| | slow | 1.37, 1.30, 1.46; pooled 1.37 | **12**, **15**, **12%** | 85 to 93% |
+| | drops | 0.87, 1.39; pooled 0.99 | **14**, **19%** | 91% or more |
+| Network namespaces on 8 cores: the same phase | healthy | 0.89 | **14%** in the lightest tenant's first second; the others 1.9% | 100% |
+| | slow, at the server's device | **1.54**, with bare TCP at 2.0 | **53%** in that second; the others **12%** | 74 to 91% |
+| | slow, at a router | 0.99 | **63%** in that second; the others 7.6% | 86 to 94% |
+| Emulated on 8 cores, five runs each: `drill path --slowdown 83 --delay-us 7 --jitter-us 6 --length 3.3` | healthy | 1.09 to 1.28 | 6.1 to 8.4% | 96% or more |
+| | slow | 1.05 to 1.22 | 3.2 to 7.2% | 96 to 97% |
+| | drops | 1.06 to 1.25 | 4.1 to 6.3% | 93 to 97% |
+| Simulated, 0.3 to 25 Gb/s, round trips of 20 µs to 3 ms: `link_study paths 3` | all 64 cases | 1.00 to 1.40 | up to 9.2% | 92% or more, but **55** and **88%** in two recoveries |
+
+On the machines, controls were 0.79 to 1.24, and bare TCP had 2.14 beside the 1.92, and 1.8 to 2.2 on the slow path. Pooled, p99.9 was 15 to 38 ms, against 12 to 18 without prefetching,
+and the longest read took 84. `slices` goes by each of six tenants' nominal accuracy. Most of its errors are those of the lightest, which is due 43 blocks a second on a slow path.
+In the runs with errors of 27% and 19% the heaviest got too little for up to a second. In the namespaces p99.9 was 2.9 to 4.2 ms and the longest read 9.2, and steady rivals were within 0.9%. Their command is `tools/promise_check/local_phases.sh build/release /tmp/phases 3 10 quiet rivals slices`.
+The emulated drill's default run has a third of the reads, and an earlier build broke 3 of 12 of those, at 1.64.
+
+## The row cache alone
+
+`build/release/bin/row_cache hits` times the cache alone, on a 2.1 GHz Xeon (Emerald Rapids) VM whose other cores were busy. Each figure is the median ns a row of
+11 turns, for uniform ids in a table of 128 or 256 MiB.
+
+| row, batch | cached | pinned | plain gather | gather with software prefetch |
+|---|---|---|---|---|
+| 128 B, 16 | 52 | 40 | 40 | 23 |
+| 128 B, 4,096 | 30 | 18 | 33 | 11 |
+| 512 B, 16 | 62 | 92 | 91 | 39 |
+| 512 B, 4,096 | 54 | 48 | 93 | 32 |
+
+`row_cache misses` gives the miss rates of several kinds of traffic.
+
+## Simulated faults
+
+Simulated, with the default lease of 500 ms and failure detection of 300 ms: `sim_tests --gtest_filter='Delays.*:Moves.*'`.
+
+| fault | who waits | for |
+|---|---|---|
+| A server is killed, and its connections close. | Readers and writers of its writable shards. | 12 ms |
+| A server is paused or loses power. | The same. | 287 ms |
+| The same. | Readers of sealed regions. | 10 ms |
+| A primary is killed, or paused, while its shard is being moved. | Users of that shard's writable blocks. | 42 or 324 ms, and the time to copy the shard |
+| An agent is paused or cut off. | The first writer of each block that it caches, and that block's readers behind it. | One lease at most |
+| A server reaches the controllers, but not one of its peers, or any. | Writers of the shards that they share. | 437 ms |
+| A server reaches the controllers, but not an agent, or any. | That agent's users of its writable shards. | 487 ms |

@@ -54,3 +54,24 @@ half as long as they ran. Seconds on 16 cores, the other 16 being busy:
 
 The first change stays. It left single writes as fast as before (33,000 a second, against 29,000 to 33,000), since writes that follow each other closely still find the thread polling.
 The couriers stay at four, since four reading threads need them. `row_groups` writes nothing, and did not gain.
+
+## Sleeping threads make prefetches late
+
+On an idle machine of 32 cores the traces are slow too, so a lack of cores is not the cause. The threads that prefetch fall asleep between runs of blocks, and each waking is part of the round trip. Single runs, in seconds:
+
+| | `row_groups`: 32 cores; 16 | `btree_ranges`: 32 cores; 16 |
+|---|---|---|
+| aca604e | 0.74; 0.74 to 0.78 | 1.24 to 1.40; 1.16 to 1.33 |
+| now | 1.63; 1.33 | 2.36; 2.04 |
+| Every polling thread yields after 20 µs without work | 1.17 on 16 | 2.13 on 16 |
+| That, and the threads for prefetches and batches poll for 1 ms | 1.01; 0.99 | 1.86; 2.05 |
+| That, and a late prefetch is awaited for two misses' time | 0.91; 0.97 | 1.80; 1.94 |
+| Only the longer wait | 1.37 on 16 | 2.55 on 16 |
+
+None of these was kept or committed. A thread for single reads that yields can lose a whole time slice, and polling for 300 µs raised a long scan's CPU time from 7.9 to 11.9 µs a block. The regression **remains**.
+
+## A long scan keeps its lead
+
+When the round trip fell to 60 µs, a scan's depth fell below the 128 blocks at which it takes whole extents, and a reader of 256 blocks at a time then missed 5% to 27% of them.
+A scan now runs up to 1.5 ms ahead, though by no more than a sixteenth of its length. Its gain in time was within the noise.
+The search through held guesses (two thirds of `Planner::plan`), the wait for a ghost's memory at each offer and the clock at each sealed hit of a batch were removed by their profile, and not timed by themselves.

@@ -177,7 +177,7 @@ These were on 11 virtual machines (AMD EPYC, 48 cores in all, a round trip of 2 
 | 26b87f2 | `losses`: 3. One of the four audits was cut short by mistake. | 2.9, 0.8 | |
 | 3b0bb69 without 2538407 | `servers clocks agents`: 18 | 16.1, 3.5 | |
 
-[guarantees.md](../docs/guarantees.md#the-independent-check) sums up the last three. A batch of 256 block writes ran on each agent about twice a second.
+[guarantees.md](../spec/README.md#the-independent-check) sums up the last three. A batch of 256 block writes ran on each agent about twice a second.
 
 | fault, in those | slowest read, write, gather, scatter, add, in ms |
 |---|---|
@@ -243,7 +243,7 @@ for clang 14. One compute host paged without `UFFDIO_MOVE`, and so through the a
 about 4,500. Three agents finished a run of hints again just before the load stopped, and one did not. So it is not only a matter of overloaded hosts. Moves go ahead of
 prefetches, but whether a wrongly learnt limit also slowed them is not known. The run was not repeated.
 
-[guarantees.md](../docs/guarantees.md#the-independent-check) has the slowest calls of the four runs with one fault at a time.
+[guarantees.md](../spec/README.md#the-independent-check) has the slowest calls of the four runs with one fault at a time.
 
 - **A cut-off agent costs a single write one lease.** In ten cuts, 292 single writes waited over 250 ms, and two of them over 500, the longest 504. The slowest batch of writes took 691 ms, and one of
   reads 675. The table has never told batches from single calls, so the earlier 710 ms may have been a batch too.
@@ -375,3 +375,37 @@ losses and clock steps were last tried at b03d57b.
 | Controllers or etcd fail, also all at once for 35 s | 48 | 39 |
 
 No call took more than 2.29 s, against a deadline of 2 s and the check's 1 s of grace.
+
+## Slow servers, short absences and the mount
+
+These runs used a load and a checker that share no code with the service, with each daemon in its own network namespace. They ran up to five at a time
+on 16 busy cores, so they say nothing about speed. No record broke a promise, and none was made twice.
+
+| promise | how the record is checked |
+|---|---|
+| A read returns the latest acknowledged write, cached or not. | Each quarter of a block must be a linearizable register. |
+| An acknowledged write survives one loss, and a rack is one loss. | Every block is read from each node at the end, and again after each of two more losses. |
+| A write or an add is whole, takes effect at most once, and never once refused. | Every value read must come from the calls in the record. |
+| A sealed block never changes, and a name opens its latest version. | Openings are ordered against replacements. Each 8 bytes of a mounted file give its name, version and offset. |
+| What `sync` covered survives a power cut and two destroyed servers. | Every region is read whole after each fault. |
+| Calls keep their deadlines, and all heals once faults end. | No call is 2 s late, no daemon dies, and `status` is clear within a minute. |
+
+| code | faults | record |
+|---|---|---|
+| 299c6ad | 101 of many kinds, up to three at once | 1.0 million events |
+| | 5 slow servers, each with a second fault within 0.4 s of being named | 2.3 million |
+| a8a45bf with short absences | 5 more of those | 2.5 million |
+| | 7 rounds of pauses or cuts, each followed by a second fault | 1.6 million |
+| | 120 pauses, cuts, restarts, drains and losses | 0.8 million |
+| | 16 servers in 4 racks: a rack killed 4 times and paused twice, with 4 slow servers named | 1.6 million |
+| | 26 rounds of killing or stopping daemons and wiping or damaging disks | 627,000 blocks |
+| | 19 kills, pauses and cuts under a mount, while files were replaced 524 times | 40,000 whole files, a third of them mapped, and no error |
+| f0aeb23 | 56 of many kinds | 0.8 million events |
+| | 63 pauses, cuts, restarts and losses | 1.1 million |
+| | 12 under a mount, 10 of them to its agent, while files were replaced 751 times | 50,000 whole files, and no error |
+
+On the second build, `fairfetch drill faults` and its cases `power`, `slow` and `absence` each kept their promises in one run. The first missed its targets for failover,
+with 1,063 ms against 500 and 86 ms against 20, at a load average of about 100.
+
+The records don't show whether a move or a catching up was still under way when the second fault came, or which files had been opened ahead.
+Full servers, and revoking a grant during a scan, were not tried.

@@ -66,3 +66,43 @@ The mount's two copies and the pinning of their pages take about 0.26 ms for eac
 
 `read_parquet(urls, union_by_name=True).sum("a")` hung through fsspec. The main thread was in `TaskExecutor::WorkOnTasks`, under `Relation::Bind`, and DuckDB's workers were waiting for the GIL in `PythonFilesystem::Read`.
 It hung in the same place with fsspec's own memory filesystem. The workers need the GIL before any of our code runs, so we can't mend it.
+
+## Why Polars was slow on another machine
+
+Polars took 5.4 to 5.8 s through the mount on an idle machine of 32 cores, and 2.4 s on 16 cores of a busy one. A log of the kernel's requests showed why. Polars maps each file and advises the kernel of its columns.
+One machine's kernel asked for those in 9,000 requests, and the other's in 256,000, most of them for one page. Its kernel seems to cut advice short when readahead is off.
+Reads pass the kernel's cache by, so its readahead reaches only mappings, and **it is now 128 KB**. The predictors still see every `read` as it was made. The test of a mapping that is read in order had a major fault for each of its 391 pages before.
+
+Single runs on the idle machine, in seconds. Local files took 0.97, 1.41 and 1.46.
+
+| change | DuckDB | Polars | pyarrow |
+|---|---|---|---|
+| None, just after `put`, while the servers write their disks | 3.32 | 5.80 | 3.59 |
+| None, later | 2.42 | 5.68 | 2.96 |
+| **Short reads take whole blocks, and the empty pages of refused advice are dropped** | 2.31 | 5.42 | 2.80 |
+| That, and a ceiling of 100 Gb/s in place of 25 | 2.33, 2.51 | 5.45, 5.57 | 2.68, 2.89 |
+| The last, and four times the mapped pages | | 5.61 | |
+| The same ceiling, and **readahead for mappings** | | 2.55 | |
+| The same ceiling, and daemons that yield when idle, have short time slices and poll for 1 ms | 2.39, 2.46 | 5.60, 5.30 | 2.69, 2.55 |
+| The last, and **a quarter of the cores poll for 400 µs**, where three threads did for 100 | 2.26 | 3.93 | 2.24 |
+
+The bold ones stay. Longer polling raised the mount's CPU time from 18 to 27 s in that run. My guesses had been the ceiling, and pages dropped before their use, and both were wrong.
+The target of 1.5 times local is still **missed**. DuckDB makes 81,000 requests, and waking the program alone takes 10 to 13 µs for each. Of those, 18,000 ask for attributes, most likely because each read makes the kernel forget the time of access.
+Letting the kernel keep folders' names would save half of the lookups. It was not built, since a file that took a folder's name could then not be opened for writing until that ran out.
+
+## One large file
+
+The fall from 69% to 32% of the link is a matter of the first runs after a load. On 16 busy cores the first run gave 28% while the disks were written, 41% to 47% after a `sync`, and later ones 55% to 62%.
+In a first run the job's fresh cache took 1.2 s to warm, and the reader caught up with that. On the idle machine the first two runs gave 27% to 38% in each of four clusters, even after a `sync`, and later ones 49% to 65%. I did not find what slows those two throughout.
+
+Each MiB takes about 170 µs to copy out of the cache, 160 to copy into the program and 75 in the program, and the target leaves 370. So one thread now copies the next cached blocks while another replies.
+
+| % of 25 Gb/s | without | with |
+|---|---|---|
+| 16 busy cores, two servers, daemons that poll for 1 ms | 64, 66 | 70, 72 |
+| The idle machine | 54 | 49 |
+| The same, with servers that poll for 1 ms. The mount polled for 400 µs in the second run only. | 54 | 60 |
+
+So it gains only where a second thread is polling. With all that stays, 16 busy cores gave 56%, 59%, 66% and 63%, against 48%, 59%, 48% and 59%. The target of 90% is **missed**.
+With one thread for prefetches, that thread is the limit, at 2 µs a block: a quarter of its time went into sends, many of which wake a server, and most fragments had two to four blocks.
+Giving the predictor a file's reads in the order of their times, whichever thread made them, gained nothing.

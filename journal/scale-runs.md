@@ -1,7 +1,7 @@
 # The scale runs of the first release
 
 These were the manual's figures at bdab308. The link's controller, the agent and the write path have been rebuilt since, so they are history, and
-[docs/scale.md](../docs/scale.md) keeps only what broke. The commands still work.
+[docs/scale.md](../docs/performance.md#tarnwell) keeps only what broke. The commands still work.
 
 Tarnwell Compute has 400 nodes, 120 servers and 900 jobs, which fetch 40 million blocks a second. Figures are from AMD EPYC
 virtual machines. Every read of every run was checked: none was wrong, and no acknowledged write was lost.
@@ -148,7 +148,7 @@ promoted singly, at 2.4 packets each, and the promise breaks. The slowest call, 
 
 The killed server was the only one suspected, the slowest call took 5.9 s, and copies were restored in 8 s. A server had 940 open files and an
 agent 270. Under the light load alone they took 1.6% and 1.0% of a core, and the controller 0.9%. On 130 machines at 1b8048f, the incast's ratios
-were 1.22 to 1.36 and 0.32 to 0.47. [guarantees.md](../docs/guarantees.md#the-independent-check) has faults on separate machines.
+were 1.22 to 1.36 and 0.32 to 0.47. [guarantees.md](../spec/README.md#the-independent-check) has faults on separate machines.
 
 ## Slow paths
 

@@ -52,8 +52,8 @@ so the noise is as large as the effect there. On the row above it:
 | Only the sectors that change. With that, writers of a marked region no longer wait while the kernel is slow to provide the copies' memory. The two were not timed apart. | 96, 145 ms |
 
 The copies are ordinary writes, so a snapshot costs each server a copy in memory and a transfer to the backup. For 1 GiB on four servers at 25 Gb/s
-the links need 86 ms. Sharing frames between a table and its snapshot would need neither, and move the cost to each block's next write. It was
-not built: a frame's sums for pieces depend on the block's key, and readers derive them without the lock.
+the links need 86 ms. Sharing frames between a table and its snapshot would need neither, and move the cost to each block's next write. That was
+[built later](shared-frames.md).
 
 ## Replacing a checkpoint
 

@@ -1,5 +1,7 @@
 // An embedding lookup in many tables as one call without the GIL, with one round trip.
 // This is the module _bags, which shares its file with _rows. _pooling.py calls it.
+#include <fairfetch/keyed.h>
+
 #include <stdexcept>
 #include <string>
 
@@ -124,6 +126,7 @@ class Lookup {
   PyObject* sources_ = nullptr;
   int keeps_bags_ = 0;
   int joins_ = 0;
+  int makes_rows_ = 0;
 };
 
 template <typename Use>
@@ -132,8 +135,9 @@ PyObject* Lookup::with_parts(PyObject* arguments, const Use& use) {
   PyObject* inputs = nullptr;
   unsigned char pooling = 0;
   long long padding = 0;
-  if (PyArg_ParseTuple(arguments, "OOO!O!bL|pp", &api, &check_, &PyTuple_Type, &sources_,
-                       &PyList_Type, &inputs, &pooling, &padding, &keeps_bags_, &joins_) == 0 ||
+  if (PyArg_ParseTuple(arguments, "OOO!O!bL|ppp", &api, &check_, &PyTuple_Type, &sources_,
+                       &PyList_Type, &inputs, &pooling, &padding, &keeps_bags_, &joins_,
+                       &makes_rows_) == 0 ||
       !numpy_.load(api)) {
     return nullptr;
   }
@@ -265,11 +269,10 @@ ff_status Lookup::ask(decltype(ff_read_rows) call) {
   std::vector<ff_rows>& reads = space_->reads;
   for (const Part& first : parts_) {
     PyObject* const job = first.job;
-    if (first.table == nullptr || job == nullptr) continue;
+    if (first.table == nullptr || &*std::ranges::find(parts_, job, &Part::job) != &first) continue;
     reads.clear();
     for (Part& part : parts_) {
       if (part.job != job) continue;
-      part.job = nullptr;
       reads.push_back({.region = part.table->address,
                        .first_byte = static_cast<std::uint64_t>(part.table->offset),
                        .row_bytes = part.given.row_bytes,
@@ -317,6 +320,9 @@ bool Lookup::keep_bags(PyObject* results) {
 PyObject* Lookup::pool() {
   const auto read_and_pool = [&] {
     make_room_for_rows();
+    if (const ff_status made = makes_rows_ != 0 ? ask(ff_make_rows) : FF_OK; made != FF_OK) {
+      return made;
+    }
     if (const ff_status status = ask(ff_read_rows); status != FF_OK) return status;
     for (const Part& part : parts_) {
       if (part.table == nullptr) part.bags->copy(part.given);

@@ -67,9 +67,9 @@ struct BagsGiven {
   std::size_t bags = 0;
   Integers offsets;  // Where each bag starts, and perhaps where the last ends. None: equal bags.
   const double* weights = nullptr;  // One for each id, or none.
-  std::int64_t padding = -1;        // An id that is left out.
+  std::int64_t padding = -1;        // An id that is left out, unless it is negative.
   Pooling pooling = Pooling::kSum;
-  std::uint64_t table_rows = 0;
+  std::uint64_t table_rows = 0;  // UINT64_MAX if any 64 bits are an id.
   std::size_t row_bytes = 0;
   std::size_t width = 0;
   ff_element element = FF_FLOAT32;  // Sums are of float64 for FF_FLOAT64, and else of float32.

@@ -47,7 +47,7 @@ struct Rows {
   PyObject* region;
   PyObject* handle_name;  // The region's attribute that owns `address`, or is None once closed.
   ff_region* address;
-  long long rows;
+  long long rows;  // -1 if it is keyed, and any 64 bits are an id.
   long long row_bytes;
   long long offset;
   bool may_grow;  // Only Table can tell then where a negative id counts from.
@@ -127,14 +127,15 @@ class RowIds {
     for (std::uint64_t& row : resize(count)) {
       Id id = 0;
       std::memcpy(&id, std::exchange(next, next + sizeof id), sizeof id);
-      if (!std::in_range<long long>(id) || !locate(static_cast<long long>(id), row)) return false;
+      const bool fits = std::in_range<long long>(id) || is_keyed_;
+      if (!fits || !locate(static_cast<long long>(id), row)) return false;
     }
     return true;
   }
 
   bool locate(long long id, std::uint64_t& row) const {
-    if (id < least_ || id > most_) return false;
-    row = id < 0 ? id - least_ : id;
+    if ((id < least_ || id > most_) && !is_keyed_) return false;
+    row = id < 0 && !is_keyed_ ? id - least_ : id;
     return true;
   }
 
@@ -144,6 +145,7 @@ class RowIds {
   }
 
   const Rows& table_;
+  const bool is_keyed_ = table_.rows < 0;
   const long long least_;
   const long long most_;
   std::array<std::uint64_t, 64> few_;

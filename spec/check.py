@@ -29,6 +29,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
         f"RESUMES={int(caching and crashes > 0)} CACHING={int(caching)} "
         f"PATCHES={int('patches' in options)} RECEIPTS={int('receipts' in options)} "
         f"SEEDS={int('seeds' in options)}{' MOVES' if 'moves' in options else ''}"
+        f"{' LISTS' if 'lists' in options else ''}"
     )
 
 
@@ -49,6 +50,7 @@ RECONFIGURATION = {
     bounds(3, 3, 1, 1, "seeds"): "",
     bounds(2, 3, 1, 2, "caching", "moves"): "WITHHOLDING_FOR_MERGES WITHHOLDING_SUCCESSORS",
     bounds(3, 2, 1, 2, "caching", "moves"): "LOSS_ON_A_NEW_PRIMARY",
+    bounds(3, 3, 1, 0, "lists"): "COMPARING_LISTED_VERSIONS",
 }
 DEEP = {
     bounds(3, 4, 1, 1): "KEEPING_THE_MERGING_BACKUP",
@@ -60,6 +62,7 @@ DEEP = {
     bounds(3, 2, 2, 2, "receipts"): "",
     bounds(2, 3, 2, 1, "patches", "receipts"): "",
     bounds(2, 3, 2, 0, "patches", "seeds"): "",
+    bounds(3, 3, 1, 1, "seeds", "lists"): "",
     bounds(2, 4, 2, 2): "",
     bounds(2, 4, 2, 2, "patches"): "",
 }

@@ -7,7 +7,7 @@
  * the server's note of the sharer and the invalidations.
  *
  * Checked: a read never returns a value older than the last write acknowledged before it began.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  *
  * Clocks are abstract. A lease has a number, and they run out in order. The agent counts from its
  * request, less a margin, so each lease runs out at the agent before it does at the server.

@@ -3,7 +3,7 @@
  * maps late, messages are held up, and the power fails everywhere at any time.
  *
  * Checked: once `sync` has returned, three disks have a copy that a loss of power would leave whole.
- * Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define EPOCHS 3
 #define ALL 15

@@ -4,7 +4,7 @@
  *
  * Checked: no opening that begins after the replacement has returned gets the old version. That is
  * not freed while the node has it open, and is not read once the deletion has returned.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  *
  * permits.pml shows that a map comes into force. Here that is one step.
  */

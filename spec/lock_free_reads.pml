@@ -8,7 +8,7 @@
  * - It is no older than what was settled when it began, and no write that may yet be undone.
  * - No later write of the row is settled unless the reader's session has been invalidated since it asked.
  * - It touches no extent that has been freed.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define WRITES 2
 #define READERS 2

@@ -4,7 +4,7 @@
  * An operator gives the records to either.
  *
  * Checked: a commit takes effect only if its cluster has owned the records ever since it read them.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define COMMITS 3
 #define ADOPTIONS 3

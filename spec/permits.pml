@@ -5,7 +5,7 @@
  * or crashes. Each server, the agent and a second controller learn of maps at any time, or never.
  *
  * Checked: once the command has returned, the job is served no more, and no write of it is applied.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  *
  * Times are counted down, so they are all relative, and clocks do not drift.
  */

@@ -4,7 +4,7 @@
  * suspect any server at any time.
  *
  * Checked: the block is linearizable, and the shard is not reset after a single crash.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  *
  * An exchange between two servers is one step, and so is an invalidation: coherence.pml has the
  * messages. One agent keeps its leases and its cache for any length of time. All others take their
@@ -20,6 +20,7 @@
  *   RECEIPTS 1: a write may end on its two copies' receipts
  *   SEEDS    1: a primary may seed a block. Only mending needs that, but sound blocks get it too
  *   MOVES    defined: a crash may also be a server that is forgotten, or whose id moves to another address
+ *   LISTS    defined: a backup may list the version that it has, and its source may then leave the block out
  */
 #define NONE 3      /* No server. */
 #define EMPTY 4     /* No value. */
@@ -35,6 +36,9 @@ typedef Config {
 typedef Copy {
   unsigned value : 2; unsigned pulled : 3; bit doubtful;
   byte version;        /* Epoch times 4, plus a sequence number. */
+#ifdef LISTS
+  byte listed;         /* The version in its last pull, which may be answered at any time. */
+#endif
   byte records;        /* The writes that this version contains. */
   byte made[WRITES];   /* While a primary replicates a write: the version that it made, */
   byte base[WRITES]    /* and the one that it was applied to. */
@@ -117,6 +121,9 @@ inline forget_patch(s, w) { copy[s].made[w] = 0; copy[s].base[w] = 0 }
 inline learn(s, newer) {
   if :: newer.reset > seen[s].reset -> wipe(s) :: else fi;
   copy[s].pulled = 0;
+#ifdef LISTS
+  copy[s].listed = 0;
+#endif
   EACH_WRITE { forget_patch(s, i) }
   seen[s].epoch = newer.epoch; seen[s].primary = newer.primary; seen[s].backup = newer.backup;
   seen[s].bases = newer.bases; seen[s].reset = newer.reset; seen[s].filling = newer.filling;
@@ -253,6 +260,21 @@ inline end_by_receipts() {
 #define PULLS(s, t) (BACKUP(s) == s && seen[s].filling && FENCED(t) && \
                      (SOURCES(s) & ~copy[s].pulled & BIT(t)) && AT(t, seen[s].epoch))
 
+#ifdef WITHOUT_COMPARING_LISTED_VERSIONS
+#define IS_LISTED(s, t) (copy[s].listed)
+#else
+#define IS_LISTED(s, t) (copy[s].listed && copy[s].listed == copy[t].version)
+#endif
+#ifdef LISTS
+/* A fill that is put off simply takes no steps, and a base that returns is one choice of backup. */
+#define LIST_STEPS(s, t) \
+  :: d_step { BACKUP(s) == s && seen[s].filling && !copy[s].doubtful -> \
+       copy[s].listed = copy[s].version } \
+  :: d_step { PULLS(s, t) && IS_LISTED(s, t) -> copy[s].pulled = copy[s].pulled | BIT(t) }
+#else
+#define LIST_STEPS(s, t)
+#endif
+
 #define MAY_SEED(s, t) (SEEDS && SERVES(s) && !CURRENT(s) && !LOST(s) && BACKUP(s) == t && \
                         ACCEPTS(t, seen[s].epoch))
 /* The backup gets the block as it stands, in this epoch. So does the primary, if it hears back. */
@@ -264,7 +286,7 @@ inline seed(s, t, is_heard) {
 
 /* s hands the block to t, with or without hearing back; s pulls it from t; s ends that pull. */
 #define PAIR_STEPS(s, t) \
-  PATCH_STEPS(s, t, 0) PATCH_STEPS(s, t, WRITES - 1) \
+  PATCH_STEPS(s, t, 0) PATCH_STEPS(s, t, WRITES - 1) LIST_STEPS(s, t) \
   :: d_step { MAY_SEED(s, t) -> seed(s, t, false) } \
   :: d_step { MAY_SEED(s, t) -> seed(s, t, true) } \
   :: d_step { REPLICATES(s, t) -> take_block(t, s, 0) } \
@@ -330,7 +352,7 @@ inline hand_over_merge(n) {
 
 #define MAY_BEGIN_MERGE (MAY_CHANGE && map.filling && map.bases && !map.merging && MAY_MERGE)
 #define IS_OLD_COPY(n) (n != NONE && (map.bases & BIT(n)) && n != map.backup && n != map.primary)
-/* A merge may begin on a base, which then pulls what the backup has. */
+/* A merge may begin on a base or move to one, which then pulls what the backup has. */
 inline merge_on(n) {
   KEEP_BACKUP; map.merging = 1; set_backup(n)
 }
@@ -340,7 +362,7 @@ inline merge_on(n) {
   :: d_step { MAY_CHANGE && n != map.backup && (FULL || (map.merging && FILLED)) -> promote(n) } \
   :: d_step { MAY_CHANGE && map.merging && n != NONE && n != map.backup && \
               (n != map.primary || map.primary_gone) -> hand_over_merge(n) } \
-  :: d_step { MAY_BEGIN_MERGE && IS_OLD_COPY(n) -> merge_on(n) } \
+  :: d_step { (MAY_BEGIN_MERGE || (MAY_CHANGE && map.merging)) && IS_OLD_COPY(n) -> merge_on(n) } \
   :: d_step { MAY_CHANGE && n != map.backup && n != map.primary && !map.merging && \
               !map.primary_gone -> \
        if :: FULL || (map.backup != NONE && map.bases) -> \
@@ -418,6 +440,9 @@ inline lose(s, n, heir) {
 active proctype cluster() {
   d_step {
     map.epoch = 1; map.primary = 0; map.backup = 1;
+#ifdef LISTS
+    copy[0].version = 4; copy[1].version = 4;
+#endif
     learn(0, map); learn(1, map); learn(2, map)
   }
   do

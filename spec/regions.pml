@@ -4,7 +4,7 @@
  * the reader's agent learns of maps, and of the deletion, at any time.
  *
  * Checked: a sealed read gives what was loaded, and no call succeeds once the deletion has returned.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  *
  * Every daemon is up and heard. Exchanges are single steps: the other models have the messages.
  */

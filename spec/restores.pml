@@ -6,7 +6,7 @@
  *
  * Checked: the program never reads old bytes, and keeps its region if there was no restore, and
  * either no full stop or no loss of the shared memory.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define EPOCHS 4
 #define RECORDS 3

@@ -6,7 +6,7 @@
  * Checked: no bytes from before an acknowledged write are served while there is a witness. That is
  * a holder which has joined since the backup, and has not been restored, emptied or forgotten. One
  * that has not joined is as if it had been restored.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define EPOCHS 3
 #define ALL 7

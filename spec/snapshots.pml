@@ -6,7 +6,7 @@
  *
  * Checked: the snapshot has all or none of each call or step that succeeds, all of one that had
  * ended before the snapshot began, and the first call if it has the second.
- * Each WITHOUT_ macro takes out one rule of docs/snapshots.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define BIT(agent) (1 << (agent))
 #define TURNS 3

@@ -7,7 +7,7 @@
  *
  * Checked: each step builds on the state that the step before it left, and a step is acknowledged
  * only once no reader of the state can miss it.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  */
 #define STEPS 4
 #define FAILURES 2

@@ -4,7 +4,7 @@
  *
  * Checked: the primary never applies the write once its program has been told that the outcome is
  * unknown. So it never replaces a write that begins afterwards.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of spec/rules.md, and the check must then fail.
  *
  * There is one clock: the margin for drift makes a time no later at the server than at the agent.
  */

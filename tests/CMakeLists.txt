@@ -8,10 +8,14 @@ function(fairfetch_tests name)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE ${ARGN} ff_base GTest::gmock GTest::gtest_main)
   fairfetch_precompile(${name}_tests test)
-  if(name STREQUAL sim)
-    set(early COST 20)  # Some are long, so they start early.
+  # Simulated tests have one thread, and some are long. Others may start a cluster, so get two cores.
+  if(name MATCHES "^(sim|link)$")
+    set(scheduling COST 20)
+  else()
+    set(scheduling PROCESSORS 2)
   endif()
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} ${early})
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST
+    PROPERTIES LABELS ${name} ${scheduling})
 endfunction()
 
 file(GLOB lists CONFIGURE_DEPENDS */CMakeLists.txt)

@@ -158,7 +158,7 @@ FF_API ff_status ff_create_wide(ff_job* job, const char* name, const ff_region_o
 FF_API ff_status ff_open(ff_job* job, const char* name, ff_region** region);
 /* ff_open, for names that are opened often. It gives the same version. The tenant's own sealed
  * regions stay open, with their cached blocks, until they are unused for a minute, and opening one
- * again takes no round trip. Up to 2,048 stay, and count as the process's open regions. One that is
+ * again takes no round trip. Up to 12,288 stay, and count as the process's regions. One that is
  * replaced takes room for a moment longer. Openings of one region may share its pin. */
 FF_API ff_status ff_open_cached(ff_job* job, const char* name, ff_region** region);
 /* Names one version of a region. Keep all 64 bits: `region list` shows only the lower 32. */

@@ -11,13 +11,16 @@ extern "C" {
 
 typedef struct ff_snapshot_options {
   int writable; /* The copies are shared regions, and not sealed ones. */
-  int replace;  /* As in ff_region_options. With several regions, they must all be sealed. */
+  int replace;  /* As in ff_region_options. */
 } ff_snapshot_options;
 
 /* Copies each region to a new one of that name, at the servers, and opens the copies. All show one
  * moment during the call: each write call or step that succeeds is wholly in them or wholly out.
  * The states of a region's optimizers are copied with it. The regions must be open in one ff_job,
  * and may be sealed. `options` may be NULL.
+ *
+ * The copies get their names in one commit. Those that are too many for that get them one by one,
+ * or give FF_LIMIT if they would replace others and any of the regions is not sealed.
  *
  * Writers wait for 0.1 s at most. FF_TIMEOUT says that there was no such moment, or no progress,
  * for 1.25 times the job's timeout. A failure leaves no copy, but FF_UNAVAILABLE may, as in

@@ -10,7 +10,7 @@
 the daemon's challenges, which are sent encrypted. A reply has limits too, and one time for all of it. cpp-httplib has no hook before the headers, and
 gives each connection a thread. libmicrohttpd was considered and not tried: it has no client, and is one more library at run time, where Boost's
 headers were already needed for msgpack. The head is read up to its empty line before Beast sees it, so that the limit does not depend on how a
-version of Beast counts. Controllers still call etcd, which they trust, with cpp-httplib.
+version of Beast counts. Controllers went on calling etcd with cpp-httplib for a while. That has moved to Beast too, which also ended two workarounds: for the trailer on etcd's errors, and for look-ups of names with no limit on their time.
 
 **Test.** tests/control/admin_limits_test.cpp. With the old server and client, all nine failed, or had not ended after 25 s.
 

@@ -11,6 +11,7 @@ from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
 from .file import File
 from .graph import Graph, Sample
 from .job import Entry, Job, RegionEntry
+from .keyed import KeyedTable
 from .lookahead import Lookahead
 from .mapping import Mapping, map_private, map_sealed
 from .ragged import RaggedTable
@@ -25,6 +26,7 @@ __all__ = [
     "Graph",
     "Job",
     "JobStats",
+    "KeyedTable",
     "Kind",
     "Lookahead",
     "Mapping",

@@ -104,6 +104,18 @@ class RegionEntry(ctypes.Structure):
     _fields_ = [("name", ctypes.c_char * 256), ("size_bytes", c_uint64), ("kind", c_int)]
 
 
+class CRows(ctypes.Structure):
+    _fields_ = [
+        ("region", c_void_p),
+        ("first_byte", c_uint64),
+        ("row_bytes", c_uint64),
+        ("ids", c_void_p),
+        ("stops", c_void_p),
+        ("count", c_size_t),
+        ("data", c_void_p),
+    ]
+
+
 class Entry(ctypes.Structure):
     _fields_ = [
         ("name", c_char_p),

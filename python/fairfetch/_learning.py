@@ -10,6 +10,7 @@ from ._kernels import Ids
 from ._piles import pile_of
 from ._steps import Gradient, Rule, take_steps
 from ._tensors import dtype_of
+from .keyed import KeyedTable
 from .table import Table
 
 
@@ -35,6 +36,8 @@ def check_training(table: Any, lr: Optional[float], adagrad: Optional[Table] = N
         return
     if lr is None:
         raise ValueError("adagrad needs an lr")
+    if isinstance(table, KeyedTable):
+        raise ValueError(f"{table!r} takes no adagrad=: use fairfetch.torch.Adagrad")
     if adagrad.dtype != np.float32 or adagrad.shape not in (table.shape, (table.shape[0], 1)):
         raise ValueError(f"adagrad must be float32, in the shape of {table!r} or in one column")
 

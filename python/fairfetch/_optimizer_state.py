@@ -3,18 +3,21 @@
 import copy
 import ctypes
 import mmap
+from collections.abc import Iterable, Iterator
 from typing import Any, SupportsIndex
 
 import numpy as np
 from numpy.typing import NDArray
 
-from ._abi import Handle, check, lib
+from ._abi import CRows, Handle, check, lib
 from ._kernels import Rows
+from ._keyed_state import keys_beyond
 from ._layout import Layout
-from ._state import parts, saved_rows
-from ._step_abi import CRows, CStep, Method, Terms, real_of
+from ._state import gathered, parts
+from ._step_abi import CStep, Method, Terms, real_of
 from .region import Region
-from ._tensors import as_tensor
+from ._tensors import as_array, as_tensor
+from .keyed import KeyedTable
 from .table import Table, stand_ins
 
 _COUNT = Layout(np.dtype(np.int64), (1,), 0)
@@ -34,7 +37,8 @@ class State:
         self.table, self._terms = table, Terms(method)
         real, columns = real_of(table), table.shape[1]
         width = {Method.ROW_WISE_ADAGRAD: 1, Method.ADAM: 2 * columns}.get(method, columns)
-        layout = Layout(real, (len(table), width), _CACHE_LINE_BYTES)
+        length = 0 if isinstance(table, KeyedTable) else len(table)
+        layout = Layout(real, (length, width), _CACHE_LINE_BYTES)
         if isinstance(table, Table):
             self._open(table, layout)
         else:
@@ -55,14 +59,13 @@ class State:
         self.count = Table._laid_out(region, _COUNT)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "State":
-        return _filled(copy.deepcopy(self.table, memo), self._terms.method, *self.saved())
+        return _filled(copy.deepcopy(self.table, memo), self._terms.method, *self.saved().values())
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
         """A pickle that holds a copy of the table, as torch.save's does, has one of this too."""
         if not isinstance(self.table, Table) or not any(each(self.table) for each in stand_ins):
             return super().__reduce_ex__(protocol)
-        count, rows = self.saved()
-        return _filled, (self.table, self._terms.method, count, as_tensor(rows))
+        return _filled, (self.table, self._terms.method, *self.saved().values())
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -72,29 +75,78 @@ class State:
         step = CStep(self.table, self._terms, self.rows).of(ids, np.asarray(rows, self.rows.dtype))
         check(lib.ff_set_states(ctypes.byref(step), 1))
 
-    def _caught_up(self, rows: Table) -> Table:
-        """With a row for each of the table's, which may have grown."""
-        shape = self.shape
-        self._set(np.arange(0), np.empty(0))
-        rows.region.refresh()
-        return Table._laid_out(rows.region, rows._layout._replace(shape=shape))
+    def saved(self) -> dict[str, Any]:
+        """Copies of the count and the rows, as a state_dict has them."""
+        if isinstance(rows := self.rows, Table):
+            length = len(self.table)
+            numbers = (np.arange(part.start, part.stop) for part in self._parts(length))
+            copied = _read_states(rows, numbers, length)
+        else:
+            copied = rows.copy()
+        return {"step": int(self.count[0]), "rows": as_tensor(copied)}
 
-    def saved(self) -> tuple[int, NDArray[Any]]:
-        """Copies of the count and the rows."""
-        if not isinstance(self.rows, Table):
-            return int(self.count[0]), self.rows.copy()
-        return int(self.count[0]), saved_rows(self._caught_up(self.rows))
+    def _parts(self, length: int) -> Iterator[slice]:
+        return parts(np.broadcast_to(np.zeros((), self.rows.dtype), (length, self.rows.shape[1])))
 
-    def load(self, count: int, rows: NDArray[Any]) -> None:
+    def fits(self, saved: dict[str, Any]) -> bool:
+        return "keys" not in saved and self.shape == tuple(saved["rows"].shape)
+
+    def load(self, saved: dict[str, Any]) -> None:
+        rows = as_array(saved["rows"])
         if isinstance(self.rows, Table):
-            for part in parts(self._caught_up(self.rows), slice(len(rows))):
+            for part in self._parts(len(rows)):
                 self._set(np.arange(part.start, part.stop), rows[part])
         else:
             self.rows[:] = rows
-        self.count[0] = count
+        self.count[0] = saved["step"]
 
 
-def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:
-    state = State(table, method)
-    state.load(count, np.asarray(rows))
+class KeyedState(State):
+    """It is saved by key, since another table would give the keys other rows."""
+
+    table: KeyedTable
+    rows: Table
+
+    def saved(self) -> dict[str, Any]:
+        keys = self.table.keys()
+        numbers = (self.table._numbers_of(keys[part]) for part in self._parts(len(keys)))
+        rows = _read_states(self.rows, numbers, len(keys))
+        return {"step": int(self.count[0]), "rows": as_tensor(rows), "keys": as_tensor(keys)}
+
+    def fits(self, saved: dict[str, Any]) -> bool:
+        return "keys" in saved and saved["rows"].shape == (len(saved["keys"]), self.rows.shape[1])
+
+    def load(self, saved: dict[str, Any]) -> None:
+        keys, rows = as_array(saved["keys"]), as_array(saved["rows"])
+        for part in self.table._parts(keys):
+            self._set(keys[part], rows[part])
+        for newer in keys_beyond(self.table, keys):
+            self._set(newer, np.zeros((len(newer), rows.shape[1]), rows.dtype))
+        self.count[0] = saved["step"]
+
+
+def _read_states(states: Table, numbers: Iterable[NDArray[np.int64]], count: int) -> NDArray[Any]:
+    """The region may not have grown with its table. Rows beyond it have taken no step."""
+    states.region.refresh()
+    layout, width = states._layout, states.shape[1]
+    length = (states.region.size_bytes - layout.offset) // layout.row_bytes
+    stored = Table._laid_out(states.region, layout._replace(shape=(length, width)))
+
+    def read(some: NDArray[np.int64]) -> NDArray[Any]:
+        if (is_stored := some < length).all():
+            return stored[some]
+        rows = np.zeros((len(some), width), layout.dtype)
+        rows[is_stored] = stored[some[is_stored]]
+        return rows
+
+    return gathered(map(read, numbers), layout.dtype, (count, width))
+
+
+def open_state(table: Rows, method: Method) -> State:
+    return (KeyedState if isinstance(table, KeyedTable) else State)(table, method)
+
+
+def _filled(table: Rows, method: Method, *saved: Any) -> State:
+    state = open_state(table, method)
+    state.load(dict(zip(("step", "rows", "keys"), saved)))
     return state

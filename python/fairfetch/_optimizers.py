@@ -7,13 +7,12 @@ import torch
 from ._joint_steps import Ranks, require_agreement
 from ._kernels import Rows
 from ._learning import Learner, can_learn, check_training
-from ._optimizer_state import State
+from ._optimizer_state import State, open_state
 from ._piles import Pile, pile_of
 from ._row_steps import Step, by_job, has_whole_rows, named, take, why_not_to_take
 from ._snapshots import one_step
 from ._step_abi import Method, Terms
 from ._steps import ADAGRAD_EPSILON, Gradient, key_of, summed
-from ._tensors import as_array, as_tensor
 from .table import Table, gather, update
 
 Group = dict[str, Any]
@@ -111,7 +110,7 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
                     f"the rows of {table!r} span blocks, so they can't change together with a "
                     "state: use SGD, or rows of at most 4096 bytes in a table made by `store`"
                 )
-            self._states[key] = State(table, self._method)
+            self._states[key] = open_state(table, self._method)
         return self._states[key]
 
     def _states_in(self, pile: Pile) -> list[State]:
@@ -175,8 +174,7 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
         saved: dict[str, Any] = super().state_dict()
         for place, pile in enumerate(self._members()):
             if copies := [state.saved() for state in self._states_in(pile)]:
-                tables = [{"step": count, "rows": as_tensor(rows)} for count, rows in copies]
-                saved["state"][place] = {"tables": tables}
+                saved["state"][place] = {"tables": copies}
         return saved
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
@@ -185,12 +183,12 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
         for place, pile in enumerate(self._members()):
             states = self._states_in(pile)
             tables = state_dict["state"].get(place, {}).get("tables", [])
-            if [each.shape for each in states] != [tuple(each["rows"].shape) for each in tables]:
+            if len(states) != len(tables) or not all(a.fits(b) for a, b in zip(states, tables)):
                 raise ValueError(f"the saved state doesn't fit {named(pile.module.tables[0])}")
             loads += list(zip(states, tables))
         super().load_state_dict({**state_dict, "state": {}})
         for state, saved in loads:
-            state.load(saved["step"], as_array(saved["rows"]))
+            state.load(saved)
 
 
 class SGD(_Optimizer):

@@ -10,12 +10,12 @@ from torch.nn import functional
 
 from ._abi import NUMPY_API, PREFIX, check
 from ._bag_inputs import (
-    Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays
+    Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays, unchecked_ids
 )
 from ._kernels import Ids, Rows, number_ids
 from ._learning import Learn, can_learn
 from ._tensors import as_array, dtype_of, unguarded_tensor
-from .region import as_integers
+from .keyed import KeyedTable
 from .table import Table
 
 _POOLINGS = {None: 0, "sum": 1, "mean": 2}  # As in bags.h.
@@ -125,6 +125,7 @@ class Pooler:
         are_native = all(table.dtype.isnative for table in self.tables)
         self._can_sum = are_native and set(self.dtypes) <= set(_ELEMENTS)
         self._can_join = len(set(self.dtypes)) == 1
+        self._has_keys = any(isinstance(table, KeyedTable) for table in self.tables)
         self._narrows = any(_wide(dtype) != dtype for dtype in self.dtypes)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -133,14 +134,14 @@ class Pooler:
     def hint(self, inputs: Sequence[Any], wanted: Sequence[bool]) -> None:
         chosen = [each for each in zip(wanted, self._to_copy, inputs) if each[0]]
         sources = tuple(source for _, source, _ in chosen)
-        ids = [np.asarray(as_integers(ids_of(given)), order="C") for _, _, given in chosen]
+        ids = [unchecked_ids(source[0], ids_of(given)) for _, source, given in chosen]
         _bags.hint(NUMPY_API, check, sources, ids, _POOLINGS[None], -1)
 
     def rows(
         self, inputs: Sequence[Any], padding: Optional[int], learning: Learning
     ) -> list[torch.Tensor]:
         """A row for each id, in the shape of the ids. The padding's row doesn't learn."""
-        ids = [np.asarray(as_integers(on_host(each)), order="C") for each in inputs]
+        ids = list(map(unchecked_ids, self.tables, map(on_host, inputs)))
         found = self._call(self._to_copy, ids, None, None, learning, False)
         while found is None:
             for table, each in zip(self._open_tables(), ids):
@@ -211,8 +212,8 @@ class Pooler:
                 table.region._handle  # Raises if it is closed.
         return self.tables
 
-    @staticmethod
     def _call(
+        self,
         sources: tuple[Any, ...],
         arrays: list[Any],
         mode: Optional[str],
@@ -225,8 +226,9 @@ class Pooler:
         None if the inputs must be checked, which also finds the rows that a table has gained.
         """
         how = _POOLINGS[mode], -1 if padding is None else padding, learning is not None, joins
+        makes = self._has_keys and learning is not None and learning[1]._learns
         try:
-            found: Optional[list[Any]] = _bags.pool(NUMPY_API, check, sources, arrays, *how)
+            found: Optional[list[Any]] = _bags.pool(NUMPY_API, check, sources, arrays, *how, makes)
         except IndexError:
             return None
         return found

@@ -39,6 +39,8 @@ def snapshot(
 
 def _require_whole_rows(table: "Table") -> None:
     layout, region = table._layout, table.region
+    if table.shape[0] is None and region.block_bytes % layout.row_bytes != 0:  # It is keyed.
+        raise ValueError(f"{table!r} has rows that span blocks: `put` its file without --seal")
     if not layout.torn_rows and layout.spans_blocks(region.first_block_bytes, region.block_bytes):
         raise ValueError(
             f"{table!r} has rows that span blocks, so a copy's could be left half written: "

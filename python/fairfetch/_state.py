@@ -5,7 +5,7 @@ import math
 import mmap
 import pickle
 import tempfile
-from typing import Any, Callable, Iterable, Iterator, Optional
+from typing import Any, Callable, Iterable, Iterator, Optional, Union, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 from ._abi import Error
 from ._kernels import Rows
 from ._layout import Layout
+from ._membership import Membership
 from .job import Job
-from .region import STEP_BYTES, blank_copy
+from .region import STEP_BYTES, Region, blank_copy
 from .table import Table
 
 RowsOf = Callable[[slice], NDArray[Any]]
@@ -89,11 +90,25 @@ class SavedTable:
     ) -> None:
         self._table, self._packed, self._unpacked = table, packed, unpacked
 
+    def _handles(self) -> tuple[bytes, Optional[bytes]]:
+        region = self._table.region
+        return pickle.dumps(region._job), pickle.dumps(region) if region._is_frozen else None
+
     def __reduce__(self) -> tuple[Any, ...]:
         table, region = self._table, self._table.region
-        handles = pickle.dumps(region._job), pickle.dumps(region) if region._is_frozen else None
         rows = self._packed(saved_rows(table).reshape(-1).view(np.uint8))
-        return _load, (*handles, region.name, table._layout, self._unpacked, rows)
+        return _load, (*self._handles(), region.name, table._layout, self._unpacked, rows)
+
+
+def sealed_or_job(job: bytes, sealed: Optional[bytes]) -> Union[Region, Membership]:
+    """A checkpoint may outlive its version, and its cluster too."""
+    if sealed is not None:
+        with contextlib.suppress(Error):
+            return cast(Region, pickle.loads(sealed))
+    try:
+        return cast(Membership, pickle.loads(job))
+    except Error:
+        return Job()._handle
 
 
 def _load(
@@ -104,15 +119,9 @@ def _load(
     unpacked: Callable[[Any], Any],
     rows: Any,
 ) -> Any:
-    """A checkpoint may outlive its version, and its cluster too."""
-    if sealed is not None:
-        with contextlib.suppress(Error):
-            return pickle.loads(sealed)
-    try:
-        membership = pickle.loads(job)
-    except Error:
-        membership = Job()._handle
-    region = blank_copy(membership, name, layout.size_bytes, layout.row_bytes)
+    if isinstance(found := sealed_or_job(job, sealed), Region):
+        return found
+    region = blank_copy(found, name, layout.size_bytes, layout.row_bytes)
     table = Table._laid_out(region, layout._replace(torn_rows=True))  # Nobody else has it yet.
     restore_rows(table, unpacked(rows).view(layout.dtype).reshape(layout.shape).__getitem__)
     return region

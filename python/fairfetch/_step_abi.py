@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, Optional
 import numpy as np
 from numpy.typing import NDArray
 
-from ._abi import lib
+from ._abi import CRows, lib
 from ._elements import element_of
 from ._kernels import LIBRARY, Ids, Rows
 from .table import Table
@@ -41,18 +41,6 @@ class Terms(NamedTuple):
             end = 1 if name.startswith("beta") else _LARGEST_FLOAT32
             if not 0 <= value < end:
                 raise ValueError(f"{name} must be from 0 to below {end:g}, not {value}")
-
-
-class CRows(ctypes.Structure):
-    _fields_ = [
-        ("region", c_void_p),
-        ("first_byte", c_uint64),
-        ("row_bytes", c_uint64),
-        ("ids", c_void_p),
-        ("stops", c_void_p),
-        ("count", c_size_t),
-        ("data", c_void_p),
-    ]
 
 
 class CStep(ctypes.Structure):

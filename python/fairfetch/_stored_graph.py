@@ -1,4 +1,4 @@
-"""How a graph lies in one region. docs/formats.md describes it, and every release must read it."""
+"""How a graph lies in one region. spec/formats.md describes it, and every release must read it."""
 
 import struct
 from typing import Any

@@ -11,9 +11,10 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from . import _abi, _snapshots, _storing
 from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from ._elements import as_dtype
-from ._layout import Shape, as_shape
+from ._layout import IsKeyed, Shape, as_shape
 from ._membership import Membership
 from ._weak import WeakSet
+from .keyed import KeyedTable, open_or_create
 from .ragged import RaggedTable, store_rows
 from .region import Kind, Region, create, region_options
 from .table import Lookups, Table, Updates, gather, gather_async, update
@@ -273,8 +274,30 @@ class Job:
         *,
         torn_rows: bool = False,
     ) -> Table:
-        """Opens a region that holds a .npy file or, if `dtype` is given, bare rows."""
-        return Table(self.open(name), dtype, row_shape, torn_rows=torn_rows)
+        """Opens a region that holds a .npy file, a keyed table or, given `dtype`, bare rows."""
+        region = self.open(name)
+        try:
+            return Table(region, dtype, row_shape, torn_rows=torn_rows)
+        except IsKeyed:
+            if dtype is not None or as_shape(row_shape):
+                raise
+        return KeyedTable(region)
+
+    def keyed_table(
+        self,
+        name: str,
+        dim: Optional[int] = None,
+        *,
+        seed: Optional[int] = None,
+        scale: Optional[float] = None,
+        min_servers: int = 0,
+    ) -> KeyedTable:
+        """Opens a table of float32 rows under any 64-bit ids. Given `dim`, it makes one if need be.
+
+        A row starts uniform within ±`scale` (0.01), by its id and the `seed` (0). A table that
+        exists must agree with all that is given.
+        """
+        return open_or_create(self, name, min_servers, dim=dim, seed=seed, scale=scale)
 
     def store_ragged(
         self,
@@ -323,7 +346,7 @@ class Job:
 
         Writers go on meanwhile, and each call or step that succeeds is wholly in it or wholly out.
         The copies are sealed, unless `writable`. A table's optimizers' states are copied with it.
-        With `replace` there must be one table, or only sealed ones.
+        They take their names together, so with `replace` a crash leaves the old ones or the new.
         """
         return _snapshots.snapshot(self, tables, writable, replace)
 

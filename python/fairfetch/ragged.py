@@ -1,4 +1,4 @@
-"""Tables of strings, bytes or lists. docs/formats.md describes how one lies in its region."""
+"""Tables of strings, bytes or lists. spec/formats.md describes how one lies in its region."""
 
 import struct
 import tempfile

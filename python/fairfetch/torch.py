@@ -14,6 +14,7 @@ from ._calls import arguments_of
 from ._clipping import clip_grad_norm_
 from ._compiling import is_tracing, outside_graphs
 from ._kernels import Rows
+from ._keyed_state import SavedKeyedTable, restore_items, saved_items
 from ._learning import Learner, can_learn, check_training
 from ._optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from ._pooling import Learning, Pooler, Pooling, checked_table
@@ -21,6 +22,7 @@ from ._state import SavedTable, has_rows, identity, is_frozen, restore_rows
 from ._state_tensors import state_tensor
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
+from .keyed import KeyedTable
 from .table import Table, stand_ins
 
 __all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "as_tensor"]
@@ -45,7 +47,20 @@ def _checked_mode(mode: str) -> str:
     return mode
 
 
-def _restore(table: Rows, saved: torch.Tensor) -> None:
+def _state_keys(key: str, table: Rows) -> list[str]:
+    return [key, key + "_keys"] if isinstance(table, KeyedTable) else [key]
+
+
+def _state_tensors(table: Rows) -> list[torch.Tensor]:
+    if isinstance(table, KeyedTable):
+        keys, rows = saved_items(table)
+        return [as_tensor(rows), as_tensor(keys)]
+    return [state_tensor(table) if isinstance(table, Table) else as_tensor(table)]
+
+
+def _restore(table: Rows, saved: torch.Tensor, keys: Any = None) -> None:
+    if isinstance(table, KeyedTable):
+        return restore_items(table, as_array(keys), as_array(saved.float()))
     if tuple(saved.shape) != table.shape:
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")
     dtype = dtype_of(table)
@@ -63,11 +78,12 @@ def _for_checkpoint(table: Table) -> Optional[SavedTable]:
     owned = next((each for each in still_open if each.region._id == table.region._id), None)
     if owned is None:
         return None
+    kind = SavedKeyedTable if isinstance(owned, KeyedTable) else SavedTable
     # The older format fills its tensors only after everything is unpickled.
     if save.get("_use_new_zipfile_serialization", True):
-        saved = SavedTable(owned, as_tensor, as_array)
+        saved = kind(owned, as_tensor, as_array)
     else:
-        saved = SavedTable(owned, np.array, np.asarray)
+        saved = kind(owned, np.array, np.asarray)
     return _being_saved.setdefault((threading.get_ident(), table.region._id), saved)
 
 
@@ -127,7 +143,7 @@ class _Tables(Learner):
         super()._save_to_state_dict(destination, prefix, *rest)
         destination.pop(prefix + "table_switch", None)
         for key, table in self._tables(prefix).items():
-            destination[key] = state_tensor(table) if isinstance(table, Table) else as_tensor(table)
+            destination.update(zip(_state_keys(key, table), _state_tensors(table)))
 
     def _load_from_state_dict(
         self,
@@ -140,21 +156,24 @@ class _Tables(Learner):
         errors: list[str],
     ) -> None:
         tables = self._tables(prefix)
-        rest = {key: value for key, value in state.items() if key not in tables}
+        own = {each for key, table in tables.items() for each in _state_keys(key, table)}
+        rest = {key: value for key, value in state.items() if key not in own}
         if self.table_switch is not None:  # No state has it, so it is loaded from itself.
             rest[prefix + "table_switch"] = self.table_switch
         super()._load_from_state_dict(rest, prefix, metadata, strict, missing, unexpected, errors)
         for key, table in tables.items():
-            if key not in state:
-                missing.append(key)
+            if absent := [each for each in _state_keys(key, table) if each not in state]:
+                missing += absent
                 continue
             try:
-                _restore(table, state[key])
+                _restore(table, *(state[each] for each in _state_keys(key, table)))
             except ValueError as error:
                 errors.append(f"can't load {key}: {error}")
 
 
 class _OneTable(_Tables):
+    num_embeddings: Any  # None for a keyed table.
+
     def __init__(
         self,
         table: Rows,
@@ -164,7 +183,10 @@ class _OneTable(_Tables):
         persistent: bool,
     ) -> None:
         self.num_embeddings, self.embedding_dim = checked_table(table).shape
-        if padding_idx is not None:
+        if padding_idx is not None and isinstance(table, KeyedTable):
+            if not 0 <= padding_idx < 1 << 63:
+                raise ValueError(f"the padding_idx of {table!r} must be from 0 to 2**63 - 1")
+        elif padding_idx is not None:
             if not -self.num_embeddings <= padding_idx < self.num_embeddings:
                 raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
             padding_idx %= self.num_embeddings
@@ -181,7 +203,8 @@ class _OneTable(_Tables):
         if (table.shape[1:], table.dtype) != (self.table.shape[1:], self.table.dtype):
             raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
         check_training(table, self.lr, None)
-        self._pooler, self.num_embeddings = Pooler([table]), len(table)
+        self._pooler = Pooler([table])
+        self.num_embeddings = None if isinstance(table, KeyedTable) else len(table)
         self._fit_switch()
 
     def hint(self, ids: Any) -> None:
@@ -208,6 +231,8 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
     for mean, table in pairs.values():
         if identity(mean) == identity(table):
             continue
+        if isinstance(table, KeyedTable):
+            raise RuntimeError(f"{table!r} can't be averaged: leave its module out of the average")
         if not is_frozen(mean):
             changing.append((mean, table))
         elif not has_rows(mean, table.__getitem__):

@@ -115,6 +115,9 @@ void Agent::send_heartbeat(Nanos now) {
                                        .sent_at = now,
                                        .heard = heard_,
                                        .settled = node_.catalog->settled()});
+  if (auto report = node_.couriers.latencies().take(node_.map(), timing, now)) {
+    node_.maps.tell_controllers(std::move(*report));
+  }
 }
 
 }  // namespace ff

@@ -15,8 +15,7 @@ void Agent::note_credential(Job& job, std::uint64_t lost_credentials, Nanos now)
 }
 
 void Agent::apply_losses(Job& job, Nanos now) {
-  // Like a new folder, it makes the tenant's programs ask before they open a name again.
-  if (is_expelled(job)) node_.catalog->on_changes({{{1, job.tenant, ChangeKind::kNewFolder}}}, 0);
+  if (is_expelled(job)) node_.catalog->forget_names(job.tenant);
   for (auto& [id, open] : job.regions) apply_losses(job, open, now);
 }
 

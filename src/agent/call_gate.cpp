@@ -1,5 +1,7 @@
 #include "agent/call_gate.h"
 
+#include "base/sorted.h"
+
 namespace ff {
 namespace {
 
@@ -10,8 +12,7 @@ constexpr Nanos kPartOfTimeout = 8;
 }  // namespace
 
 bool CallGate::Closure::covers_any(std::span<const RegionId> written) const {
-  return std::ranges::any_of(
-      written, [&](RegionId region) { return std::ranges::binary_search(regions, region); });
+  return has_any_of(regions, written);
 }
 
 bool CallGate::hold(const Job& job, const Operation& operation, std::vector<RegionId> regions,

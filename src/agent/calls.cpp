@@ -1,5 +1,7 @@
 #include "agent/calls.h"
 
+#include "base/sorted.h"
+
 namespace ff {
 namespace {
 
@@ -8,8 +10,7 @@ constexpr Nanos kReviewsPerLease = 4;
 }  // namespace
 
 bool Calls::Call::touches_any(std::span<const RegionId> regions) const {
-  return std::ranges::any_of(
-      touches, [&](const Touch& each) { return std::ranges::binary_search(regions, each.region); });
+  return has_any_of(regions, touches, &Touch::region);
 }
 
 // A claim is longer than a timeout, since the agent knows only to a lease when it was last heard.

@@ -81,8 +81,10 @@ void Courier::on_landed(LinkId line, const Fragment& fragment, Nanos now, Nanos 
   peers_[from->second].last_heard = now;
   leases_.routes.set_silent(from->second, false);
   const auto found = find(line, fragment.id, fragment.range);
-  if (found == flights_.end()) return;
+  if (found == flights_.end()) return timer_.note(from->second, fragment, std::nullopt, now);
   Flight& flight = found->second;
+  timer_.note_running(next_check_, now);
+  timer_.note(from->second, fragment, flight.sent_at, now);
   // The later ones have waited for the first, which says nothing of other traffic.
   if (flight.arrived_bytes == 0) note_wait(from->second, fragment.waited_us, now);
   flight.end.sum += fragment.sum;
@@ -100,7 +102,7 @@ void Courier::on_message(LinkId line, const Message& message, Nanos now) {
   Fragment fragment = *whole;
   Bytes rest = std::exchange(fragment.data, {});
   for (const std::span<std::byte> part : room_for(line, fragment, true, now)) {
-    std::ranges::copy(rest.first(part.size()), part.begin());
+    std::copy_n(rest.begin(), part.size(), part.begin());
     rest = rest.subspan(part.size());
   }
   on_landed(line, fragment, now);
@@ -159,6 +161,7 @@ void Courier::note_wait(ServerId server, std::uint32_t waited_us, Nanos now) {
 Courier::Flights::iterator Courier::land(Flights::iterator entry, ff_status status, Nanos now) {
   Flight& flight = entry->second;
   const ServerId server = flight.head.server;
+  if (flight.was_rerouted) timer_.note_abandoned(entry->first, flight.sent_at);
   const bool is_cut_short = urgency_ == Urgency::kPrefetch && flight.left_bytes != 0;
   if (is_cut_short && peers_[server].line != kNoLink) {
     host_.send(peers_[server].line, Expedite{entry->first, true});
@@ -172,7 +175,7 @@ Courier::Flights::iterator Courier::land(Flights::iterator entry, ff_status stat
 
   Job& job = *flight.job;
   const std::uint32_t bytes = job.shared->wire_bytes(flight.head.answer_bytes);
-  for (Load* load : {&job.load, job.tenant_load}) *load = {load->parcels - 1, load->bytes - bytes};
+  for (Load* load : {&job.load, &job.owner->load}) *load = {load->parcels - 1, load->bytes - bytes};
   // Demand that ends in gaps must not keep other tenants' prefetches from a link that is free.
   const std::uint32_t arrived = job.shared->wire_bytes(flight.arrived_bytes);
   if (urgency_ == Urgency::kBatch && flight.left_bytes == 0 && arrived != bytes) {
@@ -227,6 +230,7 @@ void Courier::on_closed(LinkId line, Nanos now) {
 // Only a sealed block has a second server to ask. The others are given up in the end as well, since
 // their desks are of no use until then.
 bool Courier::is_overdue(Flight& flight, Nanos now) {
+  timer_.note_running(next_check_, now);
   const bool is_awaited = flight.awaited_since != kNever;
   const bool may_reroute = is_awaited && flight.is_sealed;
   const Nanos patience_ns = may_reroute ? kRetriesBeforeReroute * timing_.retry_ns

@@ -11,6 +11,7 @@
 #include <deque>
 
 #include "agent/job_desks.h"
+#include "agent/latency_meter.h"
 #include "base/chute.h"
 #include "protocol/machine.h"
 
@@ -137,6 +138,7 @@ class Couriers {
   // ---- For any thread. ----
 
   [[nodiscard]] const Staff& staff() const { return options_.staff; }
+  LatencyMeter& latencies() { return latencies_; }
   Chute<Notice>& notices(std::uint32_t courier) { return notices_[courier]; }
   void wake(std::uint32_t courier) const { options_.wake_courier(courier); }
   void tell(std::uint32_t courier, std::convertible_to<Notice> auto notice) {
@@ -152,6 +154,7 @@ class Couriers {
   const Options options_;
   std::deque<Chute<Notice>> notices_;
   Chute<CourierReport> reports_;
+  LatencyMeter latencies_;
   std::vector<notice::Map::Server> servers_;
   std::uint64_t next_order_ = kFirstOrder;
   std::uint32_t unread_ = 0;

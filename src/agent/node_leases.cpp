@@ -96,13 +96,19 @@ void NodeLeases::on_changes(std::span<const RegionChange> changes, Sequence hear
   }
 }
 
+void NodeLeases::forget_names(TenantId tenant) {
+  const std::lock_guard lock(mutex_);
+  outdate_names(tenant);
+}
+
+void NodeLeases::outdate_names(TenantId tenant) {
+  new_folders_[tenant] = ++step_;
+  if (shown_ != nullptr) shown_->note_all();
+}
+
 void NodeLeases::note(const RegionChange& change) {
+  if (change.kind == ChangeKind::kNewFolder) return outdate_names(change.subject);
   ++step_;
-  if (change.kind == ChangeKind::kNewFolder) {
-    new_folders_[change.subject] = step_;
-    if (shown_ != nullptr) shown_->note_all();
-    return;
-  }
   if (shown_ != nullptr) shown_->note(change.subject);
   if (const auto outdated = names_.by_region.extract(change.subject)) {
     for (const Name* name : outdated.mapped()) names_.meanings.erase(names_.meanings.find(*name));

@@ -53,6 +53,8 @@ class NodeLeases {
   [[nodiscard]] Sequence heard() const;
   void on_news(const CatalogNews& news, Nanos now);
   void on_changes(std::span<const RegionChange> changes, Sequence heard);
+  // The tenant's programs then ask before they open any name again.
+  void forget_names(TenantId tenant);
   // As in LeaseBook::heard.
   [[nodiscard]] Sequence settled() const;
 
@@ -100,6 +102,7 @@ class NodeLeases {
   };
 
   void note(const RegionChange& change);
+  void outdate_names(TenantId tenant);
   void advance_to(Sequence heard);
 
   mutable std::mutex mutex_;

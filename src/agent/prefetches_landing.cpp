@@ -7,6 +7,7 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kBlocksAtOnce = kExtentBlocks;  // Bounds one hold of the lock.
+constexpr std::uint32_t kOffersAhead = 4;
 constexpr Nanos kSmoothing = 16;
 constexpr Nanos kMostWeight = 4;  // Of the blocks that arrive together, in the mean round trip.
 
@@ -168,6 +169,10 @@ void Prefetches::free_if_ended(Flight& flight) {
 
 void Prefetches::take_offers(Job& job, Nanos now) {
   job.intake.take(kBlocksAtOnce, [&](const Intake::Offer& offer, Page& page) {
+    // Offers mostly come in runs, and each would wait for memory twice.
+    const BlockKey soon{offer.key.region, offer.key.block + kOffersAhead};
+    job.cache.expect(soon);
+    job.cache.reader().expect(soon);
     take_offer(job, offer, page, now);
   });
 }

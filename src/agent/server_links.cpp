@@ -130,7 +130,10 @@ bool ServerLinks::on_permit(const Permit& permit, Nanos now) {
 }
 
 bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
-  if (grant.id != 0) watch_.answered(server);
+  if (grant.id != 0) {
+    watch_.answered(server);
+    couriers_.latencies().note(server, static_cast<Nanos>(grant.id), now, timing_);
+  }
   if (grant.session != 0) set_session(server, grant.session);
   if (grant.lease_ns == 0 || grant.incarnation != maps_.map().servers[server].incarnation) {
     return false;

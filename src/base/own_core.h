@@ -7,6 +7,7 @@
 #include <sched.h>
 
 #include "base/file_descriptor.h"
+#include "base/types.h"
 
 namespace ff {
 
@@ -32,6 +33,10 @@ class OwnCore {
   void want(bool wanted) {
     if (std::exchange(is_wanted_, wanted) != wanted) wanted ? claim(sched_getcpu()) : release();
   }
+  // In place of that, for a thread that sleeps between short spells of work. While it is busy it
+  // keeps off the cores that others have claimed, so that it is not woken onto a polling thread.
+  // With `may_claim` it claims one instead, as long as a quarter of them stay free.
+  void keep_clear(bool is_busy, bool may_claim, Nanos now);
   // Exchanges the core that it holds for the next that is free, if there is one. Programs claim no
   // cores, and the kernel may leave one beside this thread for good. See journal/leaving-a-core.md.
   void move_on();
@@ -42,9 +47,10 @@ class OwnCore {
   void release();
 
   bool is_wanted_ = false;
+  Nanos look_again_at_ = 0;
   FileDescriptor claim_;  // Bound to the core's name, which the kernel frees if the process dies.
   cpu_set_t allowed_{};
-  cpu_set_t only_{};
+  cpu_set_t only_{};  // To which it has confined the thread. Empty if it has not.
 };
 
 }  // namespace ff

@@ -90,9 +90,28 @@ LocalOptions cluster_options(const ClusterSpec& spec, const std::filesystem::pat
                        .delay_ns = std::llround(spec.delay_us * kMicrosecond),
                        .jitter_ns = std::llround(spec.jitter_us * kMicrosecond),
                        .slowdown = std::llround(spec.slowdown),
-                       .job_threads = job_threads};
+                       .job_threads = job_threads,
+                       .racks = spec.racks};
   options.link.gbps = spec.link_gbps;
   return options;
+}
+
+// Whose regions each tenant uses.
+std::vector<std::set<std::uint32_t>> owners_by_tenant(const Scenario& scenario,
+                                                      const std::vector<ProbeSpec>& probes) {
+  std::vector<std::set<std::uint32_t>> owners(scenario.tenants.size());
+  const auto note = [&](std::size_t tenant, std::size_t region) {
+    owners[tenant].insert(scenario.regions[region].owner);
+  };
+  for (const JobSpec& job : scenario.jobs) {
+    if (job.rows) note(job.tenant, job.rows->region);
+    for (const Step& step : *job.trace) {
+      if (step.is_access()) note(job.tenant, step.region);
+    }
+  }
+  for (const FlooderSpec& flooder : scenario.flooders) note(flooder.tenant, flooder.region);
+  for (const ProbeSpec& probe : probes) note(probe.tenant, probe.region);
+  return owners;
 }
 
 std::uint32_t timeout_ms(const Scenario& scenario) {
@@ -154,13 +173,15 @@ Benchmark::Benchmark(const Scenario& scenario, const BenchmarkOptions& options)
       cluster_(cluster_options(scenario.cluster, options.program,
                                threads_ + count_other_threads(scenario, options, at_once_))),
       guests_(scenario.tenants.size()) {
+  load_regions(cluster_, scenario.regions);
+  const auto owners = owners_by_tenant(scenario, probes_);
   parallel_for(guests_.size(), kSetupThreads, [&](std::size_t i) {
     throw_if_interrupted();
     const TenantSpec& tenant = scenario.tenants[i];
-    const std::string credential = add_guest(cluster_, fmt::format("tenant-{}", i), tenant.weight);
+    const std::string credential =
+        add_guest(cluster_, fmt::format("tenant-{}", i), tenant.weight, owners[i]);
     guests_[i] = {tenant.name, tenant.weight, credential, tenant_id(cluster_, credential)};
   });
-  load_regions(cluster_, scenario.regions);
   // It grows with the regions, so it waits until the cluster has accepted their sizes.
   checker_.emplace(scenario.regions, count_writes(scenario) * options.runs);
 }
@@ -184,7 +205,8 @@ Evidence Benchmark::examine(const PrefetchPolicy& policy) {
 
 // A server that a fault has killed stays dead for this, so the answers come from the other copies.
 std::uint64_t Benchmark::count_lost_writes() {
-  return audit_blocks(cluster_, written_blocks(scenario_), *checker_, timeout_ms(scenario_));
+  return audit_blocks(cluster_, scenario_.regions, written_blocks(scenario_), *checker_,
+                      timeout_ms(scenario_));
 }
 
 Evidence Benchmark::replay_all(const PrefetchPolicy& policy, AccessLog* log) {

@@ -90,7 +90,8 @@ ReaderSpec Instruments::spec_for(std::size_t tenant, NodeId node, std::size_t re
           .cache_blocks = cache_blocks,
           .region = static_cast<std::uint32_t>(region),
           .blocks = static_cast<std::uint32_t>(scenario_.regions[region].blocks),
-          .log_bytes = kBlockBytes};
+          .log_bytes = kBlockBytes,
+          .owner = scenario_.regions[region].owner};
 }
 
 void Instruments::work_and_drain(const Crew& crew) const {

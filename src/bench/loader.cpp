@@ -14,39 +14,51 @@
 namespace ff {
 namespace {
 
-constexpr const char* kOwner = "default";
 constexpr std::size_t kMaxLoaders = 64;
 constexpr std::uint64_t kBatchBlocks = 256;
 
 // A scenario's own names may hold characters that the catalog refuses.
 std::string short_name(std::size_t index) { return fmt::format("region-{}", index); }
 
-std::vector<fairfetch::Job> attach_loaders(const LocalCluster& cluster, std::size_t most,
-                                           std::uint32_t timeout_ms = 60'000) {
-  // Named here, or $FAIRFETCH_CREDENTIAL, which is for another cluster, would be used.
+std::string owner_name(std::uint32_t owner) {
+  return owner == 0 ? "default" : fmt::format("owner-{}", owner);
+}
+
+// Named in each job, or $FAIRFETCH_CREDENTIAL, which is for another cluster, would be used.
+std::string default_credential(const LocalCluster& cluster) {
   std::string credential;
   std::ifstream(cluster.directory() / "credential") >> credential;
-  std::vector<fairfetch::Job> loaders;
-  while (loaders.size() < std::min({most, cluster.config().nodes.size(), kMaxLoaders})) {
-    loaders.emplace_back(ff_job_options{.directory = cluster.directory().c_str(),
-                                        .node = static_cast<std::uint32_t>(loaders.size()),
-                                        .credential = credential.c_str(),
-                                        .name = "loader",
-                                        .cache_blocks = kBatchBlocks,
-                                        .prefetch = FF_PREFETCH_OFF,
-                                        .timeout_ms = timeout_ms});
-  }
-  return loaders;
+  return credential;
+}
+
+// Returns its credential. The default tenant audits every owner's regions.
+std::string add_owner(LocalCluster& cluster, std::uint32_t owner) {
+  if (owner == 0) return default_credential(cluster);
+  std::string credential = cluster.add_tenant(owner_name(owner));
+  cluster.grant(owner_name(owner), "*", owner_name(0), false);
+  return credential;
+}
+
+fairfetch::Job attach_loader(const LocalCluster& cluster, const std::string& credential,
+                             std::size_t node, std::uint32_t timeout_ms = 60'000) {
+  return fairfetch::Job({.directory = cluster.directory().c_str(),
+                         .node = static_cast<std::uint32_t>(node),
+                         .credential = credential.c_str(),
+                         .name = "loader",
+                         .cache_blocks = kBatchBlocks,
+                         .prefetch = FF_PREFETCH_OFF,
+                         .timeout_ms = timeout_ms});
 }
 
 fairfetch::Region create_region(const fairfetch::Job& loader, const RegionSpec& spec,
                                 std::size_t index) {
   try {
-    return loader.create(short_name(index),
-                         {.size_bytes = spec.blocks * kBlockBytes,
-                          .kind = spec.sealed ? FF_REGION_SEALED : FF_REGION_SHARED,
-                          .pinned = spec.server != kNoServer ? 1 : 0,
-                          .server = spec.server});
+    return loader.create_hidden(short_name(index),
+                                {.size_bytes = spec.blocks * kBlockBytes,
+                                 .kind = spec.sealed ? FF_REGION_SEALED : FF_REGION_SHARED,
+                                 .pinned = spec.server != kNoServer ? 1 : 0,
+                                 .server = spec.server},
+                                0, spec.min_servers);
   } catch (const Error& error) {
     fail(error.status(), "cannot create region '{}': {}", spec.name, error.what());
   }
@@ -67,13 +79,21 @@ void write_batch(const fairfetch::Region& region, const RegionSpec& spec, BlockK
 
 }  // namespace
 
-void load_regions(const LocalCluster& cluster, const std::vector<RegionSpec>& regions) {
-  const std::vector<fairfetch::Job> loaders = attach_loaders(cluster, regions.size());
-  const std::size_t threads = std::max<std::size_t>(2 * loaders.size(), 4);
+void load_regions(LocalCluster& cluster, const std::vector<RegionSpec>& regions) {
+  const std::size_t nodes = std::min({regions.size(), cluster.config().nodes.size(), kMaxLoaders});
+  std::map<std::uint32_t, std::string> credentials;
+  std::map<std::uint32_t, std::map<std::size_t, fairfetch::Job>> loaders;  // By owner and node.
+  for (std::size_t i = 0; i < regions.size(); ++i) {
+    const std::uint32_t owner = regions[i].owner;
+    if (!credentials.contains(owner)) credentials[owner] = add_owner(cluster, owner);
+    if (!loaders[owner].contains(i % nodes))
+      loaders[owner].emplace(i % nodes, attach_loader(cluster, credentials[owner], i % nodes));
+  }
+  const std::size_t threads = std::max<std::size_t>(2 * nodes, 4);
   std::vector<std::optional<fairfetch::Region>> created(regions.size());
   parallel_for(regions.size(), threads, [&](std::size_t i) {
     throw_if_interrupted();
-    created[i] = create_region(loaders[i % loaders.size()], regions[i], i);
+    created[i] = create_region(loaders.at(regions[i].owner).at(i % nodes), regions[i], i);
   });
 
   std::vector<BlockKey> batches;
@@ -92,20 +112,23 @@ void load_regions(const LocalCluster& cluster, const std::vector<RegionSpec>& re
   });
 
   parallel_for(regions.size(), threads, [&](std::size_t i) {
-    if (regions[i].sealed) created[i]->seal();
+    regions[i].sealed ? created[i]->seal() : created[i]->publish();
   });
-  loaders.front().sync();  // Loading ends here, and what follows has the links to itself.
+  // Loading ends here, and what follows has the links to itself.
+  for (const auto& [owner, jobs] : loaders) jobs.begin()->second.sync();
 }
 
-std::uint64_t audit_blocks(const LocalCluster& cluster, const std::vector<BlockKey>& keys,
-                           ReadChecker& checker, std::uint32_t timeout_ms) {
-  std::map<RegionId, std::set<std::uint64_t>> regions;
-  for (const BlockKey key : keys) regions[key.region].insert(key.block);
-  const fairfetch::Job auditor = attach_loaders(cluster, 1, timeout_ms).front();
+std::uint64_t audit_blocks(const LocalCluster& cluster, const std::vector<RegionSpec>& regions,
+                           const std::vector<BlockKey>& keys, ReadChecker& checker,
+                           std::uint32_t timeout_ms) {
+  std::map<RegionId, std::set<std::uint64_t>> wanted;
+  for (const BlockKey key : keys) wanted[key.region].insert(key.block);
+  const fairfetch::Job auditor = attach_loader(cluster, default_credential(cluster), 0, timeout_ms);
   std::vector<std::byte> data(kBatchBlocks * kBlockBytes);
   std::uint64_t wrong = 0;
-  for (const auto& [id, blocks] : regions) {
-    const fairfetch::Region region = auditor.open(short_name(id - 1));
+  for (const auto& [id, blocks] : wanted) {
+    const fairfetch::Region region =
+        auditor.open(loaded_region_name(id - 1, regions[id - 1].owner));
     const std::vector<std::uint64_t> all(blocks.begin(), blocks.end());
     for (std::size_t first = 0; first < all.size(); first += kBatchBlocks) {
       throw_if_interrupted();
@@ -121,13 +144,14 @@ std::uint64_t audit_blocks(const LocalCluster& cluster, const std::vector<BlockK
   return wrong;
 }
 
-std::string loaded_region_name(std::size_t index) {
-  return fmt::format("{}/{}", kOwner, short_name(index));
+std::string loaded_region_name(std::size_t index, std::uint32_t owner) {
+  return fmt::format("{}/{}", owner_name(owner), short_name(index));
 }
 
-std::string add_guest(LocalCluster& cluster, const std::string& name, double weight) {
+std::string add_guest(LocalCluster& cluster, const std::string& name, double weight,
+                      const std::set<std::uint32_t>& owners) {
   std::string credential = cluster.add_tenant(name, weight);
-  cluster.grant(kOwner, "*", name, true);
+  for (const std::uint32_t owner : owners) cluster.grant(owner_name(owner), "*", name, true);
   return credential;
 }
 

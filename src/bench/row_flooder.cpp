@@ -17,7 +17,7 @@ RowFlooder::RowFlooder(const ReaderSpec& spec, const RegionSpec& table, double a
             .name = spec.name.c_str(),
             .cache_blocks = spec.cache_blocks,
             .prefetch = FF_PREFETCH_OFF}),
-      table_(job_.open(loaded_region_name(spec.region))),
+      table_(job_.open(loaded_region_name(spec.region, spec.owner))),
       flood_(table, spec.cache_blocks, accuracy) {}
 
 // ff_peek knows only whole blocks, which the library fetches where they pay.

@@ -24,7 +24,7 @@ RowReplay::RowReplay(const Scenario& scenario, const JobSpec& spec, ReplaySetup 
     : JobReplay(scenario, spec, std::move(setup)),
       plan_(*spec.rows),
       row_bytes_(result_.row_bytes),
-      table_(job_.open(loaded_region_name(plan_.region))) {
+      table_(job_.open(loaded_region_name(plan_.region, scenario.regions[plan_.region].owner))) {
   for (const RowJob::Batch& batch : plan_.batches) {
     versions_.resize(std::max(versions_.size(), batch.read.size()));
   }

@@ -11,7 +11,8 @@ TraceReplay::TraceReplay(const Scenario& scenario, const JobSpec& spec, ReplaySe
   for (const Step& step : trace_) {
     batched_ = batched_ || step.op == Op::kBatchRead;
     if (!step.is_access() || region(step) != nullptr) continue;
-    handles_[step.region] = regions_.emplace_back(job_.open(loaded_region_name(step.region))).get();
+    const std::string name = loaded_region_name(step.region, scenario.regions[step.region].owner);
+    handles_[step.region] = regions_.emplace_back(job_.open(name)).get();
   }
   if (batched_) buffers_.resize(kMaxBatchBlocks);
   if (setup_.policy.oracle) oracle_.emplace(trace_, spec.cache_blocks);

@@ -21,8 +21,10 @@ struct RowCache {
   }
 
   [[nodiscard]] std::size_t homes_in_use(IndexSize size) const {
-    constexpr std::size_t kSmallHomes = 1024;
-    if (size == IndexSize::kWhole) return homes.size();
+    // Every miss looks among the small index's buckets too, until the cache has filled once.
+    constexpr std::size_t kSmallHomes = 128;
+    constexpr std::size_t kMostFixedHomes = 1024;
+    if (size == IndexSize::kWhole || homes.size() <= kMostFixedHomes) return homes.size();
     return std::min(size == IndexSize::kSmall ? kSmallHomes : state->fitted_homes.load(),
                     homes.size());
   }
@@ -41,6 +43,9 @@ struct RowCache {
   }
   [[nodiscard]] std::byte* start_of(Page page) const {
     return bytes + (std::size_t{bounded(page)} << layout.page_shift());
+  }
+  [[nodiscard]] std::atomic<std::uint64_t>& reused_group(std::size_t page) const {
+    return state->reused_groups[page / RowLayout::kMostSegmentPages % state->reused_groups.size()];
   }
   // Empty unless the region is pinned. It holds for as long as RowState::unpins stays the same.
   [[nodiscard]] std::span<PinnedBlock> pinned(RegionId region) const;

@@ -106,6 +106,18 @@ class RowIndex {
       if (bucket->passed.load(std::memory_order_relaxed) == 0 || bucket == last) return nullptr;
     }
   }
+  // The first step of that, with no branch.
+  struct AtHome {
+    RowSlot* slot;  // Any of the bucket's, unless it has the tag.
+    bool has_tag;
+    bool may_lie_further;
+  };
+  [[nodiscard]] AtHome find_at_home(std::uint64_t hash) const {
+    RowBucket& bucket = home(hash);
+    const unsigned found = matches(bucket, tagged(hash));
+    return {&bucket.slots[std::countr_zero(found | 1U << (bucket.slots.size() - 1))], found != 0,
+            bucket.passed.load(std::memory_order_relaxed) != 0};
+  }
   // The slot that points to the address, or null. It relies on no hint.
   [[nodiscard]] RowSlot* find(std::uint64_t hash, std::size_t address) const;
 

@@ -116,7 +116,9 @@ struct alignas(kCacheLine) RowTrend {
 
 struct RowState {
   // Readers note these before they look, and need check no row if they are the same afterwards.
-  alignas(kCacheLine) std::atomic<std::uint64_t> reuses;   // Of segments.
+  alignas(kCacheLine) std::atomic<std::uint64_t> reuses;  // Of segments.
+  // The latest RowPage::reused of each group of pages. It is small enough to stay near the core.
+  alignas(kCacheLine) std::array<std::atomic<std::uint64_t>, 256> reused_groups;
   alignas(kCacheLine) std::atomic<std::uint64_t> refills;  // Of pinned blocks.
   alignas(kCacheLine) std::atomic<std::uint64_t> unpins;
   std::atomic<std::uint32_t> fitted_homes;

@@ -4,7 +4,7 @@ namespace ff {
 namespace {
 
 // So many lookups wait for memory together.
-constexpr std::size_t kLead = 16;
+constexpr std::size_t kLead = 32;
 
 RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
   if (purpose == RowLookup::Purpose::kRead) {
@@ -18,96 +18,111 @@ RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
                                        : RowMarks{1, marks.hint};
 }
 
-}  // namespace
+// Returns whether the row was unread. The cell is read anew, since a batch may name a row twice.
+bool note_use(RowSlot& slot, std::size_t address, RowLookup::Purpose purpose) {
+  const RowCell cell{slot.load(std::memory_order_relaxed)};
+  // Rows that are read all the time write nothing, so threads can share their buckets.
+  if (cell.bits >> RowCell::kMarksShift == RowMarks::kMostUses || cell.address() != address) {
+    return false;
+  }
+  const RowCell marked = cell.with(after(purpose, cell.marks()));
+  if (marked.bits != cell.bits) RowIndex::mark(slot, marked);
+  return cell.marks().is_unread();
+}
 
-struct RowLookup::Group {
-  std::array<std::uint64_t, kLead> hashes;
-  std::array<RowSlot*, kLead> slots;
-  std::array<std::uint64_t, kLead> cells;  // 0 for a miss.
-};
+}  // namespace
 
 std::size_t RowLookup::find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose) {
   return is_pinned() ? find_pinned(pieces, places, purpose) : find_indexed(pieces, places, purpose);
 }
 
-// A lookup waits for memory twice, for a bucket and for a header. So pieces go through three stages
-// in groups, and each stage starts the loads that the next needs.
+// A lookup waits for memory twice, for a bucket and for a header. Each has a pass of its own.
 std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* places,
                                     Purpose purpose) {
   has_indexed_ = true;
-  std::array<Group, 4> groups;
-  const std::size_t count = (pieces.size() + kLead - 1) / kLead;
-  const auto part = [&](std::size_t number) {
-    return pieces.subspan(number * kLead, std::min(kLead, pieces.size() - number * kLead));
-  };
-  std::size_t unread_bytes = 0;
-  for (std::size_t step = 0; step < count + 2; ++step) {
-    if (step < count) start(part(step), groups[step % groups.size()]);
-    if (const std::size_t at = step - 1; at < count) {
-      search(part(at), groups[at % groups.size()], pieces.size() <= kShortBatch);
-    }
-    if (const std::size_t at = step - 2; at < count) {
-      unread_bytes += check(part(at), groups[at % groups.size()], places + at * kLead, purpose);
-    }
-  }
-  return unread_bytes;
+  search(pieces, places);
+  return check(pieces, places, purpose);
 }
 
-// The stages work on copies of the members, which stay in registers across stores.
-void RowLookup::start(std::span<const Piece> pieces, Group& group) const {
-  const RowIndex index = cache_->index();
+// Whether a row is there is hard to predict, so nothing branches on it.
+void RowLookup::search(std::span<const Piece> pieces, RowPlace* places) const {
+  const RowIndex index = cache_->index();  // Copies, which stay in registers across stores.
   const RegionId region = region_;
-  for (std::size_t at = 0; at < pieces.size(); ++at) {
-    expect_read(&index.home(group.hashes[at] = RowIndex::hash(region, pieces[at])));
-  }
-  if (written_ <= dropped_) return;
-  const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region);
-  for (const Piece piece : pieces) expect_read(&writes[piece.block]);
-}
-
-void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects_rows) const {
-  const RowIndex index = cache_->index();
-  const std::byte* const bytes = cache_->bytes;
   const bool has_just_grown = cache_->state->overlap_bytes > 0;
+  const bool is_whole = cache_->state->index_size == IndexSize::kWhole;
+  const RowIndex smaller = cache_->index(is_whole ? IndexSize::kFitted : IndexSize::kSmall);
   // A row that starts below this may run on into the tables, which is harmless.
   const std::size_t limit = cache_->layout.page_limit() << cache_->layout.page_shift();
-  for (std::size_t at = 0; at < pieces.size(); ++at) {
-    RowSlot* slot = index.find(group.hashes[at]);
-    if (slot == nullptr && has_just_grown) [[unlikely]] {
-      const bool is_whole = cache_->state->index_size == IndexSize::kWhole;
-      slot =
-          cache_->index(is_whole ? IndexSize::kFitted : IndexSize::kSmall).find(group.hashes[at]);
+  const auto set = [&](RowPlace& place, RowSlot* slot, bool has_tag) {
+    const RowCell cell{slot->load(std::memory_order_acquire)};
+    const std::uint64_t is_found =
+        unsigned{has_tag} & unsigned{!cell.is_empty()} & unsigned{cell.address() < limit};
+    place.where_ =
+        -is_found & ((cell.address() + sizeof(RowHeader)) << RowPlace::kAddressShift |
+                     RowPlace::kFound | std::uint64_t{cell.is_split()} * RowPlace::kSplit);
+    place.slot_ = slot;
+  };
+  // Those that are not at home, but may be elsewhere, wait for memory again.
+  struct Doubtful {
+    std::uint64_t hash;
+    RowPlace* place;
+  };
+  std::array<Doubtful, kLead> doubtful;
+  std::size_t doubts = 0;
+  const auto look_further = [&](std::size_t number) {
+    const auto [hash, place] = doubtful[number % kLead];
+    RowSlot* slot = index.find(hash);
+    if (slot == nullptr && has_just_grown) {
+      slot = smaller.find(hash);
       // New cells will replace most of the others, each of which would then cost a round trip.
-      if (is_whole && slot != nullptr && RowCell{*slot}.marks().hint == RowMarks::kNone) {
-        slot = nullptr;
-      }
+      if (is_whole && slot != nullptr && RowCell{*slot}.marks().hint == RowMarks::kNone) return;
     }
-    group.slots[at] = slot;
-    const RowCell cell{slot != nullptr ? slot->load(std::memory_order_acquire) : 0};
-    const bool is_found = !cell.is_empty() && cell.address() < limit;
-    group.cells[at] = is_found ? cell.bits : 0;
-    if (!is_found) continue;
-    expect_read(bytes + cell.address());
-    if (expects_rows) expect_bytes({bytes + cell.address() + sizeof(RowHeader), pieces[at].length});
+    if (slot != nullptr) set(*place, slot, true);
+  };
+  std::array<std::uint64_t, kLead> hashes;
+  const auto expect = [&](std::size_t at) {
+    expect_read(&index.home(hashes[at % kLead] = RowIndex::hash(region, pieces[at])));
+  };
+  for (std::size_t at = 0; at < std::min(kLead, pieces.size()); ++at) expect(at);
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    const std::uint64_t hash = hashes[at % kLead];
+    if (at + kLead < pieces.size()) expect(at + kLead);
+    const auto [slot, has_tag, may_lie_further] = index.find_at_home(hash);
+    set(places[at], slot, has_tag);
+    if ((unsigned{!has_tag} & (unsigned{may_lie_further} | unsigned{has_just_grown})) == 0)
+      continue;
+    expect_read(&index.home(hash) + (may_lie_further ? 1 : 0));
+    if (has_just_grown) expect_read(&smaller.home(hash));
+    if (doubts >= kLead) look_further(doubts - kLead);
+    doubtful[doubts++ % kLead] = {hash, &places[at]};
   }
+  for (std::size_t at = doubts - std::min(doubts, kLead); at < doubts; ++at) look_further(at);
 }
 
-std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
-                             Purpose purpose) {
+std::size_t RowLookup::check(std::span<const Piece> pieces, RowPlace* places, Purpose purpose) {
   const std::byte* const bytes = cache_->bytes;
   const RegionId region = region_;
   const Stamp changed = std::max(dropped_, written_);
   const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region);
   const bool has_eras = cache_->state->has_eras != 0;
+  const auto expect = [&](std::size_t at) {
+    if (!places[at].is_found()) return;
+    const std::byte* const row = bytes + places[at].address();
+    expect_read(row - sizeof(RowHeader));
+    if (pieces.size() <= kShortBatch) expect_bytes({row, pieces[at].length});
+    if (changed != dropped_) expect_read(&writes[pieces[at].block]);
+  };
+  for (std::size_t at = 0; at < std::min(kLead, pieces.size()); ++at) expect(at);
   Stamp oldest = oldest_;
   std::size_t unread_bytes = 0;
   for (std::size_t at = 0; at < pieces.size(); ++at) {
-    const RowCell cell{group.cells[at]};
+    if (at + kLead < pieces.size()) expect(at + kLead);
+    RowPlace place = places[at];
+    if (!place.is_found()) continue;
     places[at].forget();
-    if (cell.bits == 0) continue;
-    const auto& header = *reinterpret_cast<const RowHeader*>(bytes + cell.address());
-    RowPlace place(cell.address() + sizeof header,
-                   RowPlace::kFound | (cell.is_split() ? RowPlace::kSplit : 0), header.asked);
+    RowSlot& slot = *place.slot_;
+    const auto& header = reinterpret_cast<const RowHeader*>(bytes + place.address())[-1];
+    place.asked_ = header.asked;
     if (has_eras) [[unlikely]] {
       place.asked_ |= Stamp{page_of(place).era} << 32;
     }
@@ -117,14 +132,9 @@ std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, 
       continue;
     }
     oldest = std::min(oldest, place.asked_);
-    // Rows that are read all the time write nothing, so threads can share their buckets.
-    if (cell.bits >> RowCell::kMarksShift != RowMarks::kMostUses) {
-      if (cell.marks().is_unread()) {
-        unread_bytes += pieces[at].length;
-        place.where_ |= RowPlace::kUnread;
-      }
-      const RowCell marked = cell.with(after(purpose, cell.marks()));
-      if (marked.bits != cell.bits) RowIndex::mark(*group.slots[at], marked);
+    if (note_use(slot, place.address() - sizeof header, purpose)) {
+      unread_bytes += pieces[at].length;
+      place.where_ |= RowPlace::kUnread;
     }
     places[at] = place;
   }

@@ -30,7 +30,10 @@ class RowPlace {
   [[nodiscard]] std::size_t address() const { return where_ >> kAddressShift; }
 
   std::uint64_t where_;
-  Stamp asked_;
+  union {
+    Stamp asked_;
+    RowSlot* slot_;  // Only within `find`, until the row's header has been read.
+  };
 };
 
 // It serves one batch, and is cheap to make. One that is kept for longer loses more rows.
@@ -126,15 +129,14 @@ class RowLookup {
   }
 
  private:
-  static constexpr std::size_t kLookAheadBytes = 4096;
+  static constexpr std::size_t kLookAheadBytes = 8192;
   // For so few rows `find` starts all the loads, which saves one wait for memory in three.
   static constexpr std::size_t kShortBatch = 32;
 
-  struct Group;
-  void start(std::span<const Piece> pieces, Group& group) const;
-  void search(std::span<const Piece> pieces, Group& group, bool expects_rows) const;
-  std::size_t check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
-                    Purpose purpose);
+  // Asks only the index.
+  void search(std::span<const Piece> pieces, RowPlace* places) const;
+  // Keeps those of its places whose headers are right, and marks them.
+  std::size_t check(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   std::size_t find_pinned(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   [[nodiscard]] const std::byte* join(RowPlace place, std::span<std::byte> out) const;
@@ -148,9 +150,11 @@ class RowLookup {
            (pinned_.empty() || (state.refills == refills_ && state.unpins == unpins_));
   }
   [[nodiscard]] bool is_whole(Piece piece, RowPlace place) const {
-    return (place.where_ & RowPlace::kPinned) != 0
-               ? pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_
-               : page_of(place).reused <= reuses_;
+    if ((place.where_ & RowPlace::kPinned) != 0) {
+      return pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_;
+    }
+    const RowPage& page = page_of(place);
+    return cache_->reused_group(&page - cache_->pages.data()) <= reuses_ || page.reused <= reuses_;
   }
 
   const RowCache* cache_;

@@ -57,7 +57,12 @@ void recount_segments(const RowCache& cache) {
 
 void announce_reuse(const RowCache& cache, std::span<const Page> pages) {
   const std::uint64_t number = ++cache.state->reuses;
-  for (const Page page : pages) cache.pages[page].reused.store(number, kRelaxed);
+  for (const Page page : pages) {
+    cache.pages[page].reused.store(number, kRelaxed);
+    std::atomic<std::uint64_t>& group = cache.reused_group(page);
+    for (std::uint64_t old = group; old < number && !group.compare_exchange_weak(old, number);) {
+    }
+  }
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 

@@ -41,26 +41,26 @@ std::uint64_t review_number(const RowCache& cache) {
 class Scout {
  public:
   Scout(RowIndex index, RegionId region, std::span<const Piece> pieces, RowRewrites& rewrites,
-        bool is_hinted)
+        bool may_pass_over)
       : index_(index),
         region_(region),
         pieces_(pieces),
         rewrites_(rewrites),
-        may_pass_over_(!is_hinted && pieces.size() >= RowRewrites::kLeastRows) {}
+        may_pass_over_(may_pass_over && pieces.size() >= RowRewrites::kLeastRows) {}
 
-  // Ask for each row in turn.
-  bool passes_over(std::size_t at) {
+  // Ask for each row in turn. Gives its hash, which is never 0, or 0 if it is to be passed over.
+  std::uint64_t hash(std::size_t at) {
     for (; next_ < std::min(at + kLead, pieces_.size()); ++next_) {
       const std::uint64_t hash = RowIndex::hash(region_, pieces_[next_]);
       const bool passes = may_pass_over_ && rewrites_.passes_over(hash, pieces_[next_].block);
-      is_passed_over_[next_ % kLead] = passes;
+      hashes_[next_ % kLead] = passes ? 0 : hash;
       if (!passes) expect_write(&index_.home(hash));
     }
-    return is_passed_over_[at % kLead];
+    return hashes_[at % kLead];
   }
 
  private:
-  static constexpr std::size_t kLead = 16;
+  static constexpr std::size_t kLead = 32;
 
   const RowIndex index_;
   const RegionId region_;
@@ -68,7 +68,7 @@ class Scout {
   RowRewrites& rewrites_;
   const bool may_pass_over_;
   std::size_t next_ = 0;
-  std::array<bool, kLead> is_passed_over_{};
+  std::array<std::uint64_t, kLead> hashes_;
 };
 
 }  // namespace
@@ -152,17 +152,17 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   std::optional<RowDoor> door(std::in_place, *cache_, region, is_hinted);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
   const bool are_all_indexed = pinned.empty() || std::ranges::all_of(pieces, is_indexed);
-  Scout scout(cache_->index(), region, are_all_indexed ? pieces : pieces.first(0), rewrites,
-              is_hinted);
+  Scout scout(cache_->index(), region, pieces, rewrites, are_all_indexed && !is_hinted);
   for (std::size_t at = 0; at < pieces.size(); rows += pieces[at++].length) {
-    if (scout.passes_over(at)) continue;
+    const std::uint64_t hash = scout.hash(at);
+    if (hash == 0) continue;
     const Piece piece = pieces[at];
     if (!cache_->stamps.is_unchanged_since({region, piece.block}, asked)) {
       wasted_bytes_ += is_hinted ? piece.length : 0;
     } else if (is_indexed(piece)) {
       Row row{{piece, region, static_cast<std::uint32_t>(asked)},
               rows,
-              RowIndex::hash(region, piece),
+              hash,
               {0, is_hinted ? RowMarks::kUnread : RowMarks::kNone}};
       if (is_worth_keeping(row, *door, rewrites)) {
         lasting_.push_back(row);

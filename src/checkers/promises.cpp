@@ -47,7 +47,12 @@ std::vector<ProbeSpec> add_probes(Scenario& scenario) {
                                     : static_cast<NodeId>(nodes - 1 - probes.size() % nodes),
                       period_ns});
     scenario.tenants.push_back({name});
-    scenario.regions.push_back({name, blocks, true, server});
+    scenario.regions.push_back(
+        {.name = name,
+         .blocks = blocks,
+         .sealed = true,
+         .server = server,
+         .min_servers = static_cast<std::uint32_t>(scenario.cluster.servers)});
   }
   return probes;
 }

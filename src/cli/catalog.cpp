@@ -1,4 +1,6 @@
 // fairfetch tenant and region.
+#include <fmt/chrono.h>
+
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
@@ -6,8 +8,8 @@
 #include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {
@@ -65,19 +67,25 @@ void list_tenants(const OperatorClient& cluster, const CatalogArguments& argumen
   fmt::print("{}", format_table(table));
 }
 
+std::string format_time(const Json& seconds) {
+  if (seconds.is_null()) return "unknown";
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(seconds.get<std::time_t>()));
+}
+
 void list_regions(const OperatorClient& cluster, const CatalogArguments& arguments) {
   const Json regions = cluster.regions();
   if (arguments.json) return print_json(regions);
   Table table;
   table.rows.push_back(
-      {"region", "id", "kind", "size", "servers", "lost blocks", "hidden on node"});
+      {"region", "id", "kind", "size", "servers", "lost blocks", "last opened", "hidden on node"});
   for (const Json& region : regions) {
     table.rows.push_back(
         {region["tenant"].get<std::string>() + "/" + region["name"].get<std::string>(),
          region["id"].dump(),
          region["kind"].get<std::string>() + (region["replaced"] ? ", replaced" : ""),
          format_size(region["size_bytes"]), std::to_string(region["servers"].size()),
-         region["lost_blocks"].dump(), region["published"] ? "" : region["node"].dump()});
+         region["lost_blocks"].dump(), format_time(region["last_opened"]),
+         region["published"] ? "" : region["node"].dump()});
   }
   fmt::print("{}", format_table(table));
 }

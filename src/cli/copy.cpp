@@ -38,7 +38,8 @@ void put(const CopyArguments& arguments) {
   const std::size_t row_bytes = arguments.shape.row_bytes_of(input);
   const fairfetch::Region region =
       attach(arguments, "put")
-          .create_hidden(arguments.region, arguments.shape.options_for(input), row_bytes);
+          .create_hidden(arguments.region, arguments.shape.options_for(input), row_bytes,
+                         arguments.shape.min_servers);
   load_region(region, std::bind_front(&Input::read, &input));
   arguments.shape.seals ? region.seal() : region.publish();
 }
@@ -81,6 +82,8 @@ void add_copy(CLI::App& app) {
       ->add_option("--row-bytes", arguments->shape.row_bytes,
                    "The file is bare rows of this size: keep each within one block")
       ->check(CLI::Range(std::size_t{1}, kBlockBytes));
+  command->add_option("--min-servers", arguments->shape.min_servers,
+                      "Spread it over at least so many servers, for their bandwidth");
   add("get", "Copy a region to a file, or a folder of them", get);
 }
 

@@ -10,10 +10,10 @@
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/crypto.h"
+#include "local/own_addresses.h"
+#include "runtime/crypto.h"
 #include "runtime/daemon_log.h"
-#include "runtime/local/own_addresses.h"
-#include "runtime/local/processes.h"
+#include "runtime/directory/processes.h"
 #include "runtime/net/memory_reserve.h"
 
 namespace ff {

@@ -2,10 +2,10 @@
 #include <set>
 
 #include "base/error.h"
+#include "base/wait_until.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
 #include "runtime/control/operator_client.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

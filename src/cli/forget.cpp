@@ -5,12 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/wait_until.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
 #include "controller/forgetting.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/control/operator_client.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -10,6 +10,20 @@
 namespace ff {
 namespace {
 
+constexpr auto kShardCounts = std::to_array<std::pair<const char*, const char*>>({
+    {"rebuilding_shards", "are in use while their second copy is rebuilt"},
+    {"moving_shards", "are being moved"},
+    {"shards_without_room",
+     "have no room for their second copy, so writes to them wait: start or add a server, or delete "
+     "regions"},
+    {"shards_on_one_host", "have both copies on one host"},
+    {"shards_in_one_rack", "have both copies in one rack"},
+    {"shards_away", "have a copy outside their own group, for room or for load"},
+    {"lost_shards", "lost every copy: older regions' blocks in them read as errors"},
+    {"corrupt_shards",
+     "have blocks with no sound copy, which read as errors until they are written again"},
+});
+
 void print_disks(const Json& status) {
   if (status["lost_sealed_regions"] != 0) {
     fmt::print("{} sealed regions have blocks that no disk has: see `fairfetch region list`\n",
@@ -32,25 +46,8 @@ void print_shards(const Json& status) {
              status["copies"] == 1 ? ", with one copy each, which a crash loses" : "");
   if (!is_cut_off && status["unavailable_shards"] != 0)
     fmt::print("{} shards have no copy that is up\n", status["unavailable_shards"].dump());
-  if (status["moving_shards"] != 0)
-    fmt::print("{} shards are being moved\n", status["moving_shards"].dump());
-  if (status["shards_without_room"] != 0) {
-    fmt::print(
-        "{} shards have no room for their second copy, so writes to them wait: start or add a "
-        "server, or delete regions\n",
-        status["shards_without_room"].dump());
-  }
-  if (status["shards_on_one_host"] != 0)
-    fmt::print("{} shards have both copies on one host\n", status["shards_on_one_host"].dump());
-  if (status["shards_in_one_rack"] != 0)
-    fmt::print("{} shards have both copies in one rack\n", status["shards_in_one_rack"].dump());
-  if (status["shards_away"] != 0) {
-    fmt::print("{} shards have a copy outside their own group, for room or for load\n",
-               status["shards_away"].dump());
-  }
-  if (status["lost_shards"] != 0) {
-    fmt::print("{} shards lost every copy: older regions' blocks in them read as errors\n",
-               status["lost_shards"].dump());
+  for (const auto& [key, text] : kShardCounts) {
+    if (status[key] != 0) fmt::print("{} shards {}\n", status[key].dump(), text);
   }
   print_disks(status);
   fmt::print("Tenants: {}. Regions: {}, taking {} of {}\n\n", status["tenants"].dump(),
@@ -62,6 +59,7 @@ void print_shards(const Json& status) {
   for (const Json& server : status["servers"]) {
     std::string state = server["up"] ? "up" : "down";
     if (is_cut_off && !server["heard"]) state = "unknown";
+    if (server["slow"]) state += ", slow";
     if (server["forgotten"]) state = "forgotten";
     const Json& age = server["scrub_age_seconds"];
     table.rows.push_back({server["id"].dump(), server["address"],

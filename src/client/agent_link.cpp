@@ -272,18 +272,26 @@ void AgentLink::resize(RegionHandle& handle, const JobCall& request) {
   handle.describe(std::move(reply.region));
 }
 
-void AgentLink::declare(const JobCall& request) {
+bool AgentLink::declare(const JobCall& request) {
+  const auto remember = [&] {
+    const ForkGuard guard;
+    bool is_new = true;
+    std::erase_if(declarations_, [&](const JobCall& earlier) {
+      if (earlier.handle != request.handle || earlier.target != request.target) return false;
+      is_new = earlier.verb != request.verb;
+      return true;
+    });
+    declarations_.push_back(request);
+    return is_new;
+  };
+  const bool is_new_unpin = request.verb == JobVerb::kUnpin && remember();
   call(request, call_deadline(), [&] {
     const ForkGuard guard;
     for (const auto& handle : handles_) {
       if (handle->number == request.handle) check_not_refused(*handle);
     }
   });
-  const ForkGuard guard;
-  std::erase_if(declarations_, [&](const JobCall& earlier) {
-    return earlier.handle == request.handle && earlier.target == request.target;
-  });
-  declarations_.push_back(request);
+  return remember() || is_new_unpin;
 }
 
 void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {

@@ -43,8 +43,9 @@ class AgentLink {
   std::vector<Opening> open_each(std::vector<JobCall> requests);
   // For kGrow and kRefresh.
   void resize(RegionHandle& handle, const JobCall& request);
-  // For kDeclareIndex, kPin and kUnpin. Each later agent is told too.
-  void declare(const JobCall& request);
+  // For kDeclareIndex, kPin and kUnpin. Each later agent is told too, and of a kUnpin even if this
+  // fails. False if the same had been declared already.
+  bool declare(const JobCall& request);
   // Never fails, and does not wait for an agent that is away: that is left for later.
   void close(RegionHandle& handle, Nanos deadline) noexcept;
 

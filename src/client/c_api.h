@@ -7,9 +7,14 @@
 #include "client/client_job.h"
 #include "client/failures.h"
 
+namespace ff::keyed {
+class Table;
+}
+
 struct ff_region {
   ff_job* job;
   std::shared_ptr<ff::RegionHandle> handle;  // Pending operations share it.
+  std::shared_ptr<ff::keyed::Table> keyed;   // If its ids are keys.
 };
 
 struct ff_job {
@@ -35,6 +40,11 @@ Status guarded(Body body) noexcept {
   } catch (...) {
     return report_exception();
   }
+}
+
+// Throws the failure of another call of the C ABI.
+inline void pass_on(Status status) {
+  if (status != FF_OK) fail(status, "{}", ff_last_error());
 }
 
 template <typename... Pointees>

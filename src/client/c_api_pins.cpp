@@ -3,9 +3,9 @@
 
 namespace {
 
-void declare(const ff_region* region, ff::JobVerb verb) {
+bool declare(const ff_region* region, ff::JobVerb verb) {
   ff::require(region);
-  region->job->client.link().declare({.verb = verb, .handle = region->handle->number});
+  return region->job->client.link().declare({.verb = verb, .handle = region->handle->number});
 }
 
 // A miss in a pinned region brings its whole block.
@@ -23,11 +23,22 @@ ff_status read_a_byte_of_each_block(ff_region* region) {
   return status;
 }
 
+// It leaves the message of the failure before it.
+void take_back(const ff_region* region) noexcept try {
+  const ff::NoCancellation uncancelled;
+  declare(region, ff::JobVerb::kUnpin);
+} catch (const std::exception&) {
+  return;  // The pin has gone with its region or its agent, or a slow agent will come to this.
+}
+
 }  // namespace
 
 ff_status ff_pin(ff_region* region) {
-  const ff_status status = ff::guarded([&] { declare(region, ff::JobVerb::kPin); });
-  return status == FF_OK ? read_a_byte_of_each_block(region) : status;
+  bool is_new = false;
+  ff_status status = ff::guarded([&] { is_new = declare(region, ff::JobVerb::kPin); });
+  if (status == FF_OK) status = read_a_byte_of_each_block(region);
+  if (status != FF_OK && is_new) take_back(region);
+  return status;
 }
 
 ff_status ff_unpin(ff_region* region) {

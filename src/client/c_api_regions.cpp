@@ -157,7 +157,10 @@ void close_by(ff_region* region, ff::Nanos deadline) {
   ff_job* job = region->job;
   job->client.close(*region->handle, deadline);
   const ff::ForkGuard guard;
-  job->regions.remove_if([&](const ff_region& open) { return &open == region; });
+  // Among thousands, the one that is closed is mostly one of the latest.
+  const auto found = std::find_if(job->regions.rbegin(), job->regions.rend(),
+                                  [&](const ff_region& open) { return &open == region; });
+  job->regions.erase(std::next(found).base());
 }
 
 }  // namespace

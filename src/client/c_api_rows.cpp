@@ -3,11 +3,14 @@
 
 #include "client/batch.h"
 #include "client/forks.h"
+#include "client/keyed/numbered_parts.h"
 #include "client/ranges.h"
 
 using ff::fail;
 using ff::guarded;
 using ff::require;
+using ff::keyed::have_keys;
+using ff::keyed::NumberedParts;
 
 struct ff_reading {
   std::uint32_t forks = ff::fork_count();
@@ -89,6 +92,9 @@ ff::RowPart ff::checked_part(const ff_rows& rows, const ff_rows& first, bool nee
   if (rows.region->job != first.region->job) {
     fail(FF_INVALID, "the regions of one call must be open in one job");
   }
+  if (rows.region->keyed) {
+    fail(FF_INVALID, "this call doesn't take keyed table '{}'", rows.region->handle->name);
+  }
   if (rows.count == 0 || rows.row_bytes == 0) return {.region = &rows.region->handle->info()};
   require(rows.ids);
   check_range(rows);
@@ -117,12 +123,19 @@ ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t coun
 
 ff_status ff_read_rows(const ff_rows* parts, size_t count) {
   return guarded([&] {
+    if (have_keys({parts, count})) {
+      return NumberedParts({parts, count}, NumberedParts::kReadable).read();
+    }
     if (ff::Cursor* cursor = take_parts({parts, count}, true)) read_ranges(*cursor);
   });
 }
 
 ff_status ff_hint_rows(const ff_rows* parts, size_t count) {
   return guarded([&] {
+    if (have_keys({parts, count})) {
+      const NumberedParts numbered({parts, count}, NumberedParts::kReadable);
+      return ff::pass_on(ff_hint_rows(numbered.data(), count));
+    }
     if (ff::Cursor* cursor = take_parts({parts, count}, false)) hint_ranges(*cursor);
   });
 }
@@ -138,8 +151,15 @@ ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** re
   return guarded([&] {
     require(reading);
     auto made = std::make_unique<ff_reading>();
-    if (ff::Cursor* cursor = take_parts({parts, count}, true))
+    if (have_keys({parts, count})) {
+      const NumberedParts numbered({parts, count}, NumberedParts::kReadable);
+      if (!numbered.has_missing()) {
+        return ff::pass_on(ff_read_rows_start(numbered.data(), count, reading));
+      }
+      numbered.read();  // Their initial values are filled in last.
+    } else if (ff::Cursor* cursor = take_parts({parts, count}, true)) {
       made->started = start_ranges(*cursor);
+    }
     *reading = made.release();
   });
 }

@@ -21,10 +21,6 @@ struct CloseRegion {
 using OwnedRegions = std::vector<std::unique_ptr<ff_region, CloseRegion>>;
 using Regions = std::vector<ff_region*>;
 
-void check(ff_status status) {
-  if (status != FF_OK) fail(status, "{}", ff_last_error());
-}
-
 Regions joined(Regions regions, const OwnedRegions& more) {
   for (const auto& region : more) regions.push_back(region.get());
   return regions;
@@ -48,7 +44,6 @@ class Snapshot {
   ~Snapshot() { drop_cut(); }
 
   OwnedRegions take() {
-    check_replacing();
     for (pause_ns_ = 0; !try_once(); drop_cut()) {
       state_copies_.clear();
       copies_.clear();
@@ -67,15 +62,17 @@ class Snapshot {
     bool operator==(const State&) const = default;
   };
 
-  // Names change one by one. Only from sealed sources can a second call finish what a first began.
+  // Only from sealed sources can a second call finish what a first began.
   void check_replacing() const {
     if (options_.replace == 0 || tables_.size() == 1) return;
     for (ff_region* table : tables_) {
-      check(ff_refresh(table));
+      pass_on(ff_refresh(table));
       if (table->handle->info().sealed_epoch != 0) continue;
-      fail(FF_INVALID,
-           "a snapshot of several writable tables can't replace another, since a crash could leave "
-           "half of each: give it new names, and then delete the old ones");
+      fail(FF_LIMIT,
+           "these {} tables can't replace others in one commit, and a crash could leave half of "
+           "each: "
+           "give them new names, and then delete the old ones",
+           tables_.size());
     }
   }
 
@@ -88,7 +85,7 @@ class Snapshot {
     if (!run({.step = CutStep::kMark, .sources = handles_of(sources)})) return false;
     obstacle_ = "its tables keep getting new optimizers";
     if (list_states() != states) return false;
-    for (ff_region* source : sources) check(ff_refresh(source));
+    for (ff_region* source : sources) pass_on(ff_refresh(source));
     copies_ = open_all(tables_.size(), [&](std::size_t at) {
       return creation(*tables_[at], names_[at], /*state_of=*/0);
     });
@@ -140,7 +137,7 @@ class Snapshot {
     if (count == 0) return owned;
     const ff_status status = open_each(&job_, count, regions.data(), make);
     for (std::size_t at = 0; at < count; ++at) owned[at].reset(regions[at]);
-    check(status);
+    pass_on(status);
     return owned;
   }
 
@@ -188,14 +185,39 @@ class Snapshot {
     return;  // It ends with the connection, or once nobody asks about it.
   }
 
-  // A state is deleted with its table, so only the tables' names need taking back.
+  // A state is found by its table and deleted with it, so only the tables' names matter.
   void publish() {
     const Regions states = joined({}, state_copies_);
-    if (!states.empty()) check(ff_publish_many(states.data(), states.size(), nullptr));
+    if (!states.empty()) pass_on(ff_publish_many(states.data(), states.size(), nullptr));
     const Regions tables = joined({}, copies_);
+    if (publish_as_one(tables)) return;
+    check_replacing();
+    publish_one_by_one(tables);
+  }
+
+  // False if they don't fit in one commit.
+  bool publish_as_one(const Regions& tables) {
+    const JobCall call{.verb = JobVerb::kPublish, .snapshot = {.targets = handles_of(tables)}};
+    const ff_status status =
+        guarded([&] { job_.client.link().call(call, job_.client.call_deadline()); });
+    if (status == FF_LIMIT) return false;
+    pass_on(status);
+    for (const ff_region* table : tables) {
+      table->handle->writable = options_.writable != 0;
+      table->handle->is_owner = false;
+    }
+    for (ff_region* table : tables) {
+      if (ff_refresh(table) == FF_OK) continue;
+      fail(FF_UNAVAILABLE, "the snapshot '{}' has taken effect, but can't be opened: {}",
+           names_.front(), ff_last_error());
+    }
+    return true;
+  }
+
+  void publish_one_by_one(const Regions& tables) {
     std::vector<ff_status> statuses(tables.size());
     try {
-      check(ff_publish_many(tables.data(), tables.size(), statuses.data()));
+      pass_on(ff_publish_many(tables.data(), tables.size(), statuses.data()));
     } catch (const Error&) {
       for (std::size_t at = 0; at < tables.size() && options_.replace == 0; ++at) {
         if (statuses[at] == FF_OK) std::ignore = ff_delete(&job_, names_[at].c_str());

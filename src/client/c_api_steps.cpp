@@ -1,5 +1,6 @@
 // The C ABI's optimizers.
 #include "client/c_api_rows.h"
+#include "client/keyed/numbered_parts.h"
 #include "client/scatter.h"
 #include "client/state_names.h"
 #include "client/step_terms_of.h"
@@ -68,8 +69,10 @@ ff_region* open_or_create(ff_job* job, const ff::JobCall& creation) {
   return region != nullptr ? region : ff::add_region(job, opening);
 }
 
-// Checks that it is this table's, and makes it grow if the table has.
-void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region* state) {
+// Checks that it is this table's, and makes it grow if the table has. There may be no room for
+// that, so rows whose states are there already never depend on it.
+void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region* state,
+               ff::Numbers ids) {
   require(state);
   const ff::StateLayout layout = layout_of(step, terms);
   const ff_region& table = *step.rows.region;
@@ -80,8 +83,16 @@ void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region*
          handle.name, table.handle->name);
   }
   if (handle.size_bytes >= layout.size_bytes()) return;
-  table.job->client.link().resize(
-      handle, {.verb = JobVerb::kGrow, .handle = handle.number, .size_bytes = layout.size_bytes()});
+  const std::uint64_t needed =
+      ids.empty() ? 0 : layout.first_byte() + (std::ranges::max(ids) + 1) * terms.state_bytes();
+  if (!ids.empty() && handle.size_bytes >= needed) return;
+  const auto grow_to = [&](std::uint64_t bytes) {
+    table.job->client.link().resize(
+        handle, {.verb = JobVerb::kGrow, .handle = handle.number, .size_bytes = bytes});
+  };
+  const ff_status status = guarded([&] { grow_to(layout.size_bytes()); });
+  if (status != FF_FULL) ff::pass_on(status);
+  if (handle.size_bytes < needed) grow_to(needed);
 }
 
 void check_numbers(const ff_step& step) {
@@ -128,7 +139,7 @@ ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_
     }
   }
   if (sets_state || terms.state_bytes() != 0) {
-    fit_state(step, terms, step.state);
+    fit_state(step, terms, step.state, write.ranges.ids);
     write.state = step.state->handle->full_id;
   }
   return write;
@@ -145,6 +156,22 @@ ff_status send(const ff_step* steps, std::size_t count, bool sets_state) {
     ff::Cursor& cursor = steps->rows.region->job->client.cursor();
     cursor.follow_if_replaced();
     scatter(cursor, writes);
+  });
+}
+
+ff_status send_by_number(const ff_step* steps, std::size_t count, bool sets_state) {
+  const std::span given(steps, steps != nullptr ? count : 0);
+  if (std::ranges::none_of(given, ff::keyed::has_keys, &ff_step::rows)) {
+    return send(steps, count, sets_state);
+  }
+  return guarded([&] {
+    std::vector<ff_rows> parts(count);
+    std::ranges::transform(given, parts.begin(), &ff_step::rows);
+    ff::keyed::write_by_number(parts, [&](std::span<const ff_rows> numbered) {
+      std::vector<ff_step> own(given.begin(), given.end());
+      for (std::size_t at = 0; at < count; ++at) own[at].rows = numbered[at];
+      ff::pass_on(send(own.data(), count, sets_state));
+    });
   });
 }
 
@@ -165,15 +192,15 @@ ff_status ff_open_state(const ff_step* step, ff_rows* state) {
         .like = {table.full_id, table.full_id, layout.extents()}};
     std::unique_ptr<ff_region, void (*)(ff_region*)> region(
         open_or_create(step->rows.region->job, creation), ff_close);
-    fit_state(*step, terms, region.get());
+    fit_state(*step, terms, region.get(), /*ids=*/{});
     *state = {region.release(), layout.first_byte(), terms.state_bytes()};
   });
 }
 
 ff_status ff_step_rows(const ff_step* steps, size_t count) {
-  return send(steps, count, /*sets_state=*/false);
+  return send_by_number(steps, count, /*sets_state=*/false);
 }
 
 ff_status ff_set_states(const ff_step* steps, size_t count) {
-  return send(steps, count, /*sets_state=*/true);
+  return send_by_number(steps, count, /*sets_state=*/true);
 }

@@ -1,5 +1,6 @@
 // The C ABI's writes of rows and of byte ranges.
 #include "client/c_api_rows.h"
+#include "client/keyed/numbered_parts.h"
 #include "client/scatter.h"
 
 using ff::guarded;
@@ -27,6 +28,10 @@ void write_all(ff_job& job, std::span<const ff::RowWrite> writes) {
 void update_rows(std::span<const ff_rows> parts, absl::FunctionRef<PatchOp(size_t)> op_of) {
   if (parts.empty()) return;
   require(parts.data());
+  if (ff::keyed::have_keys(parts)) {
+    return ff::keyed::write_by_number(
+        parts, [&](std::span<const ff_rows> numbered) { update_rows(numbered, op_of); });
+  }
   std::vector<ff::RowWrite> writes;
   writes.reserve(parts.size());
   for (const ff_rows& rows : parts) {

@@ -6,11 +6,22 @@
 namespace ff {
 namespace {
 
-// Half of what a process may have open. Later names aren't kept, so a loop over more keeps a part.
-constexpr std::size_t kMostNames = 2048;
+// Three quarters of what a process may have open. Later names aren't kept, so a loop over more
+// keeps a part.
+constexpr std::size_t kMostNames = 12288;
 // A replaced version takes room until the next sweep.
 constexpr Nanos kSweepGapNs = 200 * kMillisecond;
 constexpr Nanos kMostIdleNs = 60 * kSecond;
+constexpr Nanos kMostUnusedNs = 10 * kSecond;
+// Each new name earns one opening ahead, so a process that skips about opens twice its names at
+// most.
+constexpr std::size_t kLeastAhead = 16;
+constexpr std::size_t kCreditForUse = 2;
+
+// A grant can end and begin again with no change of the name.
+bool may_keep(const RegionHandle& handle) {
+  return handle.info().sealed_epoch != 0 && !handle.info().grant;
+}
 
 }  // namespace
 
@@ -34,6 +45,7 @@ std::shared_ptr<RegionHandle> CachedOpens::open(const std::string& name) {
     if (const auto known = names_.find(name); known != names_.end()) {
       if (Opened& opened = known->second; seen.confirms(opened)) {
         opened.used_at = seen.now;
+        credit_ += std::exchange(opened.is_unused, false) ? kCreditForUse : 0;
         ++opened.handle->users;
         return opened.handle;
       }
@@ -43,11 +55,47 @@ std::shared_ptr<RegionHandle> CachedOpens::open(const std::string& name) {
   let_go(outdated);
   const NameChanges::Mark since = seen.agent->leases().names.mark();
   std::shared_ptr<RegionHandle> handle = link_.open({.verb = JobVerb::kOpen, .name = name});
-  // A grant can end and begin again with no change of the name.
-  if (handle->info().sealed_epoch != 0 && !handle->info().grant) {
-    keep(name, {handle, seen.agent, since, seen.now});
+  if (!may_keep(*handle)) return handle;
+  const Opened opened{handle, seen.agent, since, seen.now};
+  keep(name, opened);
+  if (const std::size_t count = take_credit(); count != 0 && seen.confirms(opened)) {
+    open_ahead(name, count);
   }
   return handle;
+}
+
+std::size_t CachedOpens::take_credit() {
+  const ForkGuard guard;
+  if (++credit_ < kLeastAhead) return 0;
+  return std::min({std::exchange(credit_, 0), kMaxParts, kMostNames - names_.size()});
+}
+
+// It stays within the name's top folder, since a dataset may have a folder for each file.
+void CachedOpens::open_ahead(const std::string& name, std::size_t count) noexcept try {
+  const std::string root = name.starts_with('/') ? "/" : "";
+  const std::string path = name.substr(root.size());
+  const JobCall listing{.verb = JobVerb::kList,
+                        .query = {path.substr(0, path.find('/') + 1), path}};
+  std::vector<JobCall> calls;
+  for (std::size_t name_bytes = 0;
+       const ListedName& next : link_.call(listing, link_.call_deadline()).listed.names) {
+    const ForkGuard guard;
+    name_bytes += next.name.size();
+    if (calls.size() == count || name_bytes > LocalSocket::kMaxMessageBytes / 2) break;
+    if (names_.contains(root + next.name)) continue;
+    if (next.kind == RegionKind::kSealed)
+      calls.push_back({.verb = JobVerb::kOpen, .name = root + next.name});
+  }
+  if (calls.empty()) return;
+  const Glance seen = glance();
+  const NameChanges::Mark since = seen.agent->leases().names.mark();
+  for (const auto& [handle, reply] : link_.open_each(std::move(calls))) {
+    if (!handle) continue;
+    if (may_keep(*handle)) keep(handle->name, {handle, seen.agent, since, seen.now, true});
+    if (--handle->users == 0) link_.close(*handle, link_.call_deadline());
+  }
+} catch (const std::exception&) {
+  return;  // Whoever wants one of them will meet the cause.
 }
 
 void CachedOpens::keep(const std::string& name, const Opened& opened) noexcept try {
@@ -71,7 +119,9 @@ bool CachedOpens::sweep() noexcept {
     if (names_.empty()) return false;
     for (auto next = names_.begin(); next != names_.end();) {
       const auto each = next++;
-      if (!seen.confirms(each->second) || seen.now - each->second.used_at > kMostIdleNs) {
+      if (!seen.confirms(each->second) ||
+          seen.now - each->second.used_at >
+              (each->second.is_unused ? kMostUnusedNs : kMostIdleNs)) {
         ended.insert(names_.extract(each));
       }
     }

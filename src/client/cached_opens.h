@@ -1,6 +1,9 @@
 // The sealed versions that ff_open_cached keeps open. Engines open each file several times for each
 // query. An opening and a closing at the agent cost two round trips, in turn with the process's
 // other threads, and the last closing drops the file's cached blocks. See journal/cached-opens.md.
+//
+// A node's first opening of a name also asks a controller. So a process that opens many new names
+// gets the ones that follow opened ahead, in one call.
 #pragma once
 
 #include <map>
@@ -25,7 +28,8 @@ class CachedOpens {
     std::shared_ptr<RegionHandle> handle;
     std::weak_ptr<Attachment> agent;
     NameChanges::Mark since = 0;
-    Nanos used_at = 0;  // By the agent's clock.
+    Nanos used_at = 0;       // By the agent's clock.
+    bool is_unused = false;  // It was opened ahead.
   };
   // The agent, and the time by its clock. That is kNever if it has gone.
   struct Glance {
@@ -38,12 +42,17 @@ class CachedOpens {
 
   [[nodiscard]] Glance glance() const;
   void keep(const std::string& name, const Opened& opened) noexcept;
+  // Notes a new name, and returns how many to open ahead of it.
+  std::size_t take_credit();
+  void open_ahead(const std::string& name, std::size_t count) noexcept;
   // Lets go of what is outdated or idle. False once nothing is left.
   bool sweep() noexcept;
   void let_go(const Names& names);
 
   AgentLink& link_;
-  Names names_;  // A ForkGuard guards it.
+  // A ForkGuard guards these two.
+  Names names_;
+  std::size_t credit_ = 0;
   LazyThread sweeper_{"ff-opens", [this] { return sweep(); }};
 };
 

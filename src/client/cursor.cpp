@@ -58,15 +58,17 @@ bool Cursor::wind_up() {
   return is_done;
 }
 
-std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out) {
+// Reading the clock waits for the copy's loads, which could otherwise overlap with the next
+// block's.
+bool Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out, Nanos* time) {
   auto sighting = agent_->cache().copy(key, offset, out);
-  if (!sighting) return std::nullopt;
-  const Nanos now = clock_now();
-  const Nanos lease_time = sighting->lessors().any() ? clock_.lease_time(now) : 0;
-  if (!agent_->cache().confirm(*sighting, agent_->leases(), lease_time) ||
-      agent_->has_dropped_cache())
-    return std::nullopt;
-  return now;
+  if (!sighting) return false;
+  const bool is_leased = sighting->lessors().any();
+  const Nanos now = is_leased || time != nullptr ? clock_now() : 0;
+  if (time != nullptr) *time = now;
+  const Nanos lease_time = is_leased ? clock_.lease_time(now) : 0;
+  return agent_->cache().confirm(*sighting, agent_->leases(), lease_time) &&
+         !agent_->has_dropped_cache();
 }
 
 bool Cursor::peek(const RegionHandle& region, BlockKey key, std::span<std::byte> out) {
@@ -84,16 +86,18 @@ void Cursor::pass(BlockKey key) {
 void Cursor::touch(const RegionHandle& region, BlockKey key) {
   if (!has_agent(clock_now())) return;
   std::byte unused{};
-  if (const auto now = look_up(key, 0, {&unused, 0})) note(region, {EventKind::kHit, key, 1}, *now);
+  if (Nanos now = 0; look_up(key, 0, {&unused, 0}, &now))
+    note(region, {EventKind::kHit, key, 1}, now);
 }
 
 // Loading an optional back from the stack would wait for all the stores of the copy. So the lookup
 // is inlined, and no optional is const, which keeps g++ from holding it in registers.
 [[gnu::flatten]] bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::byte* out) {
   if (!may_hit(region)) return false;
-  auto now = look_up(key, 0, {out, agent_->cache().block_bytes()});
-  if (now) note(region, {EventKind::kHit, key, 1}, *now);
-  return now.has_value();
+  Nanos now = 0;
+  if (!look_up(key, 0, {out, agent_->cache().block_bytes()}, &now)) return false;
+  note(region, {EventKind::kHit, key, 1}, now);
+  return true;
 }
 
 std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>& region,
@@ -129,7 +133,7 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
   absl::Cleanup unsent = [&] { release(ticket); };
   // Copied first, so that the checksum fits even if another thread is changing the data.
   std::array<std::byte, kBlockBytes> block;
-  std::ranges::copy(data, block.begin());
+  std::copy_n(data.data(), data.size(), block.data());
   copy_for_other_core(channel_->blocks[ticket].data(), block);
   tickets_[ticket].crc = checksum(key, block);
   const Nanos now = clock_now();

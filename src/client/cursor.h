@@ -112,9 +112,9 @@ class Cursor {
   void observe(const RegionHandle& region, const Run& run) {
     if (run.blocks != 0) note(region, run, clock_now());
   }
-  // The time of the hit, or empty. It counts no access.
-  [[nodiscard]] std::optional<Nanos> look_up(BlockKey key, std::size_t offset,
-                                             std::span<std::byte> out);
+  // Whether it hits. It counts no access. `time` gets the time of a hit.
+  [[nodiscard]] bool look_up(BlockKey key, std::size_t offset, std::span<std::byte> out,
+                             Nanos* time = nullptr);
   [[nodiscard]] PendingReads& pending_reads() { return reads_ ? *reads_ : make_reads(); }
   void withdraw_prefetch(BlockKey key) { push_event(EventKind::kWithdraw, key, 0); }
   void wake_planner();

@@ -130,7 +130,7 @@ void PendingReads::fail_with(const PendingRead& read, const ReadFailure& failure
 bool PendingReads::look_up(const RegionInfo& region, const CacheReader::Place& place,
                            std::byte* out) {
   return (cursor_.has_permit() || region.kind == RegionKind::kPrivate) &&
-         cursor_.look_up(place.key, place.offset, {out, place.size}).has_value();
+         cursor_.look_up(place.key, place.offset, {out, place.size});
 }
 
 void PendingReads::withdraw(BlockKey key) {

@@ -11,6 +11,19 @@ namespace {
 // The predictors see the ranges of a call this short. A longer one is its own prediction.
 constexpr std::size_t kMostObservedRanges = 8;
 constexpr std::size_t kMostKeptFromBlocks = 4096;
+// Looking for a miss's block is two waits for memory, and usually in vain. So many are tried first.
+constexpr std::size_t kSampledMisses = 8;
+
+bool may_have_blocks(const AgentView& agent, std::span<const std::uint16_t> missed,
+                     const auto& key) {
+  if (agent.blocks->is_empty()) return false;
+  if (missed.size() <= kSampledMisses) return true;
+  std::array<BlockKey, kSampledMisses> keys;
+  for (std::size_t at = 0; at < keys.size(); ++at) {
+    agent.blocks->expect(keys[at] = key(missed[at * missed.size() / keys.size()]));
+  }
+  return std::ranges::any_of(keys, [&](BlockKey each) { return agent.has_block(each); });
+}
 
 }  // namespace
 
@@ -22,7 +35,8 @@ const AgentView& RowReads::agent() {
 
 void RowReads::read(Fetching fetching) {
   fetching_ = fetching;
-  is_observed_ = parts_.ranges <= kMostObservedRanges || cursor_.is_tracing();
+  is_observed_ = (parts_.ranges <= kMostObservedRanges && fetching != Fetching::kUnobserved) ||
+                 cursor_.is_tracing();
   from_blocks_.clear();
   for (const auto* region : parts_.regions) {
     if (!(*region)->has_pieces.load(std::memory_order_relaxed)) (*region)->has_pieces = true;
@@ -80,7 +94,7 @@ std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t>
     for (const std::uint16_t index : missed) cursor_.density().note(id, looked_up.pieces[index]);
     takes_blocks = cursor_.density().is_dense(id);
   }
-  if (takes_blocks || (!agent.blocks->is_empty() && !looked_up.is_pinned)) {
+  if (takes_blocks || (!looked_up.is_pinned && may_have_blocks(agent, missed, key))) {
     for (const std::uint16_t index : missed) agent.blocks->expect(key(index));
     std::size_t left = 0;
     for (const std::uint16_t index : missed) {
@@ -97,6 +111,11 @@ std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t>
     missed = missed.first(left);
   }
   if (!is_observed_) return missed.size();
+  // Shown a scan of pinned blocks, the predictors would fetch each a second time.
+  if (looked_up.is_pinned && !cursor_.is_tracing() && !region.is_index) {
+    cursor_.count_misses(missed.size());
+    return missed.size();
+  }
   for (std::size_t index = 0, next_miss = 0; index < looked_up.pieces.size(); ++index) {
     if (looked_up.places[index].is_found()) {
       cursor_.observe(EventKind::kHit, region, key(index));

@@ -32,7 +32,11 @@ class RowReads final : private ReadingDriver {
  public:
   // What a read does about pieces that are not cached. By density, it fetches their whole blocks if
   // the thread's recent misses have used most of theirs.
-  enum class Fetching : std::uint8_t { kPieces, kByDensity };
+  enum class Fetching : std::uint8_t {
+    kPieces,
+    kByDensity,
+    kUnobserved,  // Pieces that the predictors are not to learn from.
+  };
 
   explicit RowReads(Cursor& cursor) : cursor_(cursor), call_(cursor.link(), cursor.attachment()) {}
 
@@ -58,7 +62,7 @@ class RowReads final : private ReadingDriver {
   Nanos now() override { return call_.site().now(); }
   bool may_hit(const RegionInfo& region) override;
   std::size_t screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) override;
-  [[nodiscard]] bool watches_hits() const override { return is_observed_; }
+  [[nodiscard]] bool watches_hits() const override { return cursor_.is_tracing(); }
   void read_pieces(ReadPatience& patience);
   void read_blocks(Nanos deadline);
 

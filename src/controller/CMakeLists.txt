@@ -1,1 +1,1 @@
-fairfetch_module(controller ff_protocol absl::flat_hash_set)
+fairfetch_module(controller ff_protocol absl::btree absl::flat_hash_set)

@@ -59,7 +59,8 @@ class Balancer {
       return then < closeness && can_keep_promises(to);
     const Room& room = placement_.room();
     const double fullness = room.lasting_fullness_with(id, from);
-    if (servers_[to].group != shard.group) {
+    // The keeper would lead the shard.
+    if (servers_[to].group != shard.group || servers_[to].slow || servers_[keeper].slow) {
       return fullness > Room::kFull && !room.is_empty(id) && room.fullness_with(id, to) < fullness;
     }
     if (servers_[from].group != shard.group && room.fullness_with(id, to) <= kUsable) return true;
@@ -100,7 +101,8 @@ class Balancer {
     const auto leading = [&](ServerId server, int more) {
       return std::pair(placement_.band_primaries(id, server), placement_.primaries(server) + more);
     };
-    if (servers_[shard.backup].draining || leading(shard.primary, 0) <= leading(shard.backup, 1)) {
+    if (servers_[shard.backup].draining || servers_[shard.backup].slow ||
+        leading(shard.primary, 0) <= leading(shard.backup, 1)) {
       return false;
     }
     std::swap(shard.primary, shard.backup);

@@ -5,6 +5,8 @@
 // lets a client try another controller. A late copy could undo a later operation, so calls expire.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -55,7 +57,7 @@ struct FileId {
 };
 
 // The process that made or holds a region, as far as any start of its agent needs to tell that it
-// has ended. See runtime/agent/roll.h. Release 0.1 left it empty.
+// has ended. See runtime/directory/roll.h. Release 0.1 left it empty.
 struct Owner {
   FileId roll;
   std::string boot;  // The kernel's id for this start of the machine.
@@ -398,7 +400,8 @@ class Catalog {
   std::set<std::pair<RegionId, RegionId>> optimizer_states_;  // Each after its table.
   std::set<RegionId> loose_states_;                           // Those whose table is deleted.
   std::map<NodeId, std::set<RegionId>> hidden_;
-  std::map<std::uint64_t, RegionId> requests_;
+  // Its keys are random, so each level of a binary tree would be a cache miss.
+  absl::btree_map<std::uint64_t, RegionId> requests_;
   std::map<TenantId, Holdings> holdings_;
   std::map<RegionId, std::size_t> holders_;  // How many nodes, if any.
   Sites sites_;

@@ -3,19 +3,25 @@
 #include <map>
 #include <optional>
 
+#include "controller/absentees.h"
 #include "controller/complaints.h"
 #include "controller/cooling.h"
 #include "controller/failure_detector.h"
 #include "controller/forgetting.h"
+#include "controller/hearsay.h"
+#include "controller/slow_servers.h"
 #include "protocol/last_word.h"
+#include "protocol/permit.h"
 
 namespace ff {
 namespace {
 
-// Being confirmed or regrouped is no change.
+// Being confirmed, regrouped, found slow or no longer awaited is no change.
 bool is_as_before(ServerEntry old, const ServerEntry& next) {
   if (next.unconfirmed_since == 0) old.unconfirmed_since = 0;
   old.group = next.group;
+  old.slow = next.slow;
+  old.awaited_since = next.awaited_since;
   return old == next;
 }
 
@@ -47,6 +53,13 @@ class ControllerMachine final : public Controller {
       }
     } else if (const auto* complaint = std::get_if<Complaint>(&message)) {
       if (!is_foreign(complaint->cluster_id)) complaints_.add(link, *complaint, now);
+    } else if (const auto* report = std::get_if<LatencyReport>(&message)) {
+      if (!is_foreign(report->cluster_id)) slow_.on_report(link, *report, now);
+    } else if (const auto* checkup = std::get_if<Checkup>(&message)) {
+      slow_.on_checkup(link, *checkup, now);
+    } else if (const auto* hearing = std::get_if<Hearing>(&message)) {
+      if (!is_foreign(hearing->cluster_id)) hearsay_.on_hearing(link, *hearing, now);
+      if (is_overruled_) due_ = now;
     } else if (std::holds_alternative<Ping>(message)) {
       network_.send(link, Lane::kDemand, Ping{.is_answer = true});
     }
@@ -55,6 +68,7 @@ class ControllerMachine final : public Controller {
   void on_closed(LinkId link, Nanos now) override {
     detector_.tick(now);
     complaints_.on_closed(link);
+    if (hearsay_.on_closed(link)) tell_other_controllers(now);
     const auto peer = peers_.find(link);
     if (peer == peers_.end()) return;
     const ServerId id = peer->second.server;
@@ -64,6 +78,7 @@ class ControllerMachine final : public Controller {
     Server& server = servers_[id];
     server.has_crashed = server.last.goes_on && is_named(server.last) &&
                          now - server.heard_at < crash_silence_ns(options_.timing);
+    if (server.has_crashed) absentees_.crashed(id);
     detector_.link_closed(id);
     feed_.disks.forget(id);
     due_ = std::min(due_, now + detector_.reconnect_ns());
@@ -77,6 +92,7 @@ class ControllerMachine final : public Controller {
     if (map && map->epoch == epoch()) tell_lessees();
     if (!map || map->epoch <= epoch()) return;
     note_server_changes(*map, now);
+    absentees_.on_map(*map, now);
     // A map that only lists other regions or weights must not put off this controller's turn.
     if (options_.rank == 0 || !map_ || map->shards != map_->shards ||
         map->servers != map_->servers) {
@@ -84,6 +100,7 @@ class ControllerMachine final : public Controller {
     }
     map_ = std::move(map);
     enforcement_.on_map(map_);
+    slow_.on_map(*map_, now);
     stored_at_ = now;
     repaired_ = balanced_ = false;
     // Servers first, since agents that learn of the map will ask them to act on it.
@@ -99,6 +116,8 @@ class ControllerMachine final : public Controller {
     detector_.tick(now);
     if (now < due_) return;
     due_ = now + (map_ ? options_.timing.heartbeat_ns : options_.timing.brisk_heartbeat_ns());
+    if (map_) slow_.advance(*map_, now);
+    tell_other_controllers(now);
     if (!store_is_read_ || is_behind()) return;
     MapPtr next =
         enforcement_.amend(map_ ? next_map(now) : found_cluster(), *store_.reading(), now);
@@ -130,7 +149,8 @@ class ControllerMachine final : public Controller {
             last.goes_on,
             map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes}),
             last.scrub_age_ns,
-            last.deletions};
+            last.deletions,
+            slow_.latency(server)};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {
@@ -314,7 +334,12 @@ class ControllerMachine final : public Controller {
     if (!named && (heartbeat.map_epoch < server.settled || is_stray(heartbeat))) return;
     server.last = heartbeat;
     thermometer_.note(heartbeat);
-    if (named) tell_seals(link, heartbeat, now);
+    if (named) {
+      tell_seals(link, heartbeat, now);
+      slow_.on_heartbeat(link, heartbeat);
+      absentees_.heard(heartbeat, !detector_.is_heard(id), now);
+      hearsay_.heard(heartbeat.entry.incarnation, link, now);
+    }
     note_holdings(id, named ? heartbeat.holdings : std::vector<Holding>{}, now);
     server.link = link;
     server.heard_at = now;
@@ -332,6 +357,17 @@ class ControllerMachine final : public Controller {
     if (auto seals = feed_.seals.after(heartbeat.disk)) {
       seals->map = SendersMap::of(*map_);
       network_.send(link, Lane::kDemand, std::move(*seals));
+    }
+    if (feed_.disks.take_reminder(heartbeat.server) &&
+        std::ranges::any_of(map_->servers, &ServerEntry::awaited_since)) {
+      network_.send(link, Lane::kDemand, SyncWaits{epoch()});
+    }
+  }
+
+  // One that has lost the store can't act on what it hears, so that must keep no server in.
+  void tell_other_controllers(Nanos now) {
+    if (map_ && now - store_.reading()->began_at < kPermitTermNs) {
+      hearsay_.tell_others(map_->cluster_id, now);
     }
   }
 
@@ -398,11 +434,19 @@ class ControllerMachine final : public Controller {
     if (!is_named(last) || last.map_epoch < epoch()) news.behind.insert(id);
   }
 
+  void note_suspects(News& news, Nanos now) {
+    std::vector<ServerId> suspects = detector_.suspects(map_->servers);
+    is_overruled_ = std::erase_if(suspects, [&](ServerId id) {
+                      return hearsay_.is_heard_elsewhere(map_->servers[id].incarnation, now);
+                    }) != 0;
+    for (const ServerId id : suspects) news.up[id] = false;
+  }
+
   [[nodiscard]] News gather_news(Nanos now) {
     News news;
     const ServerId culprit = complaints_.culprit(
         *map_, [this](ServerId id) { return may_be_up(id); }, now);
-    for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
+    note_suspects(news, now);
     for (ServerId id = 0; id < kMaxServers; ++id) {
       note_if_behind(id, news);
       if (!detector_.is_heard(id)) {
@@ -448,6 +492,7 @@ class ControllerMachine final : public Controller {
   MapPtr next_map(Nanos now) {
     thermometer_.tick(map_->shards.size(), now);
     News news = gather_news(now);
+    absentees_.amend(*map_, holdings_, news, now);
     withhold_successors(*map_, news);
     const std::uint64_t reserved = store_.reserved_blocks();
     if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
@@ -461,6 +506,7 @@ class ControllerMachine final : public Controller {
       repaired_ = true;
       awaits_room_ = count_without_room(*map_, holdings_) != 0;
     }
+    if (MapPtr next = slow_.next_map(*map_, holdings_, news, now)) return next;
     // A drain can bring two copies into one rack, which must not have died unnoticed.
     const auto is_up = [&](ServerId id) { return map_->servers[id].up; };
     if (!balanced_ && now >= balance_at_ && std::ranges::none_of(behind_, is_up)) {
@@ -492,6 +538,9 @@ class ControllerMachine final : public Controller {
   Complaints complaints_;
   Enforcement enforcement_;
   Thermometer thermometer_;
+  SlowServers slow_{options_.timing, network_};
+  Absentees absentees_{options_.timing};
+  Hearsay hearsay_{network_, options_};
   std::map<LinkId, Peer> peers_;
   std::vector<Server> servers_{kMaxServers};
   Holdings holdings_{kMaxServers};
@@ -502,6 +551,7 @@ class ControllerMachine final : public Controller {
   std::set<ServerId> behind_;
   std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;
+  bool is_overruled_ = false;  // It suspects a server that another controller hears.
   bool repaired_ = false;
   bool awaits_room_ = false;
   bool balanced_ = false;

@@ -47,6 +47,7 @@ struct ControllerOptions {
   std::uint16_t group_size = ClusterMap::kGroupSize;  // For the first map.
   // Whoever commits the maps keeps it at least as new as those that on_stored is given.
   std::shared_ptr<CatalogFeed> feed = std::make_shared<CatalogFeed>();
+  std::vector<std::string> controllers;  // Their addresses, by rank.
 };
 
 // What a controller has heard from one server.
@@ -62,6 +63,7 @@ struct ServerReport {
   bool has_moved = false;
   std::optional<Nanos> scrub_age_ns;
   std::uint64_t deletions = 0;
+  ServerLatency latency;  // All that the agents have reported. The longest is the latest.
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <set>
-
 #include "protocol/keepers.h"
 
 namespace ff {
@@ -35,6 +33,11 @@ std::vector<RegionId> DiskBook::missing(Nanos now) const {
     all.insert(entry.report.stranded.begin(), entry.report.stranded.end());
   }
   return {all.begin(), all.end()};
+}
+
+bool DiskBook::take_reminder(ServerId server) {
+  const std::lock_guard lock(mutex_);
+  return reminders_.erase(server) != 0;
 }
 
 // Reports under different maps could each leave a segment to the other's sender.
@@ -73,6 +76,7 @@ SyncState DiskBook::judge(const Goal& goal, const ClusterMap& map, Nanos now) co
       state.obstacle = "part of a region is only on servers that are down";
     }
     if (report.kept_below > goal.up_to) continue;
+    reminders_.insert(server);
     state.progress +=
         report.written_bytes + report.unloaded_bytes + std::min(report.heard, goal.up_to);
     if (!report.problem.empty()) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "protocol/control_messages.h"
 #include "protocol/sync.h"
@@ -29,6 +30,8 @@ class DiskBook {
   // The regions of which some server has found no copy. Sorted.
   [[nodiscard]] std::vector<RegionId> missing(Nanos now) const;
   [[nodiscard]] SyncState judge(const Goal& goal, const ClusterMap& map, Nanos now) const;
+  // Whether that has found the server behind since the last call.
+  bool take_reminder(ServerId server);
 
  private:
   struct Entry {
@@ -40,6 +43,7 @@ class DiskBook {
 
   mutable std::mutex mutex_;
   std::map<ServerId, Entry> entries_;
+  mutable std::set<ServerId> reminders_;
 };
 
 }  // namespace ff

@@ -45,7 +45,7 @@ void Placement::count(ShardId id, const ShardConfig& shard, int change) {
 
 ServerId Placement::partner_for(ShardId id, GroupId group, ServerId keeper) const {
   ServerId best = kNoServer;
-  std::tuple<bool, int, double, bool, double, double, double> best_cost;
+  std::tuple<bool, int, double, bool, bool, double, double, double> best_cost;
   // Measured against the usual number in common, sharing can't outweigh load by more than a copy or
   // two.
   const double usual = std::max(1.0, copies_[keeper] / static_cast<double>(servers_.size()));
@@ -57,6 +57,7 @@ ServerId Placement::partner_for(ShardId id, GroupId group, ServerId keeper) cons
     const std::tuple cost{servers_[server].draining,
                           domains_.closeness(keeper, server),
                           std::max(fullness, Room::kFull),
+                          servers_[server].slow,
                           servers_[server].group != group,
                           std::max(fullness, Room::kCrowded),
                           band_load(id, server),

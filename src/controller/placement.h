@@ -22,9 +22,10 @@ class Placement {
 
   // The best server for the other copy of a shard that `keeper` holds, or kNoServer if no other is
   // up and has room. It prefers one that is not draining, then one in another rack and on another
-  // host, then one that is not full, and only then one of the shard's group, which thus borrows
-  // room when it must. Among those it takes the least crowded, then one that is lightly loaded and
-  // shares few shards with `keeper`, so that a dead server's load spreads over its whole group.
+  // host, then one that is not full, then one that is not slow, and only then one of the shard's
+  // group, which thus borrows room when it must. Among those it takes the least crowded, then one
+  // that is lightly loaded and shares few shards with `keeper`, so that a dead server's load
+  // spreads over its whole group.
   [[nodiscard]] ServerId partner_for(ShardId id, GroupId group, ServerId keeper) const;
   [[nodiscard]] const Room& room() const { return room_; }
 

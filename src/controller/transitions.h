@@ -1,4 +1,4 @@
-// The only ways in which one map follows another: the table in docs/protocol.md, as pure functions.
+// The only ways in which one map follows another: the table in spec/rules.md, as pure functions.
 #pragma once
 
 #include <map>
@@ -21,18 +21,27 @@ struct News {
   std::set<ServerId> confirmed;  // They have seen the map that marked them up.
   std::set<ShardRegion> rewrites;
   std::set<Recovery> recoveries;
-  std::set<ServerId> silent;  // Up in the map, and not heard. That is no news by itself.
-  std::set<ServerId> behind;  // In a named rack, and yet to report the map. Nor is that.
+  std::set<ServerId> silent;         // Up in the map, and not heard. That is no news by itself.
+  std::set<ServerId> behind;         // In a named rack, and yet to report the map. Nor is that.
+  std::map<ServerId, bool> awaited;  // Servers newly expected back with their data, or no longer.
 
   [[nodiscard]] bool empty() const {
     return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&
-           recoveries.empty() && given_up.empty();
+           recoveries.empty() && given_up.empty() && awaited.empty();
   }
 };
 
 // Whether the next map would act on the report.
 bool is_news(const ShardRegion& rewrite, const ClusterMap& map);
 bool is_news(const Recovery& recovery, const ClusterMap& map);
+
+// False if its copies would be moved away even if it were up.
+inline bool keeps_its_copies(const ServerEntry& server) {
+  return !server.draining && !server.slow && !server.forgotten;
+}
+
+// Leaves the shard without a backup after that map. One that a merge could need becomes a base.
+void retire_backup(ShardConfig& shard, Epoch last_epoch);
 
 // The first map, with both copies of each shard full. `shards` may be 0 for a number that suits.
 // Several groups get as many more as they need.

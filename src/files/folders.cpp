@@ -110,7 +110,7 @@ void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
     row_bytes.push_back(shape.row_bytes_of(input));
   }
   std::vector<fairfetch::Region> regions;
-  if (std::ranges::max(row_bytes) == 0) {
+  if (std::ranges::max(row_bytes) == 0 && shape.min_servers == 0) {
     regions = regions_of(items, [&](const char* const* names, ff_region** handles) {
       return ff_create_many(job.get(), names, options.data(), items.size(), handles, nullptr);
     });
@@ -118,7 +118,8 @@ void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
   std::vector<ff_region*> handles;
   for (std::size_t at = 0; at < items.size(); ++at) {
     if (at == regions.size()) {
-      regions.push_back(job.create_hidden(items[at].name, options[at], row_bytes[at]));
+      regions.push_back(
+          job.create_hidden(items[at].name, options[at], row_bytes[at], shape.min_servers));
     }
     load_region(regions[at], [&](std::uint64_t offset, std::span<std::byte> out) {
       inputs[at].read(offset, out);

@@ -11,6 +11,7 @@ namespace ff {
 struct PutShape {
   bool seals = false;
   std::size_t row_bytes = 0;  // If the user has stated them.
+  std::uint32_t min_servers = 0;
 
   [[nodiscard]] ff_region_options options_for(const Input& input) const {
     return {input.size_bytes(), seals ? FF_REGION_SEALED : FF_REGION_SHARED, /*replace=*/1};

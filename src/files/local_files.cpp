@@ -7,9 +7,10 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "files/draft.h"
+#include "files/keyed_files.h"
 #include "files/npy_rows.h"
 #include "files/whole_transfers.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {
@@ -53,10 +54,12 @@ std::size_t Input::row_bytes(std::size_t stated) const {
   std::string start(kMaxNpyHeaderBytes, '\0');
   start.resize(
       check_system(read_fully(file_.get(), std::as_writable_bytes(std::span(start)), 0), name_));
-  const std::size_t found = npy_row_bytes(start, size_bytes_);
+  const std::size_t keyed = keyed_row_bytes(std::as_bytes(std::span(start)));
+  const std::size_t found = keyed != 0 ? keyed : npy_row_bytes(start, size_bytes_);
   if (stated == 0 || stated == found) return found;
   if (found != 0) {
-    fail(FF_INVALID, "{} is a .npy file with rows of {} bytes, not {}", name_, found, stated);
+    fail(FF_INVALID, "{} is a {} with rows of {} bytes, not {}", name_,
+         keyed != 0 ? "keyed table" : ".npy file", found, stated);
   }
   if (size_bytes_ % stated != 0) {
     fail(FF_INVALID, "{} has {} bytes, which are not whole rows of {}", name_, size_bytes_, stated);

@@ -4,8 +4,10 @@
 #include <numeric>
 
 #include "base/byte_layout.h"
+#include "base/error.h"
 #include "base/interrupt.h"
 #include "base/parallel.h"
+#include "files/keyed_files.h"
 
 namespace ff {
 namespace {
@@ -20,6 +22,12 @@ constexpr std::size_t kCoresPerWriter = 4;
 std::span<std::byte> batch_buffer() {
   thread_local std::vector<std::byte> buffer(kBatchBytes);
   return buffer;
+}
+
+Bytes read_batch(const fairfetch::Region& region, std::uint64_t offset, std::uint64_t end) {
+  const std::span bytes = batch_buffer().first(std::min(kBatchBytes, end - offset));
+  region.gather({&offset, 1}, bytes.size(), bytes);
+  return bytes;
 }
 
 }  // namespace
@@ -52,15 +60,27 @@ void load_region(const fairfetch::Region& region, const ByteSource& source) {
 }
 
 void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append) {
-  const std::uint64_t size = region.info().size_bytes;
+  std::uint64_t size = region.info().size_bytes;
+  std::optional<std::size_t> keys;
   for (std::uint64_t offset = 0, hinted = kBatchBytes; offset < size; offset += kBatchBytes) {
     throw_if_interrupted();
     for (; hinted < size && hinted <= offset + kHintedBytes; hinted += kBatchBytes) {
       region.hint({&hinted, 1}, std::min(kBatchBytes, size - hinted));
     }
-    const std::span bytes = batch_buffer().first(std::min(kBatchBytes, size - offset));
-    region.gather({&offset, 1}, bytes.size(), bytes);
+    Bytes bytes = read_batch(region, offset, size);
+    if (offset == 0 && keyed_row_bytes(bytes) != 0 && region.info().kind != FF_REGION_SEALED) {
+      keys = count_keys(region);
+      region.refresh();
+      size = region.info().size_bytes;
+      bytes = read_batch(region, offset, size);
+    }
     append(bytes);
+  }
+  if (keys && keys != count_keys(region)) {
+    fail(
+        FF_UNAVAILABLE,
+        "a keyed table gained ids while it was copied, so the copy's index would not fit together: "
+        "get a snapshot of it");
   }
 }
 

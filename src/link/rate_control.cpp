@@ -53,6 +53,12 @@ constexpr Nanos kLongestPauseNs = 100 * kMillisecond;
 
 bool are_alike(double rate, double other) { return rate < kAlike * other && other < kAlike * rate; }
 
+// What a try has only added to the hop's queue has not got through. If that counted, a try whose
+// queue is hidden by noise would speed itself up.
+double beyond_queue(double excess_bytes, double rate, Nanos lag_ns) {
+  return excess_bytes - rate * static_cast<double>(lag_ns);
+}
+
 // A run of samples that crossed one queue. Noise only ever delays them, so the truest are the
 // earliest for their bytes, one near each end.
 struct Train {
@@ -269,7 +275,8 @@ RateControl::Hop RateControl::revised(Hop hop, double served) const {
     return {served, hop.burst_bytes, first_hold_ns()};
   }
   // It nearly got through. If it got little more than a burst through, that is only noise.
-  if (hop.is_tried() && 2 * served > hop.rate + limit && hop.excess_bytes > 2 * kWireBurstBytes) {
+  const double through_bytes = beyond_queue(hop.excess_bytes, hop.rate, own_part(last_.lag_ns));
+  if (hop.is_tried() && 2 * served > hop.rate + limit && through_bytes > 2 * kWireBurstBytes) {
     return {.rate = (hop.rate + served) / 2,
             .burst_bytes = hop.burst_bytes,
             .hold_ns = first_hold_ns(),
@@ -312,7 +319,8 @@ double RateControl::limit_of(const Hop& hop) const {
   const auto tolerated_ns = static_cast<double>(tolerance_ns());
   const double gain = std::clamp(tolerated_ns / (4 * round_trip_ns_ + 1), kLeastGain, kMostGain);
   const double hidden_bytes = hop.burst_bytes + 4 * hop.rate * tolerated_ns;
-  return std::min(ceiling_, hop.rate * (1 + gain * std::max(hop.excess_bytes / hidden_bytes, 1.0)));
+  const double through_bytes = beyond_queue(hop.excess_bytes, hop.rate, own_part(last_.lag_ns));
+  return std::min(ceiling_, hop.rate * (1 + gain * std::max(through_bytes / hidden_bytes, 1.0)));
 }
 
 }  // namespace ff

@@ -12,25 +12,17 @@ namespace {
 
 constexpr std::size_t kCopyBytes = 1 << 20;
 
-template <typename Result>
-Result checked(Result result) {
-  if (result < 0) refuse(errno);
-  return result;
-}
-
 FileDescriptor nameless_file() {
   const std::filesystem::path folder = std::filesystem::temp_directory_path();
-  return FileDescriptor(checked(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
+  return FileDescriptor(check_errno(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
 }
 
 void read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> out) {
-  const ssize_t got = checked(read_fully(file.get(), out, static_cast<off_t>(offset)));
-  if (got != std::ssize(out)) refuse(EIO);
+  const ssize_t got = check_errno(read_fully(file.get(), out, static_cast<off_t>(offset)));
+  if (got != std::ssize(out)) throw_errno(EIO);
 }
 
 }  // namespace
-
-void refuse(int error) { throw std::system_error(error, std::generic_category()); }
 
 Draft::Draft(const Store& store, std::string path, Version base)
     : store_(store),
@@ -54,7 +46,8 @@ void Draft::take_base(std::uint64_t kept_bytes) {
   kept_bytes = std::min(kept_bytes, size_bytes());
   std::vector<std::byte> bytes(std::min(kCopyBytes, kept_bytes));
   for (std::uint64_t offset = 0; offset < kept_bytes; offset += bytes.size()) {
-    checked(write_fully(copy.get(), std::span(bytes).first(read_version(*base_, offset, bytes))));
+    check_errno(
+        write_fully(copy.get(), std::span(bytes).first(read_version(*base_, offset, bytes))));
   }
   file_ = std::move(copy);
   base_.reset();
@@ -72,7 +65,7 @@ std::size_t Draft::write(std::uint64_t offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
   take_base(size_bytes());
   const std::size_t written =
-      checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      check_errno(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
   state_ = State::kChanged;
   size_bytes_ = std::max(size_bytes(), offset + written);
   return written;
@@ -81,7 +74,7 @@ std::size_t Draft::write(std::uint64_t offset, Bytes bytes) {
 void Draft::resize(std::uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
   take_base(size_bytes);
-  checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
+  check_errno(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
   state_ = State::kChanged;
   size_bytes_ = size_bytes;
 }

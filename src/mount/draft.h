@@ -5,14 +5,12 @@
 #include <atomic>
 #include <mutex>
 
+#include "base/errno_error.h"
 #include "base/file_descriptor.h"
 #include "base/types.h"
 #include "mount/store.h"
 
 namespace ff::mount {
-
-// Throws the errno that the kernel is to get.
-[[noreturn]] void refuse(int error);
 
 // Thread-safe.
 class Draft {

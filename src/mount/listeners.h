@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/crowding.h"
+#include "base/parallel.h"
 
 namespace ff::mount {
 
@@ -25,7 +26,7 @@ class Listeners {
   ssize_t receive(int device, void* buffer, std::size_t size) {
     ++count_;
     while (true) {
-      if (count_ > kMostPolling || !polls_with_success(device)) rest(device);
+      if (count_ > most_polling_ || !polls_with_success(device)) rest(device);
       const ssize_t got = read(device, buffer, size);
       if (got < 0 && errno == EAGAIN) continue;
       if (!leaves_others()) sem_post(&calls_);
@@ -34,8 +35,7 @@ class Listeners {
   }
 
  private:
-  static constexpr int kMostPolling = 3;
-  static constexpr Nanos kPollingNs = 100 * kMicrosecond;
+  static constexpr Nanos kPollingNs = 400 * kMicrosecond;
 
   static bool polls_with_success(int device) {
     thread_local Crowding crowding;
@@ -66,6 +66,7 @@ class Listeners {
     return count > 1;
   }
 
+  const int most_polling_ = std::clamp(static_cast<int>(usable_cores() / 4), 1, 8);
   std::atomic<int> count_ = 0;  // Of listening threads and of calls. Never 0 after the first.
   sem_t calls_{};
 };

@@ -25,6 +25,7 @@ class MappedPages {
         drop_(std::move(drop)),
         thread_(std::bind_front(&MappedPages::run, this)) {}
 
+  [[nodiscard]] std::uint64_t most_bytes() const { return most_bytes_; }
   void add(const Range& range) {
     const std::scoped_lock lock(mutex_);
     ranges_.push_back(range);

@@ -20,7 +20,8 @@ namespace ff::mount {
 namespace {
 
 constexpr std::uint64_t kLeastLocalBytes = 1 << 20;
-// Mapped pages get this part of the local bytes, and the job's cache the rest.
+// Mapped pages get this part of the local bytes, copies ahead as much at most, and the job's cache
+// the rest.
 constexpr std::uint64_t kMappedShare = 8;
 // How long a lookup keeps its file at least. An open that comes later looks it up again.
 constexpr Nanos kKeepingNs = 500 * kMillisecond;
@@ -102,16 +103,18 @@ void serve(const Options& options) {
   const FileDescriptor life = watch_for_death(options.folder);
   prepare_signals();
   const std::uint64_t mapped_bytes = options.local_bytes / kMappedShare;
+  const std::uint64_t copied_bytes = mapped_bytes >= CopiesAhead::kBytes ? CopiesAhead::kBytes : 0;
+  CopiesAhead copies(copied_bytes != 0);
   Tree tree({.node = options.node,
              .name = "mount",
-             .cache_blocks = (options.local_bytes - mapped_bytes) / kBlockBytes,
+             .cache_blocks = (options.local_bytes - mapped_bytes - copied_bytes) / kBlockBytes,
              .prefetch = options.prefetch});
 
   fuse_args words{};
   fuse_opt_add_arg(&words, "fairfetch");
   fuse_opt_add_arg(&words, "-ofsname=fairfetch,subtype=fairfetch");
   if (options.allows_others) fuse_opt_add_arg(&words, "-oallow_other,default_permissions");
-  Served served{tree};
+  Served served{tree, copies};
   const fuse_lowlevel_ops handlers = operations();
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> owner(
       fuse_session_new(&words, &handlers, sizeof handlers, &served), fuse_session_destroy);

@@ -8,6 +8,9 @@ namespace ff::mount {
 namespace {
 
 constexpr std::size_t kMostReadBytes = 1 << 20;  // The kernel cuts longer reads.
+constexpr std::size_t kLeastScanBytes = 2 << 20;
+constexpr std::uint64_t kMostFaultBytes = kExtentBlocks * kBlockBytes;
+constexpr std::uint64_t kLeastFaultsKept = 16;
 constexpr double kForEverSeconds = 1e9;
 
 struct Handle {
@@ -17,9 +20,17 @@ struct Handle {
   std::atomic<bool> has_unflushed_writes = false;
   std::atomic<bool> has_read = false;
   std::atomic<bool> has_faulted = false;
+  // Of the latest reads, which each began where the one before ended.
+  std::atomic<std::uint64_t> run_start = 0;
+  std::atomic<std::uint64_t> run_end = 0;
 
-  // The kernel asks for several pages at once only on a program's advice. One that calls read(2),
-  // as pyarrow does, would never see them there.
+  bool is_scan(std::uint64_t offset, std::size_t size) {
+    if (run_end.exchange(offset + size) != offset) run_start = offset;
+    return file.version && offset >= run_start + kLeastScanBytes;
+  }
+
+  // The kernel asks for several pages at once on a program's advice, or around a fault. One that
+  // calls read(2), as pyarrow does, would never see them there.
   bool is_vain_advice(bool is_for_cache, std::size_t size) {
     if (!is_for_cache) has_read = true;
     if (is_for_cache && std::cmp_less_equal(size, getpagesize())) has_faulted = true;
@@ -107,8 +118,11 @@ void attach(OpenFile file, fuse_file_info* info) {
   info->noflush = writes ? 0 : 1;
 }
 
-void on_init(void* /*served*/, fuse_conn_info* connection) {
-  connection->max_readahead = 0;
+// Reads pass the kernel's cache by, so it reads ahead only for mappings. Without that each page is
+// a request, and some kernels also cut a program's own advice short.
+void on_init(void* served, fuse_conn_info* connection) {
+  const std::uint64_t mapped_bytes = static_cast<Served*>(served)->pages->most_bytes();
+  connection->max_readahead = std::min(kMostFaultBytes, mapped_bytes / kLeastFaultsKept);
   connection->max_write = kMostReadBytes;
 }
 
@@ -152,7 +166,7 @@ void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
 
 void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                const char* new_name, unsigned flags) {
-  if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
+  if ((flags & ~RENAME_NOREPLACE) != 0) throw_errno(EINVAL);
   tree(request).rename(parent, name, new_parent, new_name, flags == 0);
   fuse_reply_err(request, 0);
 }
@@ -173,27 +187,52 @@ void on_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /
   inodes.forget(facts.number, 1);
 }
 
+// With room for the whole blocks that the longest read lies in.
+std::span<std::byte> buffer() {
+  thread_local const MemoryMap memory(kMostReadBytes + 2 * kBlockBytes);
+  return memory.bytes();
+}
+
+void reply_bytes(fuse_req_t request, Bytes bytes) {
+  fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+// It takes its own reference, since the file may be closed as soon as it has replied.
+void continue_scan(fuse_req_t request, const OpenFile& file, std::uint64_t offset,
+                   std::size_t size) {
+  const Version version = file.version;
+  CopiesAhead& copies = served(request).copies;
+  {
+    CopiesAhead::Loan loan(copies, *version, offset, size);
+    const auto rest = read_by_blocks(*version, offset + loan.bytes, size - loan.bytes, buffer());
+    loan.parts.push_back({rest.data(), rest.size()});
+    fuse_reply_iov(request, loan.parts.data(), static_cast<int>(loan.parts.size()));
+  }
+  copies.prepare(*version, offset + size);
+}
+
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
              fuse_file_info* info) {
-  thread_local std::vector<std::byte> buffer;
-  buffer.resize(std::max(buffer.size(), size));
-  const std::span out = std::span(buffer).first(size);
+  if (size > kMostReadBytes) throw_errno(EINVAL);
   Handle& handle = handle_of(info);
   const OpenFile& file = handle.file;
   ff_set_stream(handle.stream);
+  MappedPages& pages = *served(request).pages;
+  const MappedPages::Range range{inode, static_cast<std::uint64_t>(offset), size};
   // The kernel names an owner unless it reads for its own cache.
   const bool is_for_cache = info->lock_owner == 0;
   if (handle.is_vain_advice(is_for_cache, size)) {
     hint_version(*file.version, offset, size);
     fuse_reply_err(request, EAGAIN);  // No program sees it: a fault asks for its page again.
+    pages.add(range);                 // The kernel keeps the empty pages.
     return;
   }
-  const std::size_t length =
-      file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
-  if (is_for_cache) {
-    served(request).pages->add({inode, static_cast<std::uint64_t>(offset), size});
-  }
-  fuse_reply_buf(request, reinterpret_cast<const char*>(out.data()), length);
+  if (!is_for_cache && handle.is_scan(offset, size))
+    return continue_scan(request, file, offset, size);
+  const Bytes bytes = file.draft ? buffer().first(file.draft->read(offset, buffer().first(size)))
+                                 : read_by_blocks(*file.version, offset, size, buffer());
+  reply_bytes(request, bytes);
+  if (is_for_cache) pages.add(range);
 }
 
 void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::size_t size,

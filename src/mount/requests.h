@@ -4,6 +4,7 @@
 #define FUSE_USE_VERSION 312
 #include <fuse_lowlevel.h>
 
+#include "mount/copies_ahead.h"
 #include "mount/mapped_pages.h"
 
 namespace ff::mount {
@@ -11,6 +12,7 @@ namespace ff::mount {
 // The session's user data.
 struct Served {
   Tree& tree;
+  CopiesAhead& copies;
   MappedPages* pages = nullptr;
 };
 

@@ -6,6 +6,18 @@ namespace {
 // With the '/', no path can mean another tenant's region.
 std::string own(const std::string& path) { return '/' + path; }
 
+// A range that is shorter than a block would be taken for a row. A short read of a file is mostly a
+// header, whose next read needs the rest of the block. And the first row that is read of a region
+// makes its servers compute the sums of all its sectors.
+std::pair<std::uint64_t, std::size_t> whole_blocks(std::uint64_t offset, std::size_t size,
+                                                   std::uint64_t file_bytes) {
+  const std::uint64_t end =
+      std::min((offset + size + kBlockBytes - 1) / kBlockBytes * kBlockBytes, file_bytes);
+  const std::uint64_t start =
+      std::min(offset, end - std::min(end, kBlockBytes)) / kBlockBytes * kBlockBytes;
+  return {start, end - start};
+}
+
 }  // namespace
 
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
@@ -19,9 +31,23 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
   return length;
 }
 
+std::span<std::byte> read_by_blocks(const fairfetch::Region& version, std::uint64_t offset,
+                                    std::size_t size, std::span<std::byte> buffer) {
+  const ff_region_info info = version.info();
+  if (info.kind != FF_REGION_SEALED) {
+    return buffer.first(read_version(version, offset, buffer.first(size)));
+  }
+  if (size == 0 || offset >= info.size_bytes) return {};
+  const auto [start, length] = whole_blocks(offset, size, info.size_bytes);
+  version.gather({&start, 1}, length, buffer.first(length));
+  return buffer.subspan(offset - start, std::min(size, info.size_bytes - offset));
+}
+
 void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes) {
   const std::uint64_t size = version.info().size_bytes;
-  if (offset < size) version.hint({&offset, 1}, std::min(bytes, size - offset));
+  if (offset >= size) return;
+  const auto [start, length] = whole_blocks(offset, bytes, size);
+  version.hint({&start, 1}, length);
 }
 
 void sync_version(const fairfetch::Region& version) {

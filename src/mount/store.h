@@ -14,6 +14,11 @@ using Version = std::shared_ptr<const fairfetch::Region>;
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
                          std::span<std::byte> out);
 
+// The same, by way of the whole blocks that the bytes lie in. Returns their place in `buffer`,
+// which must be two blocks longer than `size`.
+std::span<std::byte> read_by_blocks(const fairfetch::Region& version, std::uint64_t offset,
+                                    std::size_t size, std::span<std::byte> buffer);
+
 void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes);
 
 // Returns once it is on the servers' disks, unless it is writable or has been deleted.

@@ -108,7 +108,7 @@ Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   for (const auto& draft : drafts_of(path)) {
     if (draft->has_changes()) return refer(path, {.draft = draft});
   }
-  if (was_folder || !is_folder(folder)) refuse(ENOENT);
+  if (was_folder || !is_folder(folder)) throw_errno(ENOENT);
   return refer(folder, {});
 }
 
@@ -138,9 +138,9 @@ std::shared_ptr<Draft> Tree::draft_for(const std::string& path, bool creates) {
     if (known->is_current()) return known;
   }
   Version base = store_.open(path);
-  if (!base && !creates) refuse(ENOENT);
+  if (!base && !creates) throw_errno(ENOENT);
   // A copy would take the name from under those who write the region itself.
-  if (base && base->info().kind != FF_REGION_SEALED) refuse(EACCES);
+  if (base && base->info().kind != FF_REGION_SEALED) throw_errno(EACCES);
   auto draft = std::make_shared<Draft>(store_, path, std::move(base));
   const std::scoped_lock lock(mutex_);
   drafts_.emplace(path, draft);
@@ -163,13 +163,13 @@ OpenFile Tree::open(InodeNumber number, int flags, pid_t caller) {
   const Inode inode = find(number);
   OpenFile file{inode.version.lock(), inode.draft.lock()};
   const bool writes = opens_to_write(flags);
-  if (writes && inode.facts.kind == Facts::kShared) refuse(EACCES);
+  if (writes && inode.facts.kind == Facts::kShared) throw_errno(EACCES);
   if (writes) {
     const std::scoped_lock lock(mutex_);
     const bool is_last_try = coming_writers_.erase({caller, inode.path}) != 0;
     if (!file.draft && !is_last_try) coming_writers_.emplace(caller, inode.path);
   }
-  if (!file.draft && (writes || !file.version)) refuse(ESTALE);
+  if (!file.draft && (writes || !file.version)) throw_errno(ESTALE);
   if ((flags & O_TRUNC) != 0) file.draft->resize(0);
   return file;
 }
@@ -190,7 +190,7 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
     // A name in /proc can lead to a version that no longer has its path.
     const Version meant = inode.version.lock();
     const Version latest = store_.open(inode.path);
-    if (!meant || !latest || meant->id() != latest->id()) refuse(ESTALE);
+    if (!meant || !latest || meant->id() != latest->id()) throw_errno(ESTALE);
     draft = draft_for(inode.path, /*creates=*/false);
   }
   draft->resize(size_bytes);
@@ -232,7 +232,7 @@ void Tree::remove_folder(InodeNumber parent, const std::string& name) {
   const std::string path = folder + name + '/';
   const auto is_other = [&](const Entry& entry) { return entry.path != path; };
   if (!drafts_within(path).empty() || std::ranges::any_of(store_.list(path), is_other)) {
-    refuse(ENOTEMPTY);
+    throw_errno(ENOTEMPTY);
   }
   keep_folder(folder);
   store_.remove(path);
@@ -258,7 +258,7 @@ void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_p
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
   if (const auto drafts = drafts_of(from); !drafts.empty()) drafts.back()->publish();
-  if (!store_.open(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
+  if (!store_.open(from)) throw_errno(is_folder(from + '/') ? EXDEV : ENOENT);
   if (parent != new_parent) keep_folder(folder);
   const std::scoped_lock naming(naming_);
   const auto drafts = drafts_of(from);

@@ -10,6 +10,10 @@ constexpr float kWaitingPrice = 0.33F;
 constexpr float kPressureFactor = 5;
 constexpr Nanos kLeastRoundTripNs = 30 * kMicrosecond;
 constexpr Nanos kLeastCopyNs = 400;  // Of a block that another core has received.
+// A long scan runs further ahead than its round trip needs. Otherwise it would lose its lead
+// whenever the link became idle, and with it its whole extents and the next batch of its reader.
+constexpr Nanos kLongScanLeadNs = 3 * kMillisecond / 2;
+constexpr std::uint32_t kLengthPerDepth = 16;
 
 // Less notice than this saves next to nothing of a miss, and this much saves most of one.
 constexpr std::uint16_t kLeastNoticeUs = 12;
@@ -150,8 +154,11 @@ std::uint32_t Arbiter::depth(Nanos step_ns) const {
   return static_cast<std::uint32_t>(std::min(steps, static_cast<Nanos>(depth_limit_)));
 }
 
-std::uint32_t Arbiter::scan_depth(Nanos step_ns) const {
-  const Nanos steps = round_trip_ns_ * 5 / 2 / std::max(step_ns, kLeastCopyNs) + 2;
+std::uint32_t Arbiter::scan_depth(Nanos step_ns, std::uint32_t length) const {
+  step_ns = std::max(step_ns, kLeastCopyNs);
+  const Nanos steps =
+      std::max(round_trip_ns_ * 5 / 2 / step_ns + 2,
+               std::min<Nanos>(kLongScanLeadNs / step_ns, length / kLengthPerDepth));
   return static_cast<std::uint32_t>(
       std::min(steps, static_cast<Nanos>(depth_limit_ * scan_depths_)));
 }

@@ -76,8 +76,9 @@ class Arbiter {
   }
   // How many steps ahead a path must be fetched in order never to wait, at this time for a step.
   [[nodiscard]] std::uint32_t depth(Nanos step_ns) const;
-  // The same for a scan, whose blocks come much faster, since they come as whole extents.
-  [[nodiscard]] std::uint32_t scan_depth(Nanos step_ns) const;
+  // The same for a scan of this length, whose blocks come much faster, since they come as whole
+  // extents.
+  [[nodiscard]] std::uint32_t scan_depth(Nanos step_ns, std::uint32_t length) const;
   // What a wasted fetch costs, in misses.
   [[nodiscard]] float price() const { return price_; }
   // The part of recent fetches that were misses.

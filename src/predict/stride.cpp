@@ -180,7 +180,7 @@ void StrideSource::fetch_blocks(Run& run, const Event& event, Arbiter& arbiter) 
 
 bool StrideSource::fetch_extents(Run& run, const Area& area, Arbiter& arbiter) {
   Path& path = run.path;
-  const std::uint32_t depth = arbiter.scan_depth(path.step_ns);
+  const std::uint32_t depth = arbiter.scan_depth(path.step_ns, path.length);
   if (depth < kLeastScanDepth) return false;
   const std::uint32_t before = path.ahead;
   while (path.ahead + kExtentBlocks / 2 < std::min(depth, before + kMaxScanRefill)) {

@@ -1,4 +1,4 @@
-// Who holds what. docs/protocol.md gives the rules by which one map may follow another.
+// Who holds what. spec/rules.md gives the rules by which one map may follow another.
 #pragma once
 
 #include <algorithm>
@@ -35,10 +35,15 @@ struct ServerEntry {
   bool forgotten = false;
   std::string rack;  // Empty: unnamed.
   GroupId group = 0;
+  // It answers far later than its peers, so it gets only work that no other can take.
+  bool slow = false;
+  // The map that marked it down, for as long as it is expected back with its data. Otherwise 0.
+  Epoch awaited_since = 0;
 
   [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
+  [[nodiscard]] bool may_relay() const { return up && !slow; }
   FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since, joined,
-            came_empty, lease_ns, forgotten, rack, group)
+            came_empty, lease_ns, forgotten, rack, group, slow, awaited_since)
   bool operator==(const ServerEntry&) const = default;
 };
 
@@ -218,6 +223,8 @@ struct ClusterMap {
   [[nodiscard]] bool is_absent(NodeId node) const {
     return std::ranges::binary_search(absences, node, {}, &Absence::node);
   }
+  // Whether the backup only takes new writes for now, since the copy that it replaces is awaited.
+  [[nodiscard]] bool is_put_off(const ShardConfig& shard) const;
   // A tenant that was removed has lost every credential.
   [[nodiscard]] TenantLosses losses_of(TenantId tenant) const;
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.

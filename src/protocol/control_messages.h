@@ -87,8 +87,9 @@ struct Holding {
   bool is_short = false;    // It had no room for a block of the shard, and has freed none since.
   bool is_damaged = false;  // It has damaged blocks that another server may yet mend.
   bool awaits_only_absent = false;  // Of those servers, none is up.
+  bool is_beyond_mending = false;   // It has a damaged block of which no server has a sound copy.
 
-  FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent)
+  FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent, is_beyond_mending)
   bool operator==(const Holding&) const = default;
 };
 
@@ -158,10 +159,13 @@ struct Heartbeat {
   std::uint64_t term = 0;       // Of its map.
   std::uint64_t deletions = 0;  // That it knows of.
   DiskReport disk;
+  // Since it started: all that it has sent, and the blocks that writes and fills have given it.
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t taken_blocks = 0;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
             last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns,
-            served, link_gbps, term, deletions, disk)
+            served, link_gbps, term, deletions, disk, sent_bytes, taken_blocks)
 };
 
 // ---- Broken paths ----
@@ -179,6 +183,38 @@ struct Complaint {
   std::uint64_t cluster_id = 0;  // Of the sender's map.
 
   FF_FIELDS(from, unreachable, cluster_id)
+};
+
+// From a controller to the others, every heartbeat: the servers that it hears well.
+struct Hearing {
+  std::uint64_t cluster_id = 0;
+  std::vector<std::uint64_t> incarnations;
+};
+
+// ---- Slow servers ----
+
+// How long a node's reads and renewals have waited for one server.
+struct ServerLatency {
+  ServerId server = 0;
+  std::uint64_t answers = 0;
+  Nanos total_ns = 0;    // Of those answers.
+  Nanos longest_ns = 0;  // Of the late requests, answered or not.
+  Nanos late_ns = 0;     // The time in which some late request was waiting.
+};
+
+// From an agent to every controller, about once a lease, for the servers that it has asked.
+struct LatencyReport {
+  std::uint64_t cluster_id = 0;
+  Nanos period_ns = 0;
+  std::vector<ServerLatency> servers;
+};
+
+// From a controller to a server, which sends it back. Only a long one shows a narrow link.
+struct Checkup {
+  std::uint64_t id = 0;
+  std::string padding;
+
+  FF_FIELDS(id, padding)
 };
 
 }  // namespace ff

@@ -30,7 +30,7 @@ class Crowds {
     if (place == kRootPlace) return {.takes_relay = true};
     if (const Epoch epoch = routes.epoch(); std::exchange(tree_epoch_, epoch) != epoch) {
       tree_.assign(routes.server_count(),
-                   [&](ServerId id) { return routes.servers[id].is_up.load(); });
+                   [&](ServerId id) { return routes.servers[id].may_relay.load(); });
     }
     const ServerId relay = tree_.server_at(key, place, routes.primary(shard));
     if (relay == kNoServer || routes.servers[relay].is_silent) return {};

@@ -1,4 +1,4 @@
-// The messages that get sealed regions onto the servers' disks, and back. See docs/disks.md.
+// The messages that get sealed regions onto the servers' disks, and back. See spec/rules.md.
 #pragma once
 
 #include <string>
@@ -77,6 +77,12 @@ struct DiskReport {
 
   FF_FIELDS(has_disk, bands, heard, kept_below, stranded, lost, kept_bytes, unsaved_bytes,
             unloaded_bytes, written_bytes, failures, damaged_files, problem, crashed)
+};
+
+// To a server: a `sync` waits for its disk, so it must put nothing off for the servers that this
+// map awaits.
+struct SyncWaits {
+  Epoch map_epoch = 0;
 };
 
 // Asks another server for a segment, from its memory or its disk. Bulk lane, as are the rest.

@@ -1,4 +1,4 @@
-// Everything that daemons say to each other. docs/protocol.md says when.
+// Everything that daemons say to each other. spec/rules.md says when.
 //
 // In a message, `epoch` is the shard's epoch and `map_epoch` is the sender's map's. A `data` member
 // points into the sender's or the transport's memory, and is valid only during the call.
@@ -24,6 +24,7 @@ using Message =
                  Heartbeat, Ping, Complaint, Echo, RoomNotice, ReplicatePatches, Receipt,
                  WritesEnded, WriteHeld, Wanted, Mend, Offer, Salvage, Salvaged, CommitMark, Permit,
                  Expedite, CatalogNews, Deletions, Paid, Seals, SegmentWanted, SegmentBytes,
-                 SegmentsKept, Cut, CutReport, Hold, CallsEnded>;
+                 SegmentsKept, Cut, CutReport, Hold, CallsEnded, LatencyReport, Checkup, Hearing,
+                 SyncWaits>;
 
 }  // namespace ff

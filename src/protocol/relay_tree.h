@@ -28,12 +28,12 @@ constexpr BlockKey extent_of(BlockKey key) {
 class RelayTree {
  public:
   void on_map(const ClusterMap& map) {
-    assign(map.servers.size(), [&](ServerId id) { return map.servers[id].up; });
+    assign(map.servers.size(), [&](ServerId id) { return map.servers[id].may_relay(); });
   }
-  void assign(std::size_t count, const auto& is_up) {
+  void assign(std::size_t count, const auto& may_relay) {
     servers_.clear();
     for (std::size_t id = 0; id < count; ++id) {
-      if (is_up(static_cast<ServerId>(id))) servers_.push_back(static_cast<ServerId>(id));
+      if (may_relay(static_cast<ServerId>(id))) servers_.push_back(static_cast<ServerId>(id));
     }
     // A few deaths leave the others in their places, with the blocks that they have fetched.
     if (count - servers_.size() > servers_.size() / kServersPerGap) {

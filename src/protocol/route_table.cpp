@@ -7,6 +7,7 @@ namespace ff {
 namespace {
 
 constexpr Epoch kEveryEpoch = std::numeric_limits<Epoch>::max();
+constexpr Epoch kOnlyForNeed = kEveryEpoch - 1;
 // The program works on one answer while the next arrives, and both stay in the cores' caches.
 constexpr std::uint32_t kAdvisedBatchBytes = 128 << 10;
 
@@ -24,7 +25,8 @@ void RouteTable::publish(const ClusterMap& map, NodeId node, Nanos retry_ns) {
   node_ = node;
   retry_ns_ = retry_ns;
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
-    if (servers[id].is_up != map.servers[id].up) servers[id].is_up = map.servers[id].up;
+    const bool may_relay = map.servers[id].may_relay();
+    if (servers[id].may_relay != may_relay) servers[id].may_relay = may_relay;
   }
   const Keepers keepers(map);
   bool has_stand_ins = false;
@@ -38,6 +40,7 @@ void RouteTable::publish(const ClusterMap& map, NodeId node, Nanos retry_ns) {
       shard = {config.primary, config.backup, kEveryEpoch};
       // Half the nodes begin with backups, so a crowd's first reads have both copies' threads.
       if (node % 2 != 0) std::swap(shard.first, shard.second);
+      if (map.servers[config.backup].slow) shard = {config.primary, config.backup, kOnlyForNeed};
     } else if (!config.bases.empty() && map.servers[config.bases.front()].up) {
       shard = {config.primary_gone ? kNoServer : config.primary, config.bases.front(),
                config.base_epoch};

@@ -13,7 +13,7 @@ namespace ff {
 class RouteTable {
  public:
   struct Server {
-    std::atomic<bool> is_up;            // By the map.
+    std::atomic<bool> may_relay;        // By the map.
     std::atomic<bool> is_silent;        // It has failed to answer, and has said nothing since.
     std::atomic<Nanos> queueing_until;  // One of its answers lately waited for its link.
     std::atomic<Nanos> demand_queueing_until;  // The same for a single read.

@@ -1,4 +1,4 @@
-// The steps in which a program takes a snapshot. docs/snapshots.md has the rules.
+// The steps in which a program takes a snapshot. spec/rules.md has the rules.
 #pragma once
 
 #include <algorithm>

@@ -74,11 +74,17 @@ void RowHints::keep(const Delivery& delivery, LeaseClock clock) {
   if (!delivery.asked) return;
   const RegionInfo& region = delivery.region;
   desk_.cache(delivery, RowWriter::Arrival::kHinted);
-  const std::size_t sample_bytes = desk_.agent().rows->hint_window_bytes() / kWindowSamples;
+  // With even gaps, a program that reads every second row could miss every sample.
+  const std::size_t mean_bytes = desk_.agent().rows->hint_window_bytes() / kWindowSamples;
+  const auto next_gap = [&] {
+    return mean_bytes / 2 + mix(position_ + unread_bytes_) % (mean_bytes + 1);
+  };
+  std::size_t sample_bytes = next_gap();
   for (const Piece piece : delivery.pieces) {
     if ((unsampled_bytes_ += piece.length) < sample_bytes) continue;
     unread_.push_back({piece, region.id, region.sealed_epoch == 0, unsampled_bytes_, clock()});
     unread_bytes_ += std::exchange(unsampled_bytes_, 0);
+    sample_bytes = next_gap();
   }
 }
 

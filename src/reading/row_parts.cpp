@@ -30,7 +30,7 @@ OwnedPart::OwnedPart(const RowPart& part, std::shared_ptr<const void> owner)
       owner_(std::move(owner)),
       numbers_(std::make_unique_for_overwrite<std::uint64_t[]>((part.stops == nullptr ? 1 : 2) *
                                                                part.ids.size())) {
-  std::uint64_t* const after_ids = std::ranges::copy(part.ids, numbers_.get()).out;
+  std::uint64_t* const after_ids = std::copy_n(part.ids.data(), part.ids.size(), numbers_.get());
   part_.ids = {numbers_.get(), after_ids};
   if (part.stops == nullptr) return;
   std::copy_n(part.stops, part.ids.size(), after_ids);

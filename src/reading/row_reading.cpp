@@ -13,6 +13,9 @@ constexpr std::size_t kRunPieces = 512;
 constexpr std::size_t kCacheBytesPerMiss = 2048;
 constexpr std::size_t kMostMisses = 65536;
 constexpr std::size_t kReadsPerReport = 4096;
+// Waking the threads for batches takes longer than fetching this much. Each server's part is still
+// as short as a single read must be, and a courier passes on what a tenant asks beyond that.
+constexpr std::size_t kMostShortReadBytes = std::size_t{4} * most_answer_bytes(Urgency::kSingle);
 
 // A write would end a whole block of a kept table, so only sealed ones are.
 void note_misses(const AgentView& agent, const RowPart& part, std::span<const Piece> pieces,
@@ -92,7 +95,7 @@ ReadFailure RowReading::lacking(ff_status status) {
 
 Urgency RowReading::urgency() const {
   if (!is_awaited_) return Urgency::kPrefetch;
-  const bool is_small = is_all_looked_up() && missed_bytes_ <= most_answer_bytes(Urgency::kSingle);
+  const bool is_small = is_all_looked_up() && missed_bytes_ <= kMostShortReadBytes;
   return is_small ? Urgency::kSingle : Urgency::kBatch;
 }
 

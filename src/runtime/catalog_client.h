@@ -97,8 +97,9 @@ class CatalogClient {
   // As many as fit in one reply to a job.
   virtual ListPage list(TenantId tenant, const ListQuery& query) = 0;
   // Gives hidden regions their names. A sealed one gets a sealed_epoch of at least map_epoch.
+  // If they `are_one`, all get them in one commit or none does.
   virtual RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions,
-                                Epoch map_epoch, Nanos deadline) = 0;
+                                Epoch map_epoch, bool are_one, Nanos deadline) = 0;
   // The answers have no region. If it `unlinks`, sealed versions stay while they are open.
   virtual RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names, bool unlinks,
                                Nanos deadline) = 0;

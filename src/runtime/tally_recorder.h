@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "link/tally.h"
-#include "runtime/local/local_cluster.h"
+#include "runtime/directory/processes.h"
 
 namespace ff {
 

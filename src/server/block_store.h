@@ -7,6 +7,7 @@
 
 #include "server/debts.h"
 #include "server/extent_index.h"
+#include "server/frame_share.h"
 #include "server/region_marks.h"
 #include "server/write_log.h"
 
@@ -18,6 +19,15 @@ class BlockStore {
   // Given a new extent, and those who may have read it as zeros.
   using Inherit = std::function<void(Sharers, RegionId, Extent&)>;
 
+  struct LetGo {
+    FramePool::Id frame;
+    void operator()(BlockStore* store) const;
+  };
+  // Keeps a frame as it is.
+  using FrameHold = std::unique_ptr<BlockStore, LetGo>;
+  // There are so many frames to spare, so that no write fails for want of one that is held.
+  static constexpr std::size_t kMostHolds = 1024;
+
   // It never holds more than `capacity` blocks. `recall` is as in FramePool.
   BlockStore(std::uint64_t capacity, std::size_t block_bytes, std::function<void()> recall,
              Inherit inherit = {});
@@ -26,6 +36,7 @@ class BlockStore {
 
   Grace& grace() { return grace_; }
   SectorSums& sums() { return sums_; }
+  [[nodiscard]] const SectorSums& sums() const { return sums_; }
   // A read must not make the store grow, so those of missing extents are noted by a hash. The
   // reader then looks for the extent again.
   void add_sharer_of_missing(BlockKey start, SessionSlot slot) {
@@ -39,7 +50,10 @@ class BlockStore {
   // For those readers, until the shard is dropped.
   std::shared_ptr<const ExtentIndex> index_of(ShardId shard) { return open(shard).extents; }
   // The reference lasts until the block's shard or region is dropped.
-  Block& at(ShardId shard, BlockKey key);
+  Extent& extent_at(ShardId shard, BlockKey key);
+  Block& at(ShardId shard, BlockKey key) {
+    return extent_at(shard, key)[key.block % kExtentBlocks];
+  }
   // Null if nothing in its extent has been written.
   [[nodiscard]] Block* find(ShardId shard, BlockKey key) const;
   // Starts loading what `at` will need.
@@ -54,10 +68,21 @@ class BlockStore {
   [[nodiscard]] std::optional<BlockCopy> next(ShardId shard, BlockKey from) const;
   [[nodiscard]] std::optional<BlockKey> next_key(ShardId shard, BlockKey from) const;
 
-  // False if it has no sums. A patch that follows at once need not check these sectors again.
-  bool match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors);
+  // False if it has no sums.
+  [[nodiscard]] bool match_sums(BlockKey key, const Block& block,
+                                SectorSums::Sectors sectors) const;
   // Makes the block's next version from intact patches. False only if there is no room for it.
-  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
+  // `is_checked`: the caller has just now found the sectors that they touch to be sound.
+  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record,
+             bool is_checked = false);
+  // Of a written block. Null if too many are held.
+  FrameHold hold_frame(Block& block);
+  // Makes the block's next version from a frame that is held, or whose block is lent. False only if
+  // there is no room for it: it counts as if it had a frame of its own, which it may come to need.
+  bool borrow(Block& block, const BlockHead& head, const FrameShare& share,
+              WriteLog::Record& record);
+  // Moves a block that borrows to a frame of its own, if there is one.
+  void stop_borrowing(ShardId shard, BlockKey key, Block& block);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
   // The same, whatever its version.
@@ -105,6 +130,11 @@ class BlockStore {
     std::uint32_t blocks = 0;
   };
 
+  struct Touched {
+    SectorSums::Sectors sectors = 0;
+    bool are_checked = false;
+  };
+
   Shard& open(ShardId shard);
   [[nodiscard]] bool has_index(ShardId shard) const {
     return shard < shards_.size() && shards_[shard].extents;
@@ -113,11 +143,13 @@ class BlockStore {
     return sharers_of_missing_[mix(start.bits()) % sharers_of_missing_.size()];
   }
   // The one place where a block's bytes change. `write` is given the old bytes and the place for
-  // the new, which may be the same, and returns their checksum. Without
-  // `touched`, all is replaced. False if there is no room.
+  // the new, which may be the same, and returns their checksum. It must leave a `borrowed` frame
+  // alone. Without `touched`, all is replaced. False if there is no room.
   template <typename Write>
   bool change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
-              std::optional<SectorSums::Sectors> touched, const Write& write);
+              std::optional<Touched> touched, const Write& write,
+              std::optional<FramePool::Id> borrowed = {});
+  void note_next_version(Block& block, const BlockHead& head, WriteLog::Record& record);
   bool overwrite(ShardId shard, Block& block, const BlockCopy& copy);
   void release_replaced(FramePool::Id frame);
   // Unlinks the shard's first extent in this range of regions. Null if it has none.
@@ -132,6 +164,7 @@ class BlockStore {
   RegionMarks marks_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
+  std::size_t holds_ = 0;
   absl::btree_set<ShardId> short_;  // As in Holding.
   std::vector<Shard> shards_;       // By id.
   std::vector<Shard> dropped_;
@@ -139,7 +172,6 @@ class BlockStore {
   bool awaits_readers_ = false;  // They may still be in the last sweep's extents.
   absl::btree_map<RegionId, absl::InlinedVector<ShardId, 8>> regions_;  // The shards are sorted.
   BlockDebts debts_;
-  std::tuple<BlockKey, Version, SectorSums::Sectors> matched_;
   mutable WriteLog log_;  // It makes its index when it is first asked.
 };
 

@@ -58,7 +58,6 @@ ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool ne
   ++commit.undone;
   block.commit = making_;
   block.doubtful = true;
-  replica_.sessions.note_changed(block, {commits_[making_].region, head.block});
   return backup;
 }
 
@@ -97,6 +96,14 @@ void Commits::add_unchanged(Block& block, const BlockHead& head) {
   if (backup == kNoServer) return;
   outlet_to(backup);
   queue_whole({making_, commits_[making_].serial, backup}, commits_[making_].entries.size() - 1);
+}
+
+// Taking a block's sharers waits for all earlier stores, so it would hold up the next block's work.
+void Commits::take_sharers() {
+  const Commit& commit = commits_[making_];
+  for (const Entry& entry : commit.entries) {
+    replica_.sessions.note_changed(*entry.block, {commit.region, entry.number});
+  }
 }
 
 Block* Commits::lone_block() const {
@@ -163,12 +170,15 @@ void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,
     return;
   }
   buffer.assign(copy.data.begin(), copy.data.end());
+  std::uint32_t crc = copy.crc;
   for (const auto& [base, commit] : missing) {
     for (PatchReader reader(commit->patches); const auto patches = reader.next();) {
       if (patches->head.block != copy.key.block) continue;
-      copy.crc = apply_patches(copy.key, *patches, commit->op, buffer, copy.crc);
+      if (read_head<PatchHead>(patches->patches).offset == FrameShare::kOffset) return;
+      crc = apply_patches(copy.key, *patches, commit->op, buffer, crc);
     }
   }
+  copy.crc = crc;
   copy.data = buffer;
   copy.version = block.version();
 }

@@ -1,5 +1,7 @@
 #include "server/debts.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/expect.h"
 
 namespace ff {
@@ -32,83 +34,135 @@ bool are_intact(Bytes debts) {
   return first_while(debts, std::mem_fn(&Debt::is_intact)).size() == debts.size();
 }
 
-Bytes BlockDebts::of(BlockKey key) const {
-  const auto place = places_.find(key);
-  return place == places_.end() ? Bytes{} : Bytes(owed_[place->second].debts);
+void BlockDebts::Owed::close_gaps() {
+  std::vector<std::byte> packed;
+  packed.reserve(2 * live_bytes);
+  for (std::uint32_t block = 0; block < kExtentBlocks; ++block) {
+    if (!owing[block]) continue;
+    const Bytes debts = of({0, block});
+    slices[block].begin = packed.size();
+    packed.insert(packed.end(), debts.begin(), debts.end());
+  }
+  bytes = std::move(packed);
 }
 
-// A round trip has pushed them out of the cache. Each block has three misses in a row, which
-// overlap with the other blocks' only in short loops.
-void BlockDebts::expect(const Paid& paid) const {
-  for (const PaidBlock& block : paid.blocks) expect(BlockKey{paid.region, block.head.block});
-  std::vector<const Owed*> found;
-  found.reserve(paid.blocks.size());
-  for (const PaidBlock& block : paid.blocks) {
-    const auto place = places_.find(BlockKey{paid.region, block.head.block});
-    if (place != places_.end()) expect_write(found.emplace_back(&owed_[place->second]));
+void BlockDebts::look_up(BlockKey start) const {
+  const auto place = places_.find(start);
+  last_start_ = start;
+  last_found_ = place == places_.end() ? nullptr : place->second.get();
+}
+
+BlockDebts::Owed& BlockDebts::add_extent(ShardId shard, BlockKey start) {
+  if (free_.empty()) free_.push_back(std::make_unique<Owed>());
+  Owed& owed = *(places_[start] = std::move(free_.back()));
+  free_.pop_back();
+  if (free_.size() >= 2) {
+    expect_write(free_.back()->bytes.data());
+    expect_bytes(std::as_bytes(std::span(free_.end()[-2].get(), 1)));
   }
-  for (const Owed* owed : found) expect_bytes(owed->debts);
+  owed.shard = shard;
+  last_start_ = start;
+  last_found_ = &owed;
+  return owed;
+}
+
+void BlockDebts::drop_extent(BlockKey start) {
+  Owed& owed = *free_.emplace_back(std::move(places_.extract(start).mapped()));
+  owed.bytes.clear();
+  if (owed.bytes.capacity() > kBlockBytes) owed.bytes.shrink_to_fit();
+  owed.live_bytes = 0;
+  owed.owing.reset();
+  if (last_start_ == start) last_found_ = nullptr;
+}
+
+// A round trip has pushed them out of the cache. Each extent has three misses in a row, which
+// overlap with the other extents' only in short loops.
+void BlockDebts::expect(const Paid& paid) const {
+  const auto for_each_block = [&](auto visit) {
+    std::uint32_t last = UINT32_MAX;
+    for (const PaidBlock& block : paid.blocks) {
+      const std::uint32_t extent = block.head.block / kExtentBlocks;
+      visit(BlockKey{paid.region, block.head.block}, std::exchange(last, extent) != extent);
+    }
+  };
+  for_each_block([&](BlockKey key, bool is_first) {
+    if (is_first) expect(key);
+  });
+  absl::InlinedVector<const Owed*, 128> found;
+  for_each_block([&](BlockKey key, bool is_first) {
+    const Owed* owed = find(key);
+    if (owed == nullptr) return;
+    if (is_first) expect_write(found.emplace_back(owed));
+    expect_write(&owed->slices[key.block % kExtentBlocks]);
+  });
+  for (const Owed* owed : found) expect_bytes(owed->bytes);
+}
+
+void BlockDebts::for_each(absl::FunctionRef<void(ShardId, const Debt&)> visit) const {
+  for (const auto& [start, owed] : places_) {
+    for (std::uint32_t block = 0; block < kExtentBlocks; ++block) {
+      if (!owed->owing[block]) continue;
+      for (Bytes rest = owed->of({0, block}); const auto debt = take_debt(rest);) {
+        visit(owed->shard, *debt);
+      }
+    }
+  }
 }
 
 Bytes BlockDebts::due(BlockKey key) const {
-  const auto place = places_.find(key);
-  if (place == places_.end()) return {};
-  const Owed& owed = owed_[place->second];
-  return first_while(owed.debts,
-                     [&](const Debt& debt) { return debt.head.sequence <= owed.due_through; });
+  const Owed* owed = find(key);
+  if (owed == nullptr || !owed->owes(key)) return {};
+  const std::uint64_t through = owed->slices[key.block % kExtentBlocks].due_through;
+  return first_while(owed->of(key),
+                     [&](const Debt& debt) { return debt.head.sequence <= through; });
 }
 
 void BlockDebts::add(ShardId shard, BlockKey key, Bytes debts) {
   if (debts.empty()) return;
-  if (free_.empty()) {
-    free_.push_back(owed_.size());
-    owed_.emplace_back();
+  Owed* const found = find(key);
+  Owed& owed = found != nullptr ? *found : add_extent(shard, extent_of(key));
+  std::vector<std::byte>& bytes = owed.bytes;
+  if (bytes.size() > 2 * owed.live_bytes) owed.close_gaps();
+  Slice& slice = owed.slices[key.block % kExtentBlocks];
+  const auto end = static_cast<std::uint32_t>(bytes.size());
+  if (!owed.owes(key)) {
+    slice = {.begin = end};
+    owed.owing[key.block % kExtentBlocks] = true;
+  } else if (slice.begin + slice.size != end) {
+    bytes.resize(end + slice.size);
+    std::memcpy(&bytes[end], &bytes[std::exchange(slice.begin, end)], slice.size);
   }
-  const auto [place, is_new] = places_.try_emplace(key, free_.back());
-  if (is_new) free_.pop_back();
-  if (free_.size() >= 2) {
-    expect_write(owed_[free_.back()].debts.data());
-    expect_write(&owed_[free_.end()[-2]]);
-  }
-  Owed& owed = owed_[place->second];
-  owed.shard = shard;
-  owed.debts.insert(owed.debts.end(), debts.begin(), debts.end());
-}
-
-void BlockDebts::drop(Places::iterator place) {
-  constexpr std::size_t kMostKeptBytes = 1024;
-  Owed& owed = owed_[place->second];
-  owed.debts.clear();
-  if (owed.debts.capacity() > kMostKeptBytes) owed.debts.shrink_to_fit();
-  owed.due_through = 0;
-  free_.push_back(place->second);
-  places_.erase(place);
-}
-
-void BlockDebts::replace(ShardId shard, BlockKey key, Bytes debts) {
-  if (const auto place = places_.find(key); place != places_.end()) drop(place);
-  add(shard, key, debts);
+  bytes.insert(bytes.end(), debts.begin(), debts.end());
+  slice.size += debts.size();
+  owed.live_bytes += debts.size();
 }
 
 void BlockDebts::make_due(BlockKey key, std::uint64_t sequence) {
-  const auto place = places_.find(key);
-  if (place == places_.end()) return;
-  std::uint64_t& due_through = owed_[place->second].due_through;
+  Owed* const owed = find(key);
+  if (owed == nullptr) return;
+  std::uint64_t& due_through = owed->slices[key.block % kExtentBlocks].due_through;
   due_through = std::max(due_through, sequence);
 }
 
 template <typename Predicate>
 void BlockDebts::drop_if(BlockKey key, Predicate is_doomed) {
-  const auto place = places_.find(key);
-  if (place == places_.end()) return;
-  std::vector<std::byte>& debts = owed_[place->second].debts;
-  std::size_t kept = 0;
-  for (Bytes rest = debts; const auto debt = take_debt(rest);) {
+  Owed* const owed = find(key);
+  if (owed == nullptr || !owed->owes(key)) return;
+  Slice& slice = owed->slices[key.block % kExtentBlocks];
+  std::uint32_t kept = 0;
+  for (Bytes rest = owed->of(key); const auto debt = take_debt(rest);) {
     if (is_doomed(debt->head)) continue;
-    std::memmove(&debts[kept], debt->whole.data(), debt->whole.size());
+    std::memmove(&owed->bytes[slice.begin + kept], debt->whole.data(), debt->whole.size());
     kept += debt->whole.size();
   }
-  kept == 0 ? drop(place) : debts.resize(kept);
+  owed->live_bytes -= std::exchange(slice.size, kept) - kept;
+  owed->owing[key.block % kExtentBlocks] = kept != 0;
+  if (owed->owing.none()) drop_extent(extent_of(key));
+}
+
+void BlockDebts::replace(ShardId shard, BlockKey key, Bytes debts) {
+  drop_if(key, [](const DebtHead& /*debt*/) { return true; });
+  add(shard, key, debts);
 }
 
 void BlockDebts::drop_paid(BlockKey key, RegionId state, std::uint64_t sequence) {

@@ -9,8 +9,12 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <bitset>
 
 #include "base/block_copy.h"
+#include "protocol/relay_tree.h"
 #include "protocol/replication_messages.h"
 
 namespace ff {
@@ -50,10 +54,15 @@ inline std::optional<Debt> take_debt(Bytes& debts) {
 Bytes take_debts_of(std::uint32_t block, Bytes& debts);
 bool are_intact(Bytes debts);
 
+// A step's rows come by rising block, and often many lie in one extent. So each extent's debts are
+// kept together, and are found only once for a run of calls about its blocks.
 class BlockDebts {
  public:
   // The bytes last until the next change.
-  [[nodiscard]] Bytes of(BlockKey key) const;
+  [[nodiscard]] Bytes of(BlockKey key) const {
+    const Owed* owed = find(key);
+    return owed != nullptr && owed->owes(key) ? owed->of(key) : Bytes{};
+  }
   // Only those that no failure can undo, which may therefore be paid.
   [[nodiscard]] Bytes due(BlockKey key) const;
 
@@ -67,40 +76,55 @@ class BlockDebts {
   void drop_outdated(BlockKey key, const ClusterMap& map);
 
   template <typename Predicate>
-  void drop_blocks(Predicate is_doomed) {
+  void drop_extents(Predicate is_doomed) {
     for (auto each = places_.begin(); each != places_.end();) {
-      const auto place = each++;
-      if (is_doomed(owed_[place->second].shard, place->first)) drop(place);
+      const auto& [start, owed] = *each++;
+      if (is_doomed(owed->shard, start.region)) drop_extent(start);
     }
   }
-  template <typename Visit>
-  void for_each(Visit visit) const {
-    for (const auto& [key, place] : places_) {
-      const Owed& owed = owed_[place];
-      for (Bytes rest = owed.debts; const auto debt = take_debt(rest);) visit(owed.shard, *debt);
-    }
-  }
+  void for_each(absl::FunctionRef<void(ShardId, const Debt&)> visit) const;
   // Starts loading what the other calls will need.
-  void expect(BlockKey key) const { places_.prefetch(key); }
+  void expect(BlockKey key) const { places_.prefetch(extent_of(key)); }
   void expect(const Paid& paid) const;
 
  private:
-  struct alignas(kCacheLine) Owed {
-    std::vector<std::byte> debts;
+  // One block's part of its extent's bytes.
+  struct Slice {
+    std::uint32_t begin = 0;
+    std::uint32_t size = 0;
     std::uint64_t due_through = 0;
-    ShardId shard = 0;
   };
-  using Places = absl::flat_hash_map<BlockKey, std::uint32_t>;
+  struct alignas(kCacheLine) Owed {
+    std::vector<std::byte> bytes;  // With gaps where debts have gone.
+    std::size_t live_bytes = 0;
+    std::bitset<kExtentBlocks> owing;  // The other blocks' slices mean nothing.
+    ShardId shard = 0;
+    std::array<Slice, kExtentBlocks> slices;
 
+    [[nodiscard]] bool owes(BlockKey key) const { return owing[key.block % kExtentBlocks]; }
+    [[nodiscard]] Bytes of(BlockKey key) const {
+      const Slice& slice = slices[key.block % kExtentBlocks];
+      return Bytes(bytes).subspan(slice.begin, slice.size);
+    }
+    void close_gaps();
+  };
+
+  [[nodiscard]] Owed* find(BlockKey key) const {
+    if (extent_of(key) != last_start_) look_up(extent_of(key));
+    return last_found_;
+  }
+  void look_up(BlockKey start) const;
+  Owed& add_extent(ShardId shard, BlockKey start);
+  void drop_extent(BlockKey start);
   template <typename Predicate>
   void drop_if(BlockKey key, Predicate is_doomed);
-  void drop(Places::iterator place);
 
-  // A million blocks a second come and go. The last place that was freed is the next to be used,
-  // with its memory, so that neither needs allocating.
-  Places places_;  // In `owed_`.
-  std::vector<Owed> owed_;
-  std::vector<std::uint32_t> free_;
+  absl::flat_hash_map<BlockKey, std::unique_ptr<Owed>> places_;  // By the extent's first block.
+  // Extents come and go all the time. The last one that was freed is the next to be used, with its
+  // memory, so that neither needs allocating.
+  std::vector<std::unique_ptr<Owed>> free_;
+  mutable BlockKey last_start_;
+  mutable Owed* last_found_ = nullptr;
 };
 
 }  // namespace ff

@@ -106,7 +106,12 @@ void FramePool::set_short(Id frame, std::size_t bytes) {
 }
 
 void FramePool::release(Id frame) {
-  if (frame != kZeros) released_.push_back(frame);
+  if (shares_ != 0 && shares_of(frame) != 0) {
+    --shares_of(frame);
+    --shares_;
+  } else if (frame != kZeros) {
+    released_.push_back(frame);
+  }
 }
 
 }  // namespace ff

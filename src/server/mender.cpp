@@ -234,6 +234,9 @@ std::optional<Mend> Mender::sound_copy(ShardId shard, BlockKey key) {
 void Mender::add_to(Heartbeat& heartbeat) {
   for (Holding& each : heartbeat.holdings) {
     each.is_damaged = may_yet_mend(each.shard);
+    const auto damage = damage_.find(each.shard);
+    each.is_beyond_mending =
+        !each.is_damaged && damage != damage_.end() && !damage->second.blocks.empty();
     each.awaits_only_absent = each.is_damaged && holds(each.shard) && !is_mending(each.shard);
   }
   for (const auto& [shard, epoch] : given_up_) {

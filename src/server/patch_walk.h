@@ -9,17 +9,29 @@ namespace ff {
 
 class PatchWalk {
  public:
-  // Calls visit(patches, block) for each in order. The block is null unless admits(head).
+  // Calls visit(patches, block) for each in order. The block is null unless admits(head), which
+  // must depend on the shard and its epoch alone.
   template <typename Admits, typename Visit>
-  void run(Replica& replica, RegionId region, Bytes write, Admits admits, Visit visit) {
+  void run(Replica& replica, WriteLog::Record& record, Bytes write, Admits admits, Visit visit) {
+    const RegionId region = record.region;
     targets_.clear();
     for (PatchReader reader(write); auto patches = reader.next();) {
-      replica.store.expect(patches->head.shard, {region, patches->head.block});
-      targets_.emplace_back().patches = *patches;
+      const BlockHead& head = patches->head;
+      const bool follows = !targets_.empty() && are_neighbours(targets_.back().patches.head, head);
+      if (!follows) replica.store.expect(head.shard, {region, head.block});
+      Target& target = targets_.emplace_back();
+      target.patches = *patches;
+      target.follows = follows;
     }
-    for (auto& [patches, block] : targets_) {
+    record.blocks.reserve(targets_.size());
+    Extent* extent = nullptr;
+    for (auto& [patches, block, follows] : targets_) {
       const BlockHead& head = patches.head;
-      if (admits(head)) block = &replica.store.at(head.shard, {region, head.block});
+      if (!follows) {
+        extent =
+            admits(head) ? &replica.store.extent_at(head.shard, {region, head.block}) : nullptr;
+      }
+      if (extent != nullptr) block = &(*extent)[head.block % kExtentBlocks];
     }
     for (const Target& target : targets_) {
       if (target.block != nullptr) target.block->expect();
@@ -39,13 +51,19 @@ class PatchWalk {
   struct Target {
     BlockPatches patches;
     Block* block = nullptr;
+    bool follows = false;  // It is a neighbour of the one before.
   };
+
+  static bool are_neighbours(const BlockHead& one, const BlockHead& other) {
+    return one.block / kExtentBlocks == other.block / kExtentBlocks && one.shard == other.shard &&
+           one.epoch == other.epoch;
+  }
 
   // A prefetch holds the processor up until its page has been looked up, and only those that are a
   // few instructions apart share that wait.
   void expect_pages(const Replica& replica, std::size_t first) const {
     for (std::size_t at = first; at < std::min(first + kGroup, targets_.size()); ++at) {
-      const auto& [patches, block] = targets_[at];
+      const auto& [patches, block, follows] = targets_[at];
       if (block == nullptr) continue;
       expect_read(replica.store.frames().at(block->frame).data() +
                   read_head<PatchHead>(patches.patches).offset);

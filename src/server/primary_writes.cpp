@@ -86,7 +86,7 @@ bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
 void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
   const auto staged = staged_.find(transfer.task);
   // A snapshot's copies use memory up, and the writers of its sources must not wait for that.
-  if (holds_batches_ && staged != staged_.end() && staged->second.lane == Lane::kBulk &&
+  if (replica_.awaits_pages && staged != staged_.end() && staged->second.lane == Lane::kBulk &&
       !replica_.store.marks().has(staged->second.write.region)) {
     return held_.push_back(transfer);
   }
@@ -96,7 +96,7 @@ void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
 
 // They take another turn, so that no long step follows the wait.
 void PrimaryWrites::hold_batches(bool held, Nanos now) {
-  holds_batches_ = held;
+  replica_.awaits_pages = held;
   if (held) return;
   for (const Transfer& transfer : std::exchange(held_, {})) {
     if (!replica_.scheduler->push(TrafficClass::kBatch, transfer, now)) serve(transfer, now);
@@ -116,9 +116,10 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   commits_.begin(region, task);
   std::vector<std::byte> patches = set_left(staged, {});
   const bool is_step = staged.write.op == PatchOp::kStep;
-  if (is_step) stepper_.expect(staged.write, patches);
+  if (is_step) stepper_.begin(staged.write, patches);
   apply_blocks(task, staged, patches, now);
-  launch(staged, is_step ? stepper_.take_patches() : std::move(patches), now);
+  if (is_step) patches.resize(stepper_.patch_bytes());
+  launch(staged, std::move(patches), now);
 }
 
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
@@ -126,6 +127,7 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
 void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Nanos now) {
   Write& write = staged.write;
   Sessions& sessions = replica_.sessions;
+  commits_.take_sharers();
   const SessionSlot* writer = write.wants_receipts ? sessions.find(staged.link) : nullptr;
   Block* block = writer != nullptr ? commits_.lone_block() : nullptr;
   write.wants_receipts = block != nullptr && !sessions.would_wait_for_others(*writer, now);
@@ -195,7 +197,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
     if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
   };
   const std::size_t noted = record.blocks.size();
-  walk_.run(replica_, write.region, all, admits, visit);
+  walk_.run(replica_, record, all, admits, visit);
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
@@ -216,13 +218,14 @@ std::optional<Reason> PrimaryWrites::confirm_again(Write& write, Block& block,
 
 std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Record& record,
                                                  Block& block, const BlockPatches& patches) {
-  BlockStore& store = replica_.store;
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
   PatchOp op = staged.write.op;
-  const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
+  WriteLog& log = replica_.store.log();
+  const bool is_repeat = record.was_retried && log.contains(head.shard, key, record.write);
   if (is_repeat) return confirm_again(staged.write, block, head);
-  if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
+  const auto share = staged.link == kOwnLink ? FrameShare::in(key.region, patches) : std::nullopt;
+  if (!share && !replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
   const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
   BlockPatches effective = patches;
   Bytes debts;
@@ -233,7 +236,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     effective = outcome.patches;
     debts = outcome.debts;
     op = PatchOp::kSet;
-  } else if (!patches.replaces_block(op, block_bytes)) {
+  } else if (!share && !patches.replaces_block(op, block_bytes)) {
     const std::uint64_t used_bytes = staged.write.shape.bytes_in(key.block);
     const bool is_complete =
         sets_all(patches, op, std::min<std::uint64_t>(block_bytes, used_bytes));
@@ -242,6 +245,16 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       effective = as_whole_block(key, patches, block_bytes, buffer_);
     }
   }
+  return make_version(staged.lane, record, block,
+                      {effective, op, debts, share, staged.write.op == PatchOp::kStep});
+}
+
+std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& record, Block& block,
+                                                  const Change& change) {
+  const auto& [patches, op, debts, share, is_checked] = change;
+  BlockStore& store = replica_.store;
+  const BlockHead& head = patches.head;
+  const BlockKey key{record.region, head.block};
   if (!salvaging_.clears_write(head.shard, key.region)) return Reason::kRetry;
   if (!block.written()) {
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
@@ -249,7 +262,9 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   FF_ASSERT(block.version() < (Version{head.epoch, block.version().sequence + 1}));
   const Version base = block.version();
   const bool is_unseeded = block.is_damaged && block.epoch != head.epoch;
-  if (!replica_.patch(block, effective, op, record)) return Reason::kFull;
+  const bool has_room = share ? store.borrow(block, head, *share, record)
+                              : store.patch(block, patches, op, record, is_checked);
+  if (!has_room) return Reason::kFull;
   if (is_unseeded) {
     const Version provisional = mender_.provisional_version(base);
     block.epoch = provisional.epoch;
@@ -259,7 +274,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     mender_.note_passed_on(head.shard, key);
   } else {
     store.debts().add(head.shard, key, debts);
-    commits_.add_patched(block, effective, base, staged.lane, debts);
+    commits_.add_patched(block, patches, base, lane, debts);
   }
   return std::nullopt;
 }
@@ -286,6 +301,7 @@ bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nano
   ++replica_.counters.doubts_settled;
   commits_.begin(key.region, 0);
   commits_.add_unchanged(block, {key.block, epoch, shard});
+  commits_.take_sharers();
   commits_.launch({}, {}, now);
   return true;
 }

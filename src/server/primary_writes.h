@@ -77,6 +77,14 @@ class PrimaryWrites {
     Written answer;
     std::unique_ptr<Payment> payment;  // If it is one.
   };
+  // What is done to one block, and passed on to its backup.
+  struct Change {
+    BlockPatches patches;
+    PatchOp op = PatchOp::kSet;
+    Bytes debts;
+    std::optional<FrameShare> share;  // If the patches are one.
+    bool is_checked = false;          // As in BlockStore::patch.
+  };
   struct Waiter {
     Transfer transfer;
     bool is_old = false;  // It has waited since before the last review.
@@ -98,7 +106,10 @@ class PrimaryWrites {
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);
-  // The same, for a retry that the block has already.
+  // Its second half.
+  std::optional<Reason> make_version(Lane lane, WriteLog::Record& record, Block& block,
+                                     const Change& change);
+  // In its place, for a retry that the block has already.
   std::optional<Reason> confirm_again(Write& write, Block& block, const BlockHead& head);
   // Why the bytes that the block has can't be built on.
   std::optional<Reason> objection_to(BlockKey key, const BlockHead& head, Block& block,
@@ -139,7 +150,6 @@ class PrimaryWrites {
   std::deque<std::uint64_t> woken_writes_;
   std::vector<Transfer> held_;
   std::vector<Written> own_answers_;
-  bool holds_batches_ = false;
   bool is_concluding_ = false;
   std::uint64_t next_task_ = 1;
   Nanos next_review_ = kNever;

@@ -65,7 +65,10 @@ void PrimaryWrites::end_payment(const Staged& ended) {
       step.answer.refusals.push_back({block.head.block, Reason::kInDoubt});
     } else if (const ShardConfig* shard = replica_.config(block.head.shard, block.head.epoch)) {
       replica_.store.debts().drop_paid({paid.region, block.head.block}, paid.state, block.sequence);
-      if (shard->backup != kNoServer) by_backup[shard->backup].push_back(block);
+      if (shard->backup == kNoServer) continue;
+      std::vector<PaidBlock>& blocks = by_backup[shard->backup];
+      if (by_backup.size() == 1) blocks.reserve(paid.blocks.size());
+      blocks.push_back(block);
     }
   }
   for (auto& [backup, blocks] : by_backup) {

@@ -131,7 +131,7 @@ class PartReader {
       return may_be_on_disk ? Outcome{Kind::kAbsent} : Outcome{Kind::kRefused, Reason::kLost};
     }
     page = Bytes(kZeros).first(piece.length);
-    if (out != nullptr) std::ranges::copy(page, out);
+    if (out != nullptr) std::copy(page.begin(), page.end(), out);
     sum = answer_sum(key_of(piece), piece.offset, page, block_bytes_);
     return {};
   }
@@ -170,14 +170,15 @@ class PartReader {
   [[gnu::noinline]] Outcome read_checking(RoutedPiece piece, Block& block, BlockState state,
                                           Bytes page, std::byte* out, std::uint32_t& sum) {
     std::array<std::byte, kBlockBytes> buffer;
-    const Bytes copy(buffer.data(), std::ranges::copy(page, buffer.data()).out);
+    // GCC 12's ranges::copy would take constant bytes one at a time.
+    const Bytes copy(buffer.data(), std::copy(page.begin(), page.end(), buffer.data()));
     if (checksum(key_of(piece), copy) != block.crc) return {Kind::kLooksDamaged};
     if (!block.is_still(state)) return {Kind::kChanged};
     access_.store.offer_sums(key_of(piece), block, state, copy);
     auto& unsummed = access_.unsummed_regions[part_.region % access_.unsummed_regions.size()];
     if (unsummed == 0) unsummed = part_.region;
     const Bytes bytes = copy.subspan(piece.offset, piece.length);
-    std::ranges::copy(bytes, out);
+    std::copy(bytes.begin(), bytes.end(), out);
     sum = piece_sum(key_of(piece), piece.offset, bytes);
     return {};
   }

@@ -55,7 +55,7 @@ class ReadChore final : public Chore {
     for (std::byte* to = room.data();
          const auto& block :
          std::span(order_->relayed).subspan(range_.first_piece, range_.pieces)) {
-      to = std::ranges::copy(block->data, to).out;
+      to = std::copy(block->data.begin(), block->data.end(), to);
       fragment.sum += block->crc;
     }
     outlet.send(fragment);

@@ -65,7 +65,9 @@ void Referrals::decide(const Case& each, Nanos now) {
     if (!block->doubtful) block->settle();
   }
   CopyingOutlet outlet([&](const Message& message) { replica_.reply(order.asker, message); });
-  if (!read_range(replica_.reads, order, each.item.range, 0, outlet).empty()) {
+  const auto waited_us =
+      static_cast<std::uint32_t>(std::max<Nanos>(now - order.came_at, 0) / kMicrosecond);
+  if (!read_range(replica_.reads, order, each.item.range, waited_us, outlet).empty()) {
     refuse(each, Reason::kRetry);
   }
 }

@@ -8,15 +8,18 @@
 
 namespace ff {
 
-// A frame's sums take 3% of it, and no memory until pieces are read from it or its neighbours.
-// They are on small pages, since every read would wait while a huge one was zeroed.
+// A frame's sums take 3% of it.
 class SectorSums {
  public:
   SectorSums(std::uint64_t frames, std::size_t block_bytes);
 
   // A bit for each sector of a block.
   using Sectors = std::uint32_t;
-  static Sectors covering(std::size_t offset, std::size_t length);
+  static Sectors covering(std::size_t offset, std::size_t length) {
+    static_assert(kBlockBytes / kSectorBytes <= std::numeric_limits<Sectors>::digits);
+    const std::size_t end = (offset + length + kSectorBytes - 1) / kSectorBytes;
+    return (std::uint64_t{1} << end) - (std::uint64_t{1} << offset / kSectorBytes);
+  }
 
   // The bytes have just been checked against their writer's checksum.
   void derive(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors);
@@ -32,6 +35,14 @@ class SectorSums {
   void unclaim(FramePool::Id frame) {
     claims_[frame % claims_.size()].store(false, std::memory_order_release);
   }
+
+  // Where the sums of so many frames lie.
+  [[nodiscard]] std::span<std::byte> of_first(std::uint64_t frames) const {
+    return memory_.bytes().first(
+        std::min(frames * sectors_ * sizeof(std::uint32_t), memory_.size()));
+  }
+  // For a block that moves to a frame that it has just taken. False if they are lost.
+  [[nodiscard]] bool move(FramePool::Id from, FramePool::Id to);
 
   void expect(FramePool::Id frame, Piece piece) const {
     expect_read(of(frame) + piece.offset / kSectorBytes);

@@ -83,6 +83,7 @@ void Server::on_message(LinkId link, Lane lane, const Message& message, Nanos no
             replica_.note_answer(link);
             replica_.maps.on_ping_answered(link);
           },
+          [&](const Checkup& /*checkup*/) { replica_.network.send(link, lane, message); },
           [&](const Echo& echo) {
             replica_.scheduler->answered(link, echo, now);
             if (own_demand_ != nullptr) own_demand_->on_message(link, lane, message, now);

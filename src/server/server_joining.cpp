@@ -39,6 +39,11 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.term = replica_.map().term();
   heartbeat.deletions = replica_.map().deleted.size();
   heartbeat.disk = archive_->report(now);
+  heartbeat.sent_bytes = replica_.network.wire(now).offered_bytes;
+  heartbeat.taken_blocks = replica_.counters.fills_received;
+  for (const auto& [id, traffic] : replica_.counters.tenants) {
+    heartbeat.taken_blocks += traffic.writes;
+  }
   mender_.add_to(heartbeat);
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

@@ -10,7 +10,6 @@ namespace {
 constexpr std::size_t kMuchDebtBytes = std::size_t{32} << 10;
 // Far above one debt for each row and rule.
 constexpr std::size_t kMostDebtBytes = std::size_t{1} << 20;
-constexpr std::size_t kClaimedAheadBytes = 1024;
 
 bool fits(const RegionShape& shape, std::size_t block_bytes) {
   return shape.block_bytes != 0 && shape.block_bytes <= block_bytes &&
@@ -52,24 +51,44 @@ std::size_t state_bytes_for(const Write& write, std::size_t patch_bytes) {
   return rows * (sizeof(DebtHead) + sizeof(PatchHead) + 2 * terms.state_bytes());
 }
 
-void Stepper::expect(const Write& write, Bytes gradients) {
-  patches_.reserve(gradients.size());
+void Stepper::begin(const Write& write, std::span<std::byte> gradients) {
+  patches_ = gradients;
+  patch_bytes_ = 0;
+  checked_ = {};
+  const RegionId state = write.stepping.front().state;
+  if (state != 0 && !replica_.map().is_deleted(state)) expect_states(write, gradients);
+}
+
+// As in PatchWalk, each loop needs only what the one before has asked for.
+void Stepper::expect_states(const Write& write, Bytes gradients) {
   const Stepping& stepping = write.stepping.front();
-  if (stepping.state == 0 || replica_.map().is_deleted(stepping.state)) return;
   const ByteLayout layout = stepping.state_shape.layout();
+  BlockStore& store = replica_.store;
+  places_.clear();
   for (PatchReader reader(gradients); const auto each = reader.next();) {
-    replica_.store.debts().expect(BlockKey{write.region, each->head.block});
     const auto offset = BlockStates(write.shape, stepping, each->head.block)
                             .find(read_head<PatchHead>(each->patches).offset);
     if (!offset) continue;
     const auto number = static_cast<std::uint32_t>(layout.block_of(*offset));
-    const Block* block = replica_.store.find(each->head.shard, {stepping.state, number});
-    if (block == nullptr) continue;
     const std::uint16_t start = (*offset - layout.start_of(number)) / kSectorBytes * kSectorBytes;
-    const Bytes rest = replica_.store.frames().at(block->frame).subspan(start);
-    expect_bytes(
-        rest.first(std::min(rest.size(), std::max(stepping.terms.state_bytes(), kSectorBytes))));
-    replica_.sums.expect(block->frame, {.offset = start});
+    if (places_.empty() || places_.back().number != number) {
+      store.debts().expect(BlockKey{write.region, each->head.block});
+      store.expect(each->head.shard, {stepping.state, number});
+    } else if (places_.back().sector_start == start) {
+      continue;
+    }
+    places_.push_back({nullptr, number, each->head.shard, start});
+  }
+  for (Place& place : places_) {
+    place.block = store.find(place.shard, {stepping.state, place.number});
+    if (place.block != nullptr) place.block->expect();
+  }
+  const std::size_t bytes = std::max(stepping.terms.state_bytes(), kSectorBytes);
+  for (const Place& place : places_) {
+    if (place.block == nullptr) continue;
+    const Bytes rest = store.frames().at(place.block->frame).subspan(place.sector_start);
+    expect_bytes(rest.first(std::min(rest.size(), bytes)));
+    replica_.sums.expect(place.block->frame, {.offset = place.sector_start});
   }
 }
 
@@ -105,11 +124,15 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, ShardId sha
       offset, stepping.terms.state_bytes(),
       [&](std::uint32_t number, std::size_t start, std::size_t length) {
         const BlockKey key{stepping.state, number};
-        Block& block = replica_.store.at(shard, key);
-        if (!objection)
-          objection = objection_to(shard, key, block, SectorSums::covering(start, length));
-        out = std::ranges::copy(replica_.store.frames().at(block.frame).subspan(start, length), out)
-                  .out;
+        if (checked_.block == nullptr || checked_.number != number || checked_.shard != shard) {
+          checked_ = {&replica_.store.at(shard, key), number, shard};
+        }
+        Block& block = *checked_.block;
+        const SectorSums::Sectors unchecked =
+            SectorSums::covering(start, length) & ~checked_.sectors;
+        if (!objection && unchecked != 0) objection = objection_to(shard, key, block, unchecked);
+        if (!objection && block.written()) checked_.sectors |= unchecked;
+        out = std::copy_n(&replica_.store.frames().at(block.frame)[start], length, out);
       });
   return objection;
 }
@@ -117,7 +140,8 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, ShardId sha
 std::optional<Reason> Stepper::read_owed(RegionId state, BlockKey key) {
   for (Bytes rest = replica_.store.debts().of(key); const auto debt = take_debt(rest);) {
     if (!debt->is_intact()) return Reason::kCorrupt;
-    if (debt->head.state == state) std::ranges::copy(debt->bytes(), state_at(debt->head.offset));
+    if (debt->head.state == state)
+      std::copy_n(debt->bytes().data(), debt->bytes().size(), state_at(debt->head.offset));
   }
   return std::nullopt;
 }
@@ -144,12 +168,13 @@ std::optional<Reason> Stepper::read_states(const Write& write, const BlockPatche
                                                     : Reason::kInvalid;
 }
 
-void Stepper::owe(DebtHead head) {
-  const std::size_t start = debts_.size();
-  append_head(debts_, head);
-  debts_.insert(debts_.end(), state_at(head.offset), state_at(head.offset) + head.length);
-  head.crc = Debt{head, Bytes(debts_).subspan(start)}.checksum();
-  std::memcpy(&debts_[start], &head.crc, sizeof head.crc);
+std::byte* Stepper::owe(DebtHead head, std::byte* out) {
+  const Bytes whole(out, sizeof head + head.length);
+  std::memcpy(out, &head, sizeof head);
+  std::memcpy(out + sizeof head, state_at(head.offset), head.length);
+  head.crc = Debt{head, whole}.checksum();
+  std::memcpy(out, &head.crc, sizeof head.crc);
+  return out + whole.size();
 }
 
 Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatches& gradients) {
@@ -177,30 +202,33 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
   const std::size_t count = gradients.patches.size() / (sizeof(PatchHead) + terms.input_bytes());
   BlockHead head = gradients.head;
   head.bytes = static_cast<std::uint16_t>(count * (sizeof(PatchHead) + length));
-  // A row is read back as soon as it is copied, which would wait for memory that is not cached.
-  for (std::size_t at = 0; at < sizeof head + head.bytes; at += kCacheLine) {
-    expect_write(patches_.data() +
-                 std::min(patches_.size() + kClaimedAheadBytes + at, patches_.capacity()));
-  }
-  append_head(patches_, head);
-  debts_.clear();
+  const std::span<std::byte> made = patches_.subspan(patch_bytes_, sizeof head + head.bytes);
+  patch_bytes_ += made.size();
+  std::memcpy(made.data(), &head, sizeof head);
+  std::byte* out = made.data() + sizeof head;
+  const std::size_t debt_bytes =
+      stepping.state != 0 ? count * (sizeof(DebtHead) + terms.state_bytes()) : 0;
+  if (debts_.size() < debt_bytes) debts_.resize(debt_bytes);
+  std::byte* debt = debts_.data();
   auto offset = offsets_.begin();
   gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
-    append_head(patches_, patch);
-    const Bytes old = rows.subspan(patch.offset, length);
-    std::byte* row = &*patches_.insert(patches_.end(), old.begin(), old.end());
-    step_row(terms, gradient.data(), row, stepping.state != 0 ? state_at(*offset) : nullptr);
-    const PatchHead made{patch.offset, static_cast<std::uint16_t>(length),
-                         patch_checksum(key, PatchOp::kSet, patch.offset, {row, length})};
-    std::memcpy(row - sizeof made, &made, sizeof made);
+    std::memcpy(row_.data(), &rows[patch.offset], length);
+    step_row(terms, gradient.data(), row_.data(),
+             stepping.state != 0 ? state_at(*offset) : nullptr);
+    const PatchHead set{patch.offset, static_cast<std::uint16_t>(length),
+                        patch_checksum(key, PatchOp::kSet, patch.offset, {row_.data(), length})};
+    std::memcpy(out, &set, sizeof set);
+    std::memcpy(out + sizeof set, row_.data(), length);
+    out += sizeof set + length;
     if (stepping.state == 0) return;
-    owe({.block = key.block,
-         .sequence = block.sequence + 1,
-         .state = stepping.state,
-         .length = static_cast<std::uint32_t>(terms.state_bytes()),
-         .offset = *offset++});
+    debt = owe({.block = key.block,
+                .sequence = block.sequence + 1,
+                .state = stepping.state,
+                .length = static_cast<std::uint32_t>(terms.state_bytes()),
+                .offset = *offset++},
+               debt);
   });
-  return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_};
+  return {std::nullopt, {head, made.last(head.bytes)}, Bytes(debts_).first(debt_bytes)};
 }
 
 }  // namespace ff

@@ -24,14 +24,31 @@ class Stepper {
 
   // Whether the block has so many debts that a step should wait until it is settled.
   [[nodiscard]] bool owes_much(BlockKey key) const;
-  // Starts loading what these blocks' steps will need. They have not been checked yet.
-  void expect(const Write& write, Bytes gradients);
-  // The gradients are intact.
+  // Starts loading what these blocks' steps will need. They have not been checked yet. The patches
+  // of their outcomes overwrite them from the front, since none is longer than its gradient.
+  void begin(const Write& write, std::span<std::byte> gradients);
+  // For those blocks, in their order. The gradients are intact.
   Outcome step(const Write& write, Block& block, const BlockPatches& gradients);
-  // The patches of all outcomes since the last call.
-  std::vector<std::byte> take_patches() { return std::exchange(patches_, {}); }
+  // Of all outcomes since `begin`.
+  [[nodiscard]] std::size_t patch_bytes() const { return patch_bytes_; }
 
  private:
+  // Where a row's state begins.
+  struct Place {
+    Block* block = nullptr;
+    std::uint32_t number = 0;
+    ShardId shard = 0;
+    std::uint16_t sector_start = 0;
+  };
+  // The last block of the state that was read since `begin`. Nothing can have changed it.
+  struct Checked {
+    Block* block = nullptr;
+    std::uint32_t number = 0;
+    ShardId shard = 0;
+    SectorSums::Sectors sectors = 0;
+  };
+
+  void expect_states(const Write& write, Bytes gradients);
   // Why these sectors can't be built on. What is made from damaged bytes would pass for sound.
   std::optional<Reason> objection_to(ShardId shard, BlockKey key, Block& block,
                                      SectorSums::Sectors sectors);
@@ -40,12 +57,17 @@ class Stepper {
   std::optional<Reason> read_owed(RegionId state, BlockKey key);
   // False if the block still owes too much to take a step.
   bool trim_debts(BlockKey key, const Block& block);
-  void owe(DebtHead head);
+  // Returns the place for the next debt.
+  std::byte* owe(DebtHead head, std::byte* out);
   std::byte* state_at(std::int64_t offset) { return states_.data() + (offset - states_begin_); }
 
   Replica& replica_;
   Mender& mender_;
-  std::vector<std::byte> patches_;
+  std::span<std::byte> patches_;
+  std::size_t patch_bytes_ = 0;
+  std::vector<Place> places_;
+  Checked checked_;
+  alignas(kCacheLine) std::array<std::byte, kBlockBytes> row_{};
   // These are of one block.
   std::vector<std::byte> debts_;
   std::vector<std::byte> states_;  // Of all its rows. Only those with a gradient are filled in.

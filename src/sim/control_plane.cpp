@@ -106,8 +106,12 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
 ControlPlane::ControlPlane(World& world, std::size_t controllers, const ControllerOptions& options,
                            Nanos store_delay_ns)
     : world_(world) {
-  for (ControllerOptions own = options; own.rank < controllers; ++own.rank) {
-    Host& host = world.add_host({.address = fmt::format("controller-{}", own.rank)});
+  ControllerOptions own = options;
+  for (std::size_t rank = 0; rank < controllers; ++rank) {
+    own.controllers.push_back(fmt::format("controller-{}", rank));
+  }
+  for (; own.rank < controllers; ++own.rank) {
+    Host& host = world.add_host({.address = own.controllers[own.rank]});
     daemons_.push_back(std::make_unique<Daemon>(*this, host, own, store_delay_ns));
     start(own.rank);
   }

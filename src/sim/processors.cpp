@@ -34,6 +34,7 @@ void Processors::receive(Lane lane, const Message& message, std::size_t bytes, b
                          Nanos now) {
   Nanos cost_ns = (needs_call ? costs_.receive_ns : 0) + costs_.message_ns +
                   cost_of_bytes(bytes, costs_.received_block_ns);
+  if (lane == Lane::kBulk) cost_ns += cost_of_bytes(bytes, costs_.landed_block_ns);
   if (const auto* read = std::get_if<Gather>(&message)) {
     cost_ns += static_cast<Nanos>(pieces_in(read->pieces).size()) * costs_.piece_ns;
   }

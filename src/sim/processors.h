@@ -18,9 +18,10 @@ struct DaemonCosts {
   // For each 4 KB on the wire.
   Nanos sent_block_ns = 0;
   Nanos received_block_ns = 0;
-  Nanos piece_ns = 0;      // Each that is asked of a server.
-  Nanos map_shard_ns = 0;  // Taking a new map, which holds up every thread.
-  Nanos access_ns = 0;     // Showing one access to a predictor.
+  Nanos landed_block_ns = 0;  // Besides, on the bulk lane: asking for a prefetch, and caching it.
+  Nanos piece_ns = 0;         // Each that is asked of a server.
+  Nanos map_shard_ns = 0;     // Taking a new map, which holds up every thread.
+  Nanos access_ns = 0;        // Showing one access to a predictor.
 };
 
 // Each lane's threads take its work in turn. The daemon's lock is left out: demand gets it first,

@@ -110,6 +110,8 @@ Nanos World::draw_delay(Random& random, Nanos departure, LinkId link) const {
 }
 
 void World::post(Packet&& packet) {
+  // An idle controller that a node calls directly sends by its own clock, which is behind.
+  packet.arrival = std::max(packet.arrival, reached_);
   if (crew_next_due == nullptr) return hosts_[packet.to]->accept(std::move(packet));
   *crew_next_due = std::min(*crew_next_due, packet.arrival);
   Mailbox& mailbox = mailboxes_[packet.to];
@@ -142,7 +144,8 @@ void World::run_alone(Nanos end) {
     Nanos start = end;
     for (const auto& host : hosts_) start = std::min(start, host->next_due());
     if (start == end) return;
-    for (const auto& host : hosts_) host->run(std::min(end, start + options_.delay_ns));
+    reached_ = std::min(end, start + options_.delay_ns);
+    for (const auto& host : hosts_) host->run(reached_);
   }
 }
 

@@ -57,6 +57,7 @@ class World {
   std::deque<Mailbox> mailboxes_;
   absl::flat_hash_map<std::string, HostId> addresses_;
   Nanos now_ = 0;
+  Nanos reached_ = 0;  // With one thread, how far any host may have run.
 };
 
 }  // namespace ff::sim

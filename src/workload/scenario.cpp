@@ -9,6 +9,7 @@
 
 #include "base/parallel.h"
 #include "base/toml_table.h"
+#include "protocol/cluster_map.h"
 #include "workload/text_file.h"
 
 namespace ff {
@@ -140,8 +141,8 @@ class ScenarioReader {
   Scenario read(const toml::table& document) {
     const TomlTable root(document, "the scenario",
                          {"cluster", "region", "job", "flooder", "fault"});
-    read_cluster(root.table(
-        "cluster", {"servers", "nodes", "link_gbps", "delay_us", "jitter_us", "slowdown"}));
+    read_cluster(root.table("cluster", {"servers", "nodes", "racks", "link_gbps", "delay_us",
+                                        "jitter_us", "slowdown"}));
     for (const TomlTable& region : root.tables(
              "region", {"name", "blocks", "sealed", "server", "row_bytes", "min_servers"})) {
       read_region(region);
@@ -165,12 +166,13 @@ class ScenarioReader {
       read_flooder(flooder);
     }
     for (const TomlTable& fault :
-         root.tables("fault", {"kind", "server", "at_ms", "duration_ms"})) {
+         root.tables("fault", {"kind", "server", "rack", "at_ms", "duration_ms"})) {
       read_fault(fault);
     }
     make_traces();
     make_batches();
     size_caches();
+    choose_owners();
     return std::move(scenario_);
   }
 
@@ -178,6 +180,8 @@ class ScenarioReader {
   void read_cluster(const TomlTable& table) {
     ClusterSpec& cluster = scenario_.cluster;
     cluster.servers = read_count(table, "servers", kMaxServers, cluster.servers, overrides_.size);
+    cluster.racks =
+        std::min(table.number<std::size_t>("racks", 1, kMaxServers, 0), cluster.servers);
     written_nodes_ = read_count(table, "nodes", kMaxNodes, cluster.nodes, 1);
     cluster.nodes = read_count(table, "nodes", kMaxNodes, cluster.nodes, overrides_.size);
     cluster.slowdown = table.number("slowdown", 1.0, 1e4, 1);
@@ -264,11 +268,26 @@ class ScenarioReader {
   void read_fault(const TomlTable& table) {
     const std::string kind = table.text("kind");
     if (kind != "kill" && kind != "pause") table.reject("kind", "kind must be kill or pause");
-    scenario_.faults.push_back(
-        {.kind = kind == "kill" ? FaultSpec::Kind::kKill : FaultSpec::Kind::kPause,
-         .server = read_index(table, "server", scenario_.cluster.servers),
-         .at_ns = std::llround(static_cast<double>(read_ms(table, "at_ms")) * overrides_.length),
-         .duration_ns = table.has("duration_ms") ? read_ms(table, "duration_ms") : kNever});
+    for (const ServerId server : read_victims(table)) {
+      scenario_.faults.push_back(
+          {.kind = kind == "kill" ? FaultSpec::Kind::kKill : FaultSpec::Kind::kPause,
+           .server = server,
+           .at_ns = std::llround(static_cast<double>(read_ms(table, "at_ms")) * overrides_.length),
+           .duration_ns = table.has("duration_ms") ? read_ms(table, "duration_ms") : kNever});
+    }
+  }
+
+  [[nodiscard]] std::vector<ServerId> read_victims(const TomlTable& table) const {
+    const ClusterSpec& cluster = scenario_.cluster;
+    if (!table.has("rack")) return {read_index(table, "server", cluster.servers)};
+    refuse_keys(table, {"server"}, "rack");
+    if (cluster.racks == 0) table.reject("rack", "the [cluster] has no racks");
+    std::vector<ServerId> servers;
+    for (std::size_t id = read_index(table, "rack", cluster.racks); id < cluster.servers;
+         id += cluster.racks) {
+      servers.push_back(static_cast<ServerId>(id));
+    }
+    return servers;
   }
 
   // A table with a count stands for that many jobs, on consecutive nodes.
@@ -477,6 +496,20 @@ class ScenarioReader {
     for (Step& step : *source.trace) step.region = indexes[step.region];
     if (source.incast)
       add_incast(*source.trace, *source.incast, scenario_.regions[*source.incast].blocks);
+  }
+
+  // A tenant's regions lie together in one group of servers, so there is an owner for each group.
+  // Each set of data goes to the one that has the least, as a new tenant's would.
+  void choose_owners() {
+    std::vector<std::uint64_t> blocks((scenario_.cluster.servers - 1) / ClusterMap::kGroupSize + 1);
+    std::map<std::string, std::uint32_t> owners;
+    for (RegionSpec& region : scenario_.regions) {
+      if (region.server != kNoServer) continue;
+      const std::string data = region.name.substr(0, region.name.find('.'));
+      const auto emptiest = std::ranges::min_element(blocks) - blocks.begin();
+      region.owner = owners.try_emplace(data, emptiest).first->second;
+      blocks[region.owner] += region.blocks;
+    }
   }
 
   void size_caches() {

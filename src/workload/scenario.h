@@ -1,4 +1,4 @@
-// A cluster, its data and its jobs, as docs/benchmarks.md describes them.
+// A cluster, its data and its jobs, as scenarios/README.md describes them.
 #pragma once
 
 #include <filesystem>
@@ -21,6 +21,7 @@ struct ClusterSpec {
   // Runs everything this many times slower: links, delays, timeouts, think times and start times.
   // load_scenario has already applied it to all that a Scenario holds.
   double slowdown = 1;
+  std::size_t racks = 0;  // The servers take them in turn. 0: they name none.
 };
 
 struct TenantSpec {

@@ -49,6 +49,7 @@ struct RegionSpec {
   ServerId server = kNoServer;  // Holds every block's primary copy.
   std::size_t row_bytes = 0;    // Of a table, whose rows lie back to back. 0: it is read by blocks.
   std::uint32_t min_servers = 0;  // That it is spread over.
+  std::uint32_t owner = 0;        // Which of the tenants that load the data. 0 is the default one.
 
   // What is read, written and checked as one: its rows, or its blocks.
   [[nodiscard]] std::uint64_t units() const {

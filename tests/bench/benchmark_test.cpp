@@ -5,8 +5,10 @@
 
 #include <csignal>
 #include <fstream>
+#include <nlohmann/json.hpp>
 
 #include "bench/loader.h"
+#include "runtime/control/operator_client.h"
 #include "workload/content.h"
 #include "workload/input_files.h"
 
@@ -76,6 +78,19 @@ TEST_F(Bench, RecordsEveryOperationWhenJobsShareAThread) {
   expect_complete(Benchmark(scenario, {.threads = 1}).run(find_policy("auto"), path("")));
   std::ifstream record(path("operations.csv"));
   EXPECT_EQ(std::count(std::istreambuf_iterator<char>(record), {}, '\n'), 1 + 2 * 1200);
+}
+
+TEST_F(Bench, SetsOfDataAreSpreadOverTheGroups) {
+  const Scenario scenario = load_scenario(write("s.toml", R"(
+    cluster = {servers = 16, nodes = 1, slowdown = 10}
+    job = [{name = "j", generator = "noise", count = 2, node = 0, blocks = 256, accesses = 20, local = 0.25}])"));
+  Benchmark benchmark(scenario, {});
+  const Results results = benchmark.run(find_policy("off"));
+  EXPECT_EQ(results.total(&JobResult::reads), 40);
+  EXPECT_EQ(results.total(&JobResult::wrong_reads) + results.total(&JobResult::errors), 0);
+  const Json regions = OperatorClient(benchmark.cluster().config()).regions();
+  for (const Json& server : regions.at(0).at("servers"))
+    EXPECT_THAT(regions.at(1).at("servers"), testing::Not(testing::Contains(server)));
 }
 
 TEST_F(Bench, CutsJobsShortOnRequest) {
@@ -196,10 +211,10 @@ TEST_F(Bench, TheAuditCatchesAWriteThatNoServerHas) {
   Benchmark benchmark(scenario, {});
   ReadChecker checker(scenario.regions, 1);
   const std::vector<BlockKey> keys{{2, 3}, {2, 4}};
-  EXPECT_EQ(audit_blocks(benchmark.cluster(), keys, checker, 10'000), 0);
+  EXPECT_EQ(audit_blocks(benchmark.cluster(), scenario.regions, keys, checker, 10'000), 0);
   std::array<std::byte, kBlockBytes> block{};
   checker.acknowledge_write(keys[0], checker.begin_write(keys[0], block));
-  EXPECT_EQ(audit_blocks(benchmark.cluster(), keys, checker, 10'000), 1);
+  EXPECT_EQ(audit_blocks(benchmark.cluster(), scenario.regions, keys, checker, 10'000), 1);
 }
 
 }  // namespace

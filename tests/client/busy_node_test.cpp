@@ -4,9 +4,9 @@
 #include <csignal>
 #include <thread>
 
+#include "base/wait_until.h"
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

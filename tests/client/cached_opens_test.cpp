@@ -3,9 +3,9 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
@@ -21,14 +21,14 @@ bool has_sweeper() try {
 
 class CachedOpensTest : public ClusterTest {
  protected:
-  void seal(std::uint64_t value) const {
-    const auto region = writer.create("file", {kBlockBytes, FF_REGION_SEALED, 1});
+  void seal(std::uint64_t value, const std::string& name = "file") const {
+    const auto region = writer.create(name, {kBlockBytes, FF_REGION_SEALED, 1});
     load(region, value);
     region.seal();
   }
-  [[nodiscard]] fairfetch::Region open() const {
+  [[nodiscard]] fairfetch::Region open(const std::string& name = "file") const {
     ff_region* region = nullptr;
-    fairfetch::check(ff_open_cached(reader.get(), "file", &region));
+    fairfetch::check(ff_open_cached(reader.get(), name.c_str(), &region));
     return {nullptr, region};
   }
   // A node that has just started has no lease on names yet.
@@ -61,6 +61,24 @@ TEST_F(CachedOpensTest, NoThreadGetsAVersionWhoseReplacementHasReturned) {
   threads = {};
   ASSERT_EQ(ff_rename(writer.get(), "file", "other", 0), FF_OK);
   EXPECT_THAT([&] { return open(); }, Fails(FF_NOT_FOUND, "no region"));
+}
+
+TEST_F(CachedOpensTest, NamesThatWereOpenedAheadFollowChangesToo) {
+  constexpr int kFiles = 24;
+  const auto name = [](int number) { return fmt::format("/set/{:02}/part", number); };
+  seal(1);
+  ASSERT_TRUE(becomes_cached());
+  for (int number = 0; number < kFiles; ++number) seal(number, name(number));
+  for (int number = 0; number < 20; ++number) EXPECT_EQ(read(open(name(number)), 0), number);
+
+  seal(100, name(20));
+  seal(101, name(21));
+  ASSERT_EQ(ff_unlink(writer.get(), name(22).c_str()), FF_OK);
+  EXPECT_EQ(read(open(name(20)), 0), 100);
+  EXPECT_THAT([&] { return open(name(22)); }, Fails(FF_NOT_FOUND, "no region"));
+  EXPECT_EQ(read(open(name(23)), 0), 23);
+  // It lets go of a replaced version that nobody has asked for.
+  EXPECT_TRUE(wait_until(50 * kSecond, [&] { return cluster.status()["regions"] == kFiles; }));
 }
 
 TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {

@@ -9,7 +9,7 @@
 #include "client/c_api.h"
 #include "fails.h"
 #include "fairfetch/fairfetch.hpp"
-#include "runtime/local/local_cluster.h"
+#include "local/local_cluster.h"
 
 namespace ff {
 

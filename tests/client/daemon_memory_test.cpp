@@ -7,9 +7,9 @@
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/http/http_client.h"
 
 namespace ff {

@@ -2,9 +2,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

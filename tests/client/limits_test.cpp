@@ -4,10 +4,10 @@
 #include <future>
 #include <latch>
 
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "runtime/agent/memory_charge.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

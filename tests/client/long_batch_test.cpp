@@ -2,9 +2,9 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/wait_until.h"
 #include "cluster_fixture.h"
 #include "protocol/job_rings.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -1,8 +1,8 @@
 // A node whose jobs are parked, or have much to reclaim.
 #include <nlohmann/json.hpp>
 
+#include "base/wait_until.h"
 #include "cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

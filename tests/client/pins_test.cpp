@@ -1,7 +1,7 @@
 #include "base/random.h"
+#include "base/wait_until.h"
 #include "child.h"
 #include "cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
@@ -141,6 +141,21 @@ TEST_F(PinsTest, ARegionThatWasDeletedWhileTheAgentWasAwayIsNotFound) {
   cluster.start(Role::kAgent, 0);
   cluster.wait_ready(Role::kAgent, 0);
   EXPECT_THAT([&] { table.pin(); }, Fails(FF_NOT_FOUND, "'table' was deleted"));
+}
+
+TEST_F(PinsTest, APinThatFailsChangesNothing) {
+  const auto stored = store("table");
+  const auto earlier = job.open("table");
+  earlier.pin();
+  const auto later = job.open("table");
+  write(stored, 0, 77);  // So a pin must fetch that block.
+  for (const std::size_t server : {0, 1, 2}) cluster.kill(Role::kServer, server);
+  cluster.revive();
+  EXPECT_THAT([&] { later.pin(); }, Fails(FF_DATA_LOST, "lost"));
+  EXPECT_THAT([&] { earlier.pin(); }, Fails(FF_DATA_LOST, "lost"));
+  EXPECT_TRUE(is_pinned(earlier));
+  earlier.unpin();
+  EXPECT_FALSE(is_pinned(later));
 }
 
 TEST_F(PinsTest, WhatAPinnedRegionGrowsByCanBeReadAndPinned) {

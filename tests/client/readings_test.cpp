@@ -3,10 +3,10 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "fairfetch/rows.hpp"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -5,10 +5,10 @@
 #include <thread>
 
 #include "base/files.h"
+#include "base/wait_until.h"
 #include "client/absences.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

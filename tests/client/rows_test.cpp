@@ -1,8 +1,8 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/wait_until.h"
 #include "cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

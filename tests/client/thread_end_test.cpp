@@ -3,9 +3,9 @@
 #include <latch>
 #include <thread>
 
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -3,11 +3,11 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/stand_in_courier.h"
 #include "protocol/agent_pulse.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

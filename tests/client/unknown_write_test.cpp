@@ -2,8 +2,8 @@
 #include <csignal>
 
 #include "base/clock.h"
+#include "base/wait_until.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

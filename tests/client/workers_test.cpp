@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "base/random.h"
+#include "base/wait_until.h"
 #include "client/c_api.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

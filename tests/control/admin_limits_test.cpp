@@ -11,10 +11,10 @@
 #include <thread>
 
 #include "fails.h"
+#include "local/ports.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/http/http_server.h"
-#include "runtime/local/ports.h"
 #include "runtime/net/socket.h"
 
 namespace ff {

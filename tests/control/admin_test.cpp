@@ -1,14 +1,16 @@
 // Admin calls, also when someone without the secret has bound a stopped daemon's port.
+#include <httplib.h>
+
 #include <nlohmann/json.hpp>
 
 #include "fails.h"
+#include "local/local_config.h"
 #include "runtime/address.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/crypto.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/http/admin_server.h"
-#include "runtime/http/http.h"
-#include "runtime/local/local_config.h"
+#include "runtime/http/message.h"
 
 namespace ff {
 namespace {

@@ -6,6 +6,7 @@
 #include "base/pack.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
+#include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/node_holds.h"
 #include "runtime/control/operator_client.h"
@@ -46,8 +47,8 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(RegionAnswers, reopen, (TenantId, const JobRef&, const std::vector<FullRegionId>&),
               (override));
   MOCK_METHOD(ListPage, list, (TenantId, const ListQuery&), (override));
-  MOCK_METHOD(RegionAnswers, publish, (const JobRef&, const std::vector<RegionId>&, Epoch, Nanos),
-              (override));
+  MOCK_METHOD(RegionAnswers, publish,
+              (const JobRef&, const std::vector<RegionId>&, Epoch, bool, Nanos), (override));
   MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, bool, Nanos),
               (override));
   MOCK_METHOD(void, rename, (TenantId, const std::string&, const std::string&, bool, Nanos),
@@ -333,6 +334,23 @@ TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
+TEST_F(ClaimsTest, ANewControllerFreesVersionsThatAPausedNodeNeverOpened) {
+  up();
+  const fairfetch::Job job = attach();
+  publish(job, 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  EXPECT_EQ(read(reader, 0), 100);
+  fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  restart_controller();
+  for (const std::uint64_t base : {200, 300}) publish(job, base);
+  const auto has_first_and_last = [&] { return regions() == 2; };
+  expect_known_issue([&] { EXPECT_TRUE(wait_until(kSecond, has_first_and_last)); });
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_TRUE(wait_until(kPatience, has_first_and_last));
+  EXPECT_EQ(read(reader, 5), 105);
+}
+
 TEST_F(ClaimsTest, AVanishedNodesVersionGoesThoughEveryServerIsNewerThanTheController) {
   LocalOptions lone = options(directory);
   lone.servers = 1;
@@ -389,6 +407,19 @@ TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   EXPECT_EQ(read(*reader, 5), 105);
   reader.reset();
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  cluster->kill(Role::kAgent, 1);
+  ASSERT_TRUE(fs::remove(directory / "agent-1.holds"));
+  restart(Role::kAgent, 1);
+  publish(attach(), 200);
+  // The reader stays away for as long as it takes to free its version, if that happens.
+  std::ignore = wait_until(kPatience, [&] { return regions() == 1; });
+  expect_known_issue([&] { EXPECT_NO_THROW(EXPECT_EQ(read(reader, 5), 105)); });
 }
 
 TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {

@@ -1,9 +1,9 @@
 // An agent that has many regions to delete still does its other duties.
 #include "base/files.h"
 #include "control/control_fixture.h"
+#include "local/ports.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/http/admin_server.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/scratch_directory.h"
-#include "runtime/local/local_cluster.h"
+#include "local/local_cluster.h"
 
 namespace ff {
 namespace {

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/scratch_directory.h"
+#include "base/wait_until.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 

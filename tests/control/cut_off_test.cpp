@@ -3,11 +3,11 @@
 
 #include "control/deployment_fixture.h"
 #include "controller/enforcement.h"
+#include "local/ports.h"
 #include "protocol/permit.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/control/operator_client.h"
-#include "runtime/local/ports.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {

@@ -3,20 +3,16 @@
 
 #include <nlohmann/json.hpp>
 
-#include "known_issue.h"
 #include "runtime/control/cluster_status.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
 namespace {
 
-// Without the ages, which change by themselves.
 nlohmann::json status_of(const Cluster& cluster) {
   Ledger::State state;
   state.map = cluster.control.map();
-  std::vector reports{cluster.control.report(0), cluster.control.report(1)};
-  for (ServerReport& report : reports) report.scrub_age_ns.reset();
-  return describe_cluster(state, reports, false);
+  return describe_cluster(state, {cluster.control.report(0), cluster.control.report(1)}, false);
 }
 
 TEST(DamageStatus, ShowsABlockWhoseTwoCopiesAreDamaged) {
@@ -24,14 +20,18 @@ TEST(DamageStatus, ShowsABlockWhoseTwoCopiesAreDamaged) {
   const BlockKey key{cluster.open_region(1), 0};
   ASSERT_EQ(cluster.write(key, 7), FF_OK);
   cluster.wait(3 * kSecond);
-  const nlohmann::json sound = status_of(cluster);
+  EXPECT_EQ(status_of(cluster)["corrupt_shards"], 0);
 
   for (ServerHost& server : cluster.servers) flip_a_bit(server, 0, key, 0);
   cluster.wait(5 * kSecond);
   ScriptedJob reader(cluster, 1, {.id = key.region, .size_bytes = kBlockBytes, .writable = true});
   ASSERT_EQ(reader.read(key.block).status, FF_CORRUPT);
   cluster.wait(3 * kSecond);
-  expect_known_issue([&] { EXPECT_NE(status_of(cluster), sound); });
+  EXPECT_EQ(status_of(cluster)["corrupt_shards"], 1);
+
+  ASSERT_EQ(cluster.write(key, 8), FF_OK);
+  cluster.wait(kSecond);
+  EXPECT_EQ(status_of(cluster)["corrupt_shards"], 0);
 }
 
 }  // namespace

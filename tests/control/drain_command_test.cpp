@@ -5,8 +5,8 @@
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
+#include "local/local_config.h"
 #include "runtime/http/admin_server.h"
-#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

@@ -2,10 +2,10 @@
 #include <nlohmann/json.hpp>
 
 #include "fails.h"
+#include "local/ports.h"
 #include "runtime/address.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/http/http_server.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

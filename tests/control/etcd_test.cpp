@@ -8,9 +8,9 @@
 #include "base/parallel.h"
 #include "control/deployment_fixture.h"
 #include "runtime/catalog_client.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {

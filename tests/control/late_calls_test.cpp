@@ -1,4 +1,5 @@
 // Calls that are held up until their callers have gone on.
+#include <httplib.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -8,15 +9,15 @@
 #include "base/local_socket.h"
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
+#include "local/local_config.h"
 #include "protocol/job_control.h"
 #include "runtime/address.h"
 #include "runtime/catalog_client.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/crypto.h"
 #include "runtime/http/admin_server.h"
-#include "runtime/http/http.h"
-#include "runtime/local/local_config.h"
+#include "runtime/http/message.h"
 
 namespace ff {
 namespace {
@@ -54,7 +55,8 @@ class LateCallTest : public DeploymentTest {
     const std::string& address = cluster->config().controllers[0].admin;
     const std::string& secret = cluster->config().secret;
     httplib::Client client("127.0.0.1", Address::parse(address).port);
-    configure(client, kPatience);
+    std::signal(SIGPIPE, SIG_IGN);  // The library sends without MSG_NOSIGNAL.
+    client.set_read_timeout(std::chrono::nanoseconds(kPatience));
     const std::string proof = client.Get("/challenge", {{kNonceHeader, "1"}})->body;
     const std::string nonce =
         decrypt(secret, proof_context("1"), proof).value_or("").substr(address.size() + 1) + "-1+1";
@@ -178,11 +180,29 @@ TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
   const RegionId id =
       earlier->create(1, job, {{"table", 1, RegionKind::kSealed}}, kNever).at(0).region.id;
   make_catalog_client(cluster->config())->register_agent(9, 0, {});
-  EXPECT_THAT([&] { earlier->publish(job, {id}, 0, clock_now() + kSecond); },
+  EXPECT_THAT([&] { earlier->publish(job, {id}, 0, false, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
   EXPECT_THAT([&] { earlier->remove(1, {"data"}, false, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
   EXPECT_THAT([&] { return attach().open("table"); }, Fails(FF_NOT_FOUND, "no region"));
+  expect_stored("data", 100);
+}
+
+TEST_F(LateCallTest, ANameThatHasBeenTakenMeanwhileStopsAllThatArePublishedAsOne) {
+  up();
+  const auto agent = make_catalog_client(cluster->config());
+  const JobRef job{9, agent->register_agent(9, 0, {}).incarnation, 1};
+  std::vector<RegionId> ids;
+  for (const char* name : {"before", "data", "after"}) {
+    ids.push_back(agent->create(1, job, {{name, 1, RegionKind::kSealed}}, kNever).at(0).region.id);
+  }
+  store("data", 100);
+  for (const RegionAnswer& answer : agent->publish(job, ids, 0, /*are_one=*/true, kNever)) {
+    EXPECT_EQ(answer.status, FF_EXISTS);
+  }
+  for (const char* name : {"before", "after"}) {
+    EXPECT_THAT([&] { return attach().open(name); }, Fails(FF_NOT_FOUND, "no region"));
+  }
   expect_stored("data", 100);
 }
 

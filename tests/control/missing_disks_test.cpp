@@ -85,6 +85,35 @@ TEST_F(MissingDisks, DisksThatAreMountedLateUndoNoWrite) {
   }
 }
 
+// A server deletes the files of shards that have gone to others, and a save leaves their blocks
+// out.
+TEST_F(MissingDisks, ASaveEndsTheLossThoughItsSealedFilesAreOnlyOnOtherServers) {
+  shape.servers = 4;
+  cluster.emplace(shape);
+  store("a", 100);
+  std::ignore = attach().create("blank", {.size_bytes = kBlocks * kBlockBytes});
+  {
+    constexpr std::size_t kExtents = 2048;  // So that every shard has one.
+    const fairfetch::Region sealed = attach().create(
+        "sealed", {.size_bytes = kExtents * kExtentBlocks * kBlockBytes, .kind = FF_REGION_SEALED});
+    std::vector<std::uint64_t> blocks = first_blocks(kExtents);
+    for (std::uint64_t& block : blocks) block *= kExtentBlocks;
+    const std::vector<Stamped> data(kExtents, Stamped(1));
+    sealed.write(blocks, std::as_bytes(std::span(data)));
+    sealed.seal();
+    sealed.sync();
+  }
+  cluster->down();
+  disks = unmount();
+  for (const char* name : {"server-0.sealed", "server-1.sealed"}) fs::remove_all(directory / name);
+  cluster.emplace(shape);
+  ASSERT_GT(cluster->status()["lost_shards"], 0);
+  mount(disks);
+  ASSERT_TRUE(nothing_is_lost());
+  expect_stored("a", 100);
+  expect_blank();
+}
+
 TEST_F(MissingDisks, ABlockWhoseNewerValueIsMissingTooStaysLostUntilThatIsBack) {
   start_without_disks(2);
   write(attach().open("a"), 7, 9999);

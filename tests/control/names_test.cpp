@@ -1,6 +1,7 @@
 // Paths, listings, renaming, growth and calls on many regions, through the library on two nodes.
 #include <csignal>
 
+#include "base/gzip.h"
 #include "control/control_fixture.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
@@ -154,6 +155,25 @@ TEST_F(NamesTest, ASealedRegionGrowsOnlyWhileItIsLoaded) {
   region.seal();
   EXPECT_THAT([&] { region.grow(4 * kBlockBytes); }, Fails(FF_READ_ONLY, "sealed"));
   EXPECT_EQ(read(attach(1).open("file"), 2), 12);
+}
+
+TEST_F(NamesTest, APageOfRecordsIsCompressedAndANewControllerReadsIt) {
+  const fairfetch::Job job = attach();
+  std::vector<std::string> names;
+  while (names.size() < 8) {
+    const std::string name = fmt::format("{:0200}", names.size());
+    std::ignore = job.create(names.emplace_back(name), {1});
+  }
+  ClusterConfig patient = cluster->config();
+  patient.timing = patient.timing.slowed(20);
+  std::string page = EtcdClient(patient).read({{"regions/0"}}).at("regions/0");
+  EXPECT_LT(2 * page.size(), gunzip_if_zipped(page).size());
+  page[page.size() - 8] ^= 1;  // Its checksum.
+  EXPECT_EQ(gunzip_if_zipped(page), page);
+
+  cluster->kill(Role::kController, 0);
+  restart(Role::kController, 0);
+  EXPECT_EQ(list(attach(1), "", false), names);
 }
 
 TEST_F(NamesTest, EachOfManyRegionsHasItsOwnOutcome) {

@@ -3,9 +3,9 @@
 
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
+#include "local/ports.h"
 #include "runtime/agent/term_record.h"
 #include "runtime/control/forget_call.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

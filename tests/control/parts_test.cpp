@@ -3,10 +3,10 @@
 #include "base/scratch_directory.h"
 #include "base/size.h"
 #include "fails.h"
+#include "local/local_config.h"
 #include "runtime/control/activity.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 #include "runtime/http/metrics.h"
-#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

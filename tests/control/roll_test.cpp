@@ -1,4 +1,4 @@
-#include "runtime/agent/roll.h"
+#include "runtime/directory/roll.h"
 
 #include <gtest/gtest.h>
 

@@ -6,9 +6,9 @@
 #include "base/files.h"
 #include "base/scratch_directory.h"
 #include "controller/maps.h"
+#include "local/ports.h"
 #include "runtime/control/cluster_status.h"
 #include "runtime/http/admin_server.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

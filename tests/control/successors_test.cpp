@@ -2,9 +2,9 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
-#include "runtime/control/crypto.h"
+#include "local/ports.h"
 #include "runtime/control/forget_call.h"
-#include "runtime/local/ports.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {

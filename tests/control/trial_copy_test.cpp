@@ -3,10 +3,10 @@
 #include <ranges>
 
 #include "control/deployment_fixture.h"
+#include "local/ports.h"
 #include "runtime/control/adoption.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/provenance.h"
-#include "runtime/local/ports.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {

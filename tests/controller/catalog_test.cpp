@@ -4,9 +4,11 @@
 
 #include "base/pack.h"
 #include "base/table.h"
+#include "controller/catalog_keys.h"
 #include "controller/maps.h"
 #include "controller/names.h"
 #include "fails.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -348,6 +350,15 @@ TEST_F(CatalogTest, VersionsThatWereStoredWithNoLineageStayTogether) {
   catalog.remove(catalog.resolve_own(kAnn, "r"), edit);
   commit();
   EXPECT_TRUE(catalog.regions().empty());
+}
+
+TEST_F(CatalogTest, ATenantsDeletedRegionsLeaveIdsForOthers) {
+  // The next tenant and the next region, as if Ann had made and deleted four billion regions.
+  const std::tuple counters(kBob + 1, std::numeric_limits<std::uint32_t>::max() - 1);
+  catalog.apply(std::string(kCountersKey), pack(counters));
+  remove(stage({"r", 1, RegionKind::kShared}));
+  ASSERT_TRUE(catalog.regions().empty());
+  expect_known_issue([&] { EXPECT_NO_THROW(stage({"r", 1, RegionKind::kShared}, kBob)); });
 }
 
 TEST_F(CatalogTest, ADeletionGivesNobodyMoreRightsToTheNextRegionOfThatName) {

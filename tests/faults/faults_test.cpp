@@ -42,5 +42,16 @@ TEST(FaultDrill, WhatWasSyncedOutlastsPowerCuts) {
   EXPECT_GE(figure(result, "synced_regions"), 12);
 }
 
+// How much is copied depends on how soon a server is back, so only the simulator judges that.
+TEST(FaultDrill, ServersThatCatchUpGiveNoWrongAnswer) {
+  const CaseResult result = faults_cases()[4].run({.length = 1.0 / 32});
+  SCOPED_TRACE(format_case(result));
+  for (const char* key : {"wrong_reads", "lost_writes", "wrong_resting_blocks"}) {
+    EXPECT_EQ(figure(result, key), 0) << key;
+  }
+  EXPECT_EQ(figure(result, "faults"), 6);
+  EXPECT_GT(figure(result, "writes"), 0);
+}
+
 }  // namespace
 }  // namespace ff

@@ -1,2 +1,2 @@
-fairfetch_tests(local ff_client ff_runtime)
+fairfetch_tests(local ff_client ff_local)
 add_dependencies(local_tests fairfetch)

@@ -9,10 +9,10 @@
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
+#include "base/wait_until.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/local/last_words.h"
-#include "runtime/local/ports.h"
+#include "local/last_words.h"
+#include "local/ports.h"
 #include "runtime/net/socket.h"
 #include "runtime/server/save_state.h"
 

@@ -12,9 +12,9 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "local/local_cluster.h"
 #include "mapping/pager.h"
 #include "protocol/agent_pulse.h"
-#include "runtime/local/local_cluster.h"
 
 namespace {
 

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/wait_until.h"
 #include "net/peer.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/net/knock.h"
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <barrier>
 #include <set>
 #include <thread>
 
@@ -45,6 +46,36 @@ TEST(OwnCore, MovesOnToACoreThatIsNotClaimed) {
     EXPECT_EQ(visited.size(), cores);
     core.want(false);
     EXPECT_EQ(usable_cores(), cores);
+  }).join();
+}
+
+TEST(OwnCore, ASleeperClaimsOnlyASpareCoreAndElseKeepsOffThoseThatAreClaimed) {
+  std::jthread([] {
+    const std::size_t cores = usable_cores();
+    if (cores < 4 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs four cores, and root";
+    const auto pollers = static_cast<std::ptrdiff_t>(cores - cores / 4);
+    std::barrier step(pollers + 1);
+    std::vector<std::jthread> threads(pollers);
+    for (std::jthread& thread : threads) {
+      thread = std::jthread([&] {
+        OwnCore own;
+        step.arrive_and_wait();
+        own.want(true);
+        step.arrive_and_wait();
+        step.arrive_and_wait();
+      });
+    }
+    OwnCore core;
+    core.keep_clear(true, true, kSecond);
+    EXPECT_TRUE(core.is_held());
+    step.arrive_and_wait();
+    step.arrive_and_wait();
+    core.keep_clear(true, true, 2 * kSecond);
+    EXPECT_FALSE(core.is_held());
+    EXPECT_EQ(usable_cores(), cores / 4);
+    core.keep_clear(false, true, 2 * kSecond);
+    EXPECT_EQ(usable_cores(), cores);
+    step.arrive_and_wait();
   }).join();
 }
 

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "local/ports.h"
 #include "runtime/host.h"
-#include "runtime/local/ports.h"
 #include "runtime/net/socket.h"
 
 namespace ff {

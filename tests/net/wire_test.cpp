@@ -46,6 +46,20 @@ TEST(DelayLine, AddsJitterAndKeepsALaneInOrder) {
   EXPECT_GT(*delays.rbegin(), 3 * kMillisecond);
 }
 
+TEST(Wire, CountsThePacketHeadersOfWhatLeavesTheHost) {
+  const auto counted = [](std::uint32_t segment_bytes) {
+    Wire wire({.contended = kSending});
+    Connection peer(1, Lane::kBulk);
+    peer.segment_bytes = segment_bytes;
+    std::string head;
+    encode(Echo{}, head);
+    wire.send(peer, head, 14480 - head.size(), kSecond);
+    return wire.load().offered_bytes;
+  };
+  EXPECT_EQ(counted(0), 14480);
+  EXPECT_EQ(counted(1448), 15380);
+}
+
 TEST(Wire, EchoesAreAnsweredOnTheirLaneAndOnlyAnswersReachAMachine) {
   const std::string address = free_address();
   Peer server(

@@ -81,8 +81,13 @@ np.save("vectors", vectors), np.save("bags", bags), np.save("expected", vectors[
 printf 'op,region,block,think_ns\nr,a,0,0\n' >trace.csv
 examples=prefix/share/doc/fairfetch/examples
 
-# use COMMAND PYTHON starts a cluster with one installation, and runs a job on it.
+cp -r "$source/tools/whole_programs" .
+
+# use COMMAND PYTHON runs a whole program with one installation, and then jobs on a cluster that it
+# leaves running.
 use() {
+  "$2" whole_programs/main.py --programs graph --stores fairfetch-best --scale 0.002 --runs 1 \
+    --servers 2 >/dev/null
   "$1" cluster up --servers 2 --nodes 1 --slowdown 4 >/dev/null
   "$2" -c 'import fairfetch, numpy; fairfetch.Job().store("vectors", numpy.load("vectors.npy"))'
   "$2" $examples/embedding_lookup.py vectors bags.npy pooled.npy
@@ -115,6 +120,7 @@ cc -o column_scan $examples/column_scan.c "${flags[@]}"
 expect "10 rows, sum 55" "$(./column_scan column column 1 10)"
 
 grep -q '^ExecStart=/usr/bin/fairfetch agent ' deb/usr/lib/systemd/system/fairfetch-agent@.service
+test -s deb/usr/share/fairfetch/alerts.yml
 grep -qx 'LimitNICE=-20' deb/usr/lib/systemd/system/fairfetch-agent@.service
 grep -qx 'TimeoutStopSec=infinity' deb/usr/lib/systemd/system/fairfetch-server@.service
 for target in reboot poweroff; do

@@ -3,6 +3,7 @@ function(python_test name file)
   add_test(NAME python.${name} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
     COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${file} ${ARGN})
   set_tests_properties(python.${name} PROPERTIES LABELS python COST 30  # Long, so they start first.
+    PROCESSORS 2
     ENVIRONMENT "FAIRFETCH_PREFIX=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/python")
 endfunction()
 
@@ -44,6 +45,7 @@ if(NOT FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   python_test(lifetimes test_lifetimes.py)
   python_test(store test_store.py)
   python_test(tables test_tables.py)
+  python_test(keyed test_keyed.py)
   python_test(ragged test_ragged.py)
   python_test(staging test_staging.py)
   python_test(copying test_copying.py)

@@ -21,9 +21,11 @@ def test_regions_keep_to_a_group_and_outlast_a_rack():
     with fairfetch.Job(local_bytes=1 << 20, timeout_ms=60_000) as job:
         tables = [job.store(name, rows, writable=True) for name in ("a", "b")]
         tables.append(job.store("wide", rows, writable=True, min_servers=16))
+        output(FAIRFETCH, "put", "file", "-", "--min-servers", 16, input="x" * rows.nbytes)
         listed = json.loads(output(FAIRFETCH, "region", "list", "--json"))
         servers = {each["name"]: set(each["servers"]) for each in listed}
         assert len(servers["a"] | servers["b"]) == 8 and len(servers["wide"]) == 16
+        assert len(servers["file"]) == 16
 
         for process in json.loads(output(FAIRFETCH, "status", "--json"))["processes"]:
             if process["role"] == "server" and process["id"] % 4 == 1:

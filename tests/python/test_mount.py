@@ -214,6 +214,14 @@ def test_mapped_pages_stay_within_the_local_bytes(here):
     wait_for(lambda: resident_kib() <= 2048)
 
 
+def test_a_mapping_that_is_read_in_order_gets_many_pages_for_a_request(here):
+    np.save(here / "array.npy", np.arange(200_000))
+    array = np.load(here / "array.npy", mmap_mode="c")
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_majflt
+    assert array.sum() == 19_999_900_000
+    assert resource.getrusage(resource.RUSAGE_THREAD).ru_majflt - before < 100  # Of 391 pages.
+
+
 def test_advice_changes_no_read_and_no_mapping(here):
     (here / "file").write_bytes(content := random.randbytes(1_500_001))
     with open(here / "file", "rb", 0) as file:
@@ -315,3 +323,33 @@ def test_its_ends(tmp_path):
     (tmp_path / "file").touch()
     for place, words in (tmp_path, "it is not empty"), (tmp_path / "none", "No such file"):
         assert words in attempt(FAIRFETCH, "mount", place, "--local", "8M").stderr
+
+
+def test_reads_at_the_edges_of_blocks_and_of_the_file(here):
+    for size in 100, 4096, 4097, 8191, 12_289:
+        (here / "file").write_bytes(content := random.randbytes(size))
+        with open(here / "file", "rb", 0) as file:
+            for start in 0, 1, 4095, 4096, size - 8, size - 1, size, size + 5000:
+                for length in 1, 8, 4095, 4096, 4097, 1 << 20:
+                    assert os.pread(file.fileno(), length, start) == content[start:][:length]
+
+
+def test_scans_of_several_files_and_versions_each_get_their_own_bytes():
+    def scan(file, content, step):
+        with file:
+            for start in 0, 0, 3_000_001:
+                for at in range(start, len(content) + step, step):
+                    assert os.pread(file.fileno(), step, at) == content[at:at + step]
+
+    # They fit in the cache, from which blocks are copied ahead.
+    with mounted(local="64M") as (folder, _), fairfetch.Job() as job:
+        scans = []
+        for name, step in ("scanned", 1 << 20), ("scanned", 99_999), ("beside", 3_000_000):
+            (folder / name).write_bytes(content := random.randbytes(8_000_001))
+            scans.append((open(folder / name, "rb", 0), content, step))
+        rows = np.arange(1_500_000, dtype=np.int32).reshape(-1, 250)
+        job.store("padded", rows)
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            list(threads.map(scan, *zip(*scans)))
+        for _ in range(2):
+            assert np.array_equal(np.load(folder / "padded"), rows)

@@ -131,3 +131,18 @@ def test_a_backup_is_restored(site):
     site.start_etcd()
     site.start_daemons()
     assert site.until_done("fairfetch get word -") == "old\n"
+
+
+def test_etcd_must_have_a_certificate_from_the_authority_and_for_its_address(site, tmp_path):
+    home = site.folder / "1"
+    site.until_done("fairfetch status")
+    site.kill(1)
+    settings = dict(line.split("=", 1) for line in (home / "settings").read_text().split())
+    settings["ETCD_LISTEN_CLIENT_URLS"] += f",https://{site.network}9:2379"
+    site.start(1, "etcd", ETCD_DATA_DIR=str(home / "etcd"), **settings)
+    output("sh", "-ec", site.block("fairfetch secret"), cwd=tmp_path, env=site.environment)
+    config = (home / "cluster.toml").read_text()
+    (home / "authority.toml").write_text(config.replace('ity = "etcd', f'ity = "{tmp_path}/etcd'))
+    (home / "address.toml").write_text(re.sub(r"\d:2379", "9:2379", config))
+    refuses = f"fairfetch adopt --config {home}/{{}}.toml 2>&1 | grep 'has a certificate'".format
+    site.until_done(f"{refuses('authority')} & {refuses('address')} && wait $!")

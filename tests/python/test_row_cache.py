@@ -36,6 +36,17 @@ def test_a_pinned_table_never_misses_and_one_that_cannot_fit_raises() -> None:
         other.pin()
 
 
+def test_slices_of_a_pinned_table_are_not_prefetched() -> None:
+    values = np.arange(4 << 20)
+    with fairfetch.Job() as job:
+        table = job.store("sliced", values, replace=True)
+        table.pin()
+        for start in range(0, len(values), 4096):
+            assert_array_equal(table[start:start + 4096], values[start:start + 4096])
+        assert job.stats().prefetched_blocks < 100  # Opening the table reads its first block.
+        job.delete("sliced")
+
+
 @pytest.mark.parametrize("is_pinned", [False, True])
 @pytest.mark.parametrize("row_bytes", [1, 4, 8, 12, 400])
 def test_runs_and_ranges_of_rows(row_bytes: int, is_pinned: bool) -> None:

@@ -1,11 +1,14 @@
 """Snapshots on a cluster in which nothing fails. test_snapshot_faults.py has the rest."""
 
 import multiprocessing
+import signal
+import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, local_cluster, output, python_blocks
+from harness import FAIRFETCH, local_cluster, output, python_blocks, wait_for
 
 import fairfetch
 
@@ -140,6 +143,39 @@ def test_a_killed_program_holds_up_no_snapshot(job, is_in_the_job):
     assert job.snapshot({"copy": table})[0][0].all()
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it waits in one call of the library")
+def test_ctrl_c_interrupts_a_snapshot_that_waits(job):
+    table = job.store("table", np.zeros((10, 8)), writable=True)
+
+    def interrupt(thread):
+        wait_for(lambda: "ff_snapshot" in sys._current_frames()[thread].f_code.co_names)
+        signal.pthread_kill(thread, signal.SIGINT)
+        has_signalled.release()
+
+    def take_a_snapshot():
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell may have ignored it.
+        sys.setswitchinterval(1000)  # So the other thread looks only while this one is in a call.
+        own = fairfetch.Job(node=1, timeout_ms=600_000)
+        threading.Thread(target=interrupt, args=[threading.get_ident()]).start()
+        with pytest.raises(KeyboardInterrupt):
+            own.snapshot({"copy": own.table("table")})
+
+    context = multiprocessing.get_context("fork")
+    has_signalled, child = context.Semaphore(0), context.Process(target=take_a_snapshot)
+    with job.step():
+        table[[0]] = 1
+        child.start()
+        try:
+            assert has_signalled.acquire(timeout=60)
+            child.join(1)
+            if child.is_alive():
+                raise TimeoutError("the snapshot goes on waiting")
+            assert child.exitcode == 0
+        finally:
+            child.kill()
+            child.join()
+
+
 def test_the_example_in_the_docs(job):
     scope = {"job": job, "np": np}
     for block in python_blocks("snapshots.md"):
@@ -147,11 +183,34 @@ def test_the_example_in_the_docs(job):
     assert scope["users"][:].sum() == scope["items"][:].sum() == 32
 
 
-def test_a_checkpoint_of_several_tables_replaces_no_other(job):
-    tables = {f"saved {name}": job.store(name, np.ones(4), writable=True) for name in "ab"}
+def test_a_checkpoint_replaces_all_of_the_last_at_once(job):
+    regions = job.create_many({f"table {at}": 8 for at in range(140)}, "shared")
+    job.publish_many(regions)
+    tables = {f"saved/{each.name}": fairfetch.Table(each, np.int64) for each in regions}
+
+    def checkpoint(number):
+        job.scatter([(table, 0, number) for table in tables.values()])
+        return job.snapshot(tables, replace=True)
+
+    with fairfetch.Job(node=1, timeout_ms=60_000) as other, ThreadPoolExecutor(1) as pool:
+        taken, listings = [pool.submit(checkpoint, number) for number in range(3)], set()
+        while not listings or not taken[-1].done():
+            listings.add(frozenset(each.version for each in other.entries("saved/")))
+        wholes = {frozenset(table.region._id for table in each.result()) for each in taken}
+        assert listings <= wholes | {frozenset()}
+        assert [other.table(name, np.int64)[0] for name in tables] == [2] * len(tables)
+    assert [each.result()[-1][0] for each in taken] == [0, 1, 2]
+
+
+def test_a_checkpoint_that_fits_in_no_commit_replaces_no_other(job):
+    long_names = [f"{at:700}" for at in range(130)]  # Each takes one of a commit's 128 keys.
+    regions = job.create_many(dict.fromkeys(long_names, 8), "shared")
+    job.publish_many(regions)
+    tables = {f"saved {each.name}": fairfetch.Table(each, np.int64) for each in regions}
     saved = job.snapshot(tables)
-    job.table("a")[:] = 2
+    job.scatter([(table, 0, 2) for table in tables.values()])
     status, message = status_of(job.snapshot, tables, replace=True)
-    assert status == "INVALID" and "new names" in message
-    restored = job.snapshot(dict(zip("ab", saved)), writable=True, replace=True)
-    assert [each[:].tolist() for each in restored] == [[1] * 4] * 2
+    assert status == "LIMIT" and "new names" in message
+    restored = job.snapshot(dict(zip(long_names, saved)), writable=True, replace=True)
+    kept = [job.table(name, np.int64) for name in tables]
+    assert not any(each[0] for each in restored + kept)

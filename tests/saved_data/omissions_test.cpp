@@ -22,7 +22,7 @@ TEST(Omissions, OutliveASaveWithNoFolderAndAreNotGivenBackAsSound) {
 
   std::vector<bool> are_sound;
   for_each_saved_block(
-      save, 0, "no-such-folder", [](ShardId, BlockKey) { return true; },
+      save, 0, {.folder = "no-such-folder"}, [](ShardId, BlockKey) { return true; },
       [&](ShardId, const BlockCopy& block) {
         are_sound.push_back(checksum(block.key, block.data) == block.crc);
       });

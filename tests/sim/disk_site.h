@@ -12,11 +12,15 @@ namespace ff::sim {
 // Its calls throw if a promise is broken.
 class DiskSite : public Cluster, JobPort {
  public:
-  explicit DiskSite(std::size_t server_count, std::uint64_t seed = 1)
+  static constexpr std::uint32_t kStride = 5;
+
+  explicit DiskSite(std::size_t server_count, std::uint64_t seed = 1,
+                    std::uint64_t capacity_blocks = ClusterOptions().capacity_blocks)
       : Cluster({.world = {.seed = seed, .delay_ns = 100 * kMicrosecond, .jitter_ns = kMillisecond},
                  .servers = server_count,
                  .nodes = 1,
                  .shards = 8,
+                 .capacity_blocks = capacity_blocks,
                  .has_disks = true}) {
     attach();
   }
@@ -131,7 +135,6 @@ class DiskSite : public Cluster, JobPort {
   std::map<ServerId, SavedData> saves;
 
  private:
-  static constexpr std::uint32_t kStride = 5;
   static constexpr Nanos kTimeoutNs = 10 * kSecond;
 
   [[nodiscard]] ServerId server_count() const { return static_cast<ServerId>(servers.size()); }

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 
 #include "base/invariant.h"
+#include "controller/capacity.h"
+#include "known_issue.h"
 #include "sim/chance.h"
 #include "sim/disk_site.h"
 #include "sim/faults/trial.h"
@@ -73,6 +75,25 @@ TEST(Disks, ServeWithoutAnOperatorAfterAnyTwoServersAreDestroyed) {
   }
 }
 
+// Stores all that may be promised, or a part of it, and stops both servers of a shard.
+DiskSite::Statuses read_after_two_deaths(std::uint64_t percent_full) {
+  DiskSite site(4, /*seed=*/1, /*capacity_blocks=*/256);
+  const std::uint64_t written = room_blocks(site.map()) * percent_full / 100;
+  const RegionInfo region = site.store(static_cast<std::uint32_t>(written * DiskSite::kStride));
+  EXPECT_EQ(site.sync().obstacle, "");
+  const ShardConfig shard = site.map().shards[region.shard_of(0, 8)];
+  for (const ServerId id : {shard.primary, shard.backup}) site.servers[id].stop(false);
+  site.wait(20 * kSecond);
+  return site.read(region);
+}
+
+TEST(Disks, AThirdServerStandsInThoughTwoDeathsHaveFilledIt) {
+  EXPECT_EQ(read_after_two_deaths(50), all_right());
+  const DiskSite::Statuses statuses = read_after_two_deaths(100);
+  EXPECT_THAT(statuses, testing::IsSubsetOf({FF_OK, FF_TIMEOUT}));
+  expect_known_issue([&] { EXPECT_EQ(statuses, all_right()); });
+}
+
 TEST(Disks, ABlockIsNotCalledLostWhileAServerThatIsDownMayHaveIt) {
   DiskSite site(4);
   const RegionInfo region = store_and_sync(site);
@@ -103,6 +124,15 @@ TEST(Disks, AFullFailingOrHungOneHoldsUpSyncWithItsCauseAndCostsNoRead) {
   expect_trouble("server 2's disk: Input/output", [&] { disk.is_failing = false; });
   disk.is_hung = true;
   expect_trouble("server 2's disk: it is slow", [&] { disk.is_hung = false; });
+}
+
+TEST(Disks, SyncGoesRoundAFailingOneIfThreeOthersAreSound) {
+  DiskSite site(4);
+  site.servers[2].disk().is_failing = true;
+  site.store(kBlocks);
+  const std::string obstacle = site.sync().obstacle;
+  EXPECT_THAT(obstacle, testing::AnyOf("", HasSubstr("server 2's disk")));
+  expect_known_issue([&] { EXPECT_EQ(obstacle, ""); });
 }
 
 TEST(Disks, AfterAPowerCutOneSoundCopyIsEnough) {

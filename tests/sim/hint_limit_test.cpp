@@ -35,5 +35,35 @@ TEST(HintedRanges, KeepToTheirLimitWhenTheirRequestsStartAgain) {
   EXPECT_EQ(library.waiting_hints(), kLimit);
 }
 
+TEST(HintedRanges, KeepComingForAProgramThatReadsEverySecondOne) {
+  constexpr std::uint32_t kRows = 16384;
+  for (const std::size_t first : {0, 1}) {
+    ScriptedCluster cluster({.servers = 2, .shards = 1});
+    const RegionInfo region = ScriptedJob::shared_region(cluster, kRows);
+    struct : JobPort {
+      void complete(std::uint64_t /*token*/, ff_status /*status*/, Bytes /*data*/) override {}
+    } program;
+    Attachment job(cluster.nodes[0], 1, 8192, FF_PREFETCH_OFF, program);
+    job.open(region);
+    cluster.wait(10 * kMillisecond);
+    Library library(cluster.nodes[0], job);
+    std::vector<std::uint64_t> rows(kRows);
+    std::iota(rows.begin(), rows.end(), 0);
+    ShortBlock out;
+    const RowPart all{
+        &region, 0, kBlockBytes, out.size(), rows, nullptr, CopyRows::place_of(out.data())};
+    library.hint(all);
+    for (std::size_t row = first; row < kRows; row += 2) {
+      RowPart one = all;
+      one.ids = all.ids.subspan(row, 1);
+      ASSERT_TRUE(
+          cluster.run_until([&] { return library.holds(one); }, kMillisecond / 10, kUseWindow / 2))
+          << row;
+      library.read(
+          {{one}, 0, [](ff_status status, const RowReading&) { EXPECT_EQ(status, FF_OK); }});
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ff::sim

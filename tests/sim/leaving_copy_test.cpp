@@ -73,7 +73,7 @@ TEST_F(LeavingCopy, NorOnceTheBlockIsWrittenWhole) {
 // Its replacement has died since, and the next one's fill has not come to the damage.
 TEST_F(LeavingCopy, OnAFullServerIsNotFreedForBlocksThatNobodyHasChecked) {
   sound_.host().set_paused(true);
-  cluster_.wait(kSecond);
+  cluster_.wait(cluster_.options.timing.absence_ns + kSecond);
   ASSERT_TRUE(cluster_.is_whole());
   ServerHost& replacement = cluster_.servers[shard().backup];
   ServerHost& next = *std::ranges::find_if(cluster_.servers, [&](const ServerHost& each) {

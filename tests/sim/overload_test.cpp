@@ -3,7 +3,6 @@
 
 #include <numeric>
 
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -12,7 +11,8 @@ namespace {
 constexpr std::uint32_t kBlocks = 16384;
 
 // Returns how many of the reads that follow a server's death fail.
-int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond) {
+int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond,
+                 bool drains = false) {
   ClusterOptions options{.servers = 4, .nodes = 1, .shards = 32, .capacity_blocks = 2 * kBlocks};
   options.server_costs = {.message_ns = kMillisecond};
   ScriptedCluster cluster(options);
@@ -26,7 +26,11 @@ int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond)
   cluster.servers[0].host().set_paused(true);
   cluster.wait(wait_for_a_core_ns);
   cluster.servers[0].host().set_paused(false);
+  if (drains) cluster.control.edit([](ClusterMap& next) { next.servers[0].draining = true; });
   cluster.wait(moving_ns);
+  if (drains) {
+    EXPECT_FALSE(cluster.is_whole());
+  }
   EXPECT_TRUE(cluster.can_take_a_loss());
   cluster.servers[1].stop(true);
 
@@ -48,10 +52,12 @@ TEST(Overload, NorDoesItAfterAnotherWasSuspected) {
   EXPECT_EQ(failed_reads(400 * kMillisecond), 0);
 }
 
-// The new copies have much of their shards by then, which the old ones must pull.
+// The new copies have much of their shards by then, which the old ones need not pull.
 TEST(Overload, NorDoesItLateInTheMoves) {
-  const int failed = failed_reads(400 * kMillisecond, 6 * kSecond);
-  expect_known_issue([&] { EXPECT_EQ(failed, 0); });
+  EXPECT_EQ(failed_reads(400 * kMillisecond, 6 * kSecond), 0);
+  for (const Nanos moving_ns : {kSecond, 2 * kSecond, 3 * kSecond}) {
+    EXPECT_EQ(failed_reads(100 * kMillisecond, moving_ns, /*drains=*/true), 0) << moving_ns;
+  }
 }
 
 }  // namespace

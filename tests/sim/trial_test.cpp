@@ -5,6 +5,8 @@
 #include <set>
 #include <sstream>
 
+#include "known_issue.h"
+
 namespace ff::sim {
 namespace {
 
@@ -52,9 +54,18 @@ TEST(Trials, SoDoesOneThatLeftAMendableBlockDamaged) {
   EXPECT_EQ(run_trial(kFirstMendableSeed + 6522).failure, "");
 }
 
+// A new map makes the agent send the step again, and it reports any retry that fails as unknown.
+TEST(Trials, ARetriedUpdateOfALostBlockSaysThatItIsLost) {
+  expect_known_issue(
+      [] { EXPECT_NE(run_trial(10925).failure, "status 12, for steps on rows 255"); });
+}
+
 TEST(Trials, ReachTheRareBranches) {
   std::set<std::string> unseen{"merges completed",
                                "resets",
+                               "blocks spared a fill",
+                               "fills put off",
+                               "merges during an absence",
                                "retries recognised",
                                "doubtful blocks settled",
                                "prefetches voided",

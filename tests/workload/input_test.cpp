@@ -118,7 +118,7 @@ TEST_F(ScenarioFile, WithNoRegionsTakesThemFromTheTraces) {
   const auto one = write("one.csv.2", "op,region,block,think_ns\nr,a,9,0\nr,b,3,0\n");
   write("two.csv", "op,region,block,think_ns\nw,b,7,0\nr,a,1,0\n");
   const auto region = [](const char* name, int blocks, bool sealed) {
-    return testing::FieldsAre(name, blocks, sealed, kNoServer, 0, 1);
+    return testing::FieldsAre(name, blocks, sealed, kNoServer, 0, 1, 0);
   };
   EXPECT_THAT(load_scenario(one).regions, ElementsAre(region("a", 10, true), region("b", 4, true)));
 
@@ -169,7 +169,7 @@ local = 0.25
 )",
                                  {.only = {"b"}});
   EXPECT_THAT(scenario.regions.back(),
-              testing::FieldsAre("model.rows", 128, false, kNoServer, 128, 1));
+              testing::FieldsAre("model.rows", 128, false, kNoServer, 128, 1, 0));
   const JobSpec& job = scenario.jobs.at(0);
   EXPECT_EQ(job.job_class, "embedding rows");
   EXPECT_EQ(job.cache_blocks, 32);
@@ -215,6 +215,8 @@ TEST_F(ScenarioFile, AMistakeIsNamedByFileAndLine) {
                   "9\nrow_bytes = 64",
             "16: region 't' is a table"},
            {"[[fault]]\nkind = 'melt'", "16: kind must be kill or pause"},
+           {"[[fault]]\nkind = 'kill'\nrack = 0", "17: the [cluster] has no racks"},
+           {"[[fault]]\nkind = 'kill'\nrack = 0\nserver = 0", "18: server does not go with rack"},
        }) {
     EXPECT_THAT(failure_of([&] { load(test.first); }), HasSubstr("s.toml:" + test.second));
   }

@@ -13,7 +13,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/parallel.h"
-#include "runtime/local/local_cluster.h"
+#include "local/local_cluster.h"
 
 namespace ff {
 namespace {
@@ -23,6 +23,7 @@ constexpr std::size_t kServers = 4;
 constexpr std::size_t kBatch = 125;
 constexpr std::size_t kJobsEach = 8;
 constexpr std::size_t kFilesOfAJob = 1000;
+constexpr std::size_t kFilesInAReport = 100'000;
 constexpr ff_region_options kFile{1000, FF_REGION_SEALED};
 
 using Content = std::array<std::uint64_t, kBlockBytes / sizeof(std::uint64_t)>;
@@ -150,13 +151,17 @@ class Study {
 
   void create() const {
     const std::uint64_t before = servers_bytes();
+    std::atomic<std::size_t> made = 0;
+    const Nanos start = clock_now();
     print_rate("files made, written and sealed, in batches", all_files(), [&] {
-      for_each_batch([](ff_job* job, Batch& batch, std::size_t first) {
+      for_each_batch([&](ff_job* job, Batch& batch, std::size_t first) {
         fairfetch::check(ff_create_many(job, batch.names.data(), std::vector(kBatch, kFile).data(),
                                         kBatch, batch.regions.data(), nullptr));
         for (ff_region* region : batch.regions)
           fairfetch::check(ff_write(region, 0, Content{first++}.data()));
         fairfetch::check(ff_publish_many(batch.regions.data(), kBatch, nullptr));
+        if (const std::size_t count = made += kBatch; count % kFilesInAReport == 0)
+          fmt::print("  {} after {} ms\n", count, (clock_now() - start) / kMillisecond);
       });
     });
     fmt::print("  each copy takes {} bytes of a server\n",

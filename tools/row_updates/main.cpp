@@ -7,8 +7,8 @@
 
 #include "base/parallel.h"
 #include "floor.h"
+#include "local/local_cluster.h"
 #include "redis.h"
-#include "runtime/local/local_cluster.h"
 #include "workload/generators/popularity.h"
 
 namespace ff {

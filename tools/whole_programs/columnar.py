@@ -136,7 +136,8 @@ class OnNginx(_Queries):
         def urls(pattern: str) -> list[str]:
             return [self._url(name) for name in self.sales.matching(pattern)]
 
-        return Files(urls, RangeFileSystem(), is_http=True)
+        cache_bytes = self.program.local_bytes if self.program.testbed.has_links else 0
+        return Files(urls, RangeFileSystem(cache_bytes), is_http=True, cache_bytes=cache_bytes)
 
 
 def _put(job: fairfetch.Job, path: Path) -> None:

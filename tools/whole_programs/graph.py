@@ -11,7 +11,6 @@ from typing import Any, Callable, Iterator
 import arrays
 import graph_kernels
 import numpy as np
-import torch
 from arrays import Array
 from graph_checks import Bias, Checker, Sample, feature_sum
 from graph_kernels import Csr
@@ -20,7 +19,6 @@ from row_stores import Connection, RemoteTable
 from testbed import Testbed
 
 import fairfetch
-from fairfetch.pyg import FeatureStore, NeighborLoader
 
 VERTICES = 2_500_000
 EDGES = 64_000_000
@@ -148,7 +146,6 @@ class _Analyses(Variant):
 
     def prepare(self, process: int) -> Work:
         program, rng = self.program, self.program.settings.rng(2)
-        torch.manual_seed(program.settings.seed)
         vertices, each = len(program.features), ThreadPoolExecutor(THREADS).map
         self.connect()
         # Free memory that a fork inherits is copied at its first use, which stops every thread.
@@ -184,11 +181,18 @@ class Local(_Analyses):
         self.features: Any = program.features
 
     def connect(self) -> None:
+        import torch  # Only here, so that the other variants need nothing but NumPy.
+
+        from fairfetch import pyg
+
+        torch.manual_seed(self.program.settings.seed)
+        self._pyg = pyg
         self._graph = fairfetch.Graph(self.csr.indptr, self.csr.indices)
 
     def samples(self) -> Iterator[Sample]:
-        store, seeds = FeatureStore({"x": self.features}), np.concatenate(self.program.seeds)
-        for batch in NeighborLoader(store, self._graph, FANOUTS, seeds, batch_size=SEEDS):
+        store = self._pyg.FeatureStore({"x": self.features})
+        seeds = np.concatenate(self.program.seeds)
+        for batch in self._pyg.NeighborLoader(store, self._graph, FANOUTS, seeds, batch_size=SEEDS):
             neighbors, origins = batch.edge_index.numpy()
             vertices, edges = batch.n_id.numpy(), batch.e_id.numpy()
             yield Sample(vertices, origins, neighbors, edges, feature_sum(batch.x.numpy()))
@@ -276,7 +280,7 @@ class AtBest(LocalAtBest):
 class OnParameterServer(_Analyses):
     """`indptr` and `indices` fit in a quarter of the bytes, and stay local even with less.
 
-    A cache of features in the rest is slower.
+    The rest caches features, but not over loopback, where that is slower.
     """
 
     name = "parameter-server"
@@ -288,7 +292,9 @@ class OnParameterServer(_Analyses):
 
     def connect(self) -> None:
         indptr, indices, _ = self.program.csr
-        self._readers = [Connection(self._features) for _ in range(FEATURE_READERS)]
+        rest = self.program.local_bytes - indptr.nbytes - indices.nbytes
+        cache = arrays.shared_zeros(max(rest, 0) if self.program.testbed.has_links else 0, np.uint8)
+        self._readers = [Connection(self._features, cache) for _ in range(FEATURE_READERS)]
         self.csr = Csr(indptr, indices, Connection(self._weights))
 
     def samples(self) -> Iterator[Sample]:

@@ -1,15 +1,16 @@
-"""Times one run of a variant, in processes of its own, and has its result checked."""
+"""Times runs of variants, each in processes of its own, and has their results checked."""
 
 import contextlib
 import multiprocessing
 import multiprocessing.connection
 import time
+from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
-from typing import Any, NamedTuple, Optional
+from typing import Any, ContextManager, NamedTuple, Optional
 
 import numpy as np
 import psutil
-from program import Program, Report, Variant
+from program import Program, Report, Variant, WrongResult
 
 FORK = multiprocessing.get_context("fork")
 
@@ -21,15 +22,21 @@ class Run(NamedTuple):
     phase_seconds: dict[str, float]  # Each in the process where it took longest.
     request_ms: Optional[dict[str, float]]
 
+    @property
+    def own_cpu_seconds(self) -> float:
+        return self.cpu_seconds - self.server_cpu_seconds
 
-def _cpu_seconds(pids: list[int]) -> float:
+
+def cpu_seconds(pids: list[int]) -> float:
+    """Of these processes and all that descend from them."""
     parents = [psutil.Process(pid) for pid in pids]
     everyone = set(parents).union(*(each.children(recursive=True) for each in parents))
     return float(sum(sum(each.cpu_times()[:2]) for each in everyone))
 
 
-def _work(variant: Variant, process: int, parent: Connection) -> None:
+def _work(program: Program, variant: Variant, process: int, parent: Connection) -> None:
     """Waits before and after the timed part, so that the parent's readings cover just that."""
+    program.testbed.enter_node()
     report, work = Report(), variant.prepare(process)
     parent.send(None)
     parent.recv()
@@ -57,38 +64,68 @@ def _resume(pipes: list[Connection]) -> list[Any]:
     return _hear_from_all(pipes)
 
 
-def _percentiles(reports: list[Report]) -> Optional[dict[str, float]]:
-    seconds = [each for report in reports for each in report.request_seconds]
+def percentiles_ms(seconds: Any) -> Optional[dict[str, float]]:
     ranks = {"p50": 50, "p99": 99, "p999": 99.9, "max": 100}
-    if not seconds:
+    if len(seconds) == 0:
         return None
     return {name: 1e3 * float(np.percentile(seconds, rank)) for name, rank in ranks.items()}
 
 
-def time_run(program: Program, variant: Variant) -> Run:
-    with contextlib.ExitStack() as run:
+class _Processes:
+    """Those of one run of one variant. They prepare at once, and end with `run`."""
+
+    def __init__(self, program: Program, variant: Variant, run: contextlib.ExitStack) -> None:
+        self._program, self._variant = program, variant
         variant.begin_run(run)
-        pipes, pids = [], []
+        self.pipes: list[Connection] = []
+        self._pids = []
         for index in range(program.processes):
             ours, theirs = FORK.Pipe()
-            process = FORK.Process(target=_work, args=(variant, index, theirs))
+            process = FORK.Process(target=_work, args=(program, variant, index, theirs))
             process.start()
             theirs.close()
             run.callback(process.join)
             run.callback(process.kill)
-            pipes.append(run.enter_context(ours))
-            pids.append(process.pid or 0)
-        _hear_from_all(pipes)
-        before = _cpu_seconds(pids), _cpu_seconds(variant.server_pids)
+            self.pipes.append(run.enter_context(ours))
+            self._pids.append(process.pid or 0)
+
+    def work(self) -> tuple[float, float, float]:
+        """Gives the first three members of its `Run`."""
+        before = cpu_seconds(self._pids), cpu_seconds(self._variant.server_pids)
         began = time.perf_counter()
-        _resume(pipes)
+        _resume(self.pipes)
         seconds = time.perf_counter() - began
-        servers = _cpu_seconds(variant.server_pids) - before[1]
-        own = _cpu_seconds(pids) - before[0]
-        reports: list[Report] = _resume(pipes)
-        program.check(variant, [report.result for report in reports])
-    phases = {
-        name: max(report.phase_seconds[name] for report in reports)
-        for name in reports[0].phase_seconds
-    }
-    return Run(seconds, own + servers, servers, phases, _percentiles(reports))
+        servers = cpu_seconds(self._variant.server_pids) - before[1]
+        return seconds, cpu_seconds(self._pids) - before[0] + servers, servers
+
+    def check(self, times: tuple[float, float, float]) -> Run:
+        reports: list[Report] = _resume(self.pipes)
+        try:
+            self._program.check(self._variant, [report.result for report in reports])
+        except WrongResult as error:
+            where = f"{self._program.name} on {self._variant.name}"
+            raise WrongResult(f"{where} gave a wrong result: {error}") from None
+        phases = {
+            name: max(report.phase_seconds[name] for report in reports)
+            for name in reports[0].phase_seconds
+        }
+        requests = [each for report in reports for each in report.request_seconds]
+        return Run(*times, phases, percentiles_ms(requests))
+
+
+def time_together(jobs: list[tuple[Program, Variant]], beside: ContextManager[Any]) -> list[Run]:
+    """They start at the same moment. `beside` surrounds just the timed part."""
+    with contextlib.ExitStack() as run:
+        started = [_Processes(program, variant, run) for program, variant in jobs]
+        _hear_from_all([pipe for each in started for pipe in each.pipes])
+        threads = ThreadPoolExecutor(len(started))
+        run.callback(threads.shutdown, wait=False)  # An interrupt must reach the processes first.
+        with beside:
+            times = list(threads.map(_Processes.work, started))
+        threads.shutdown()
+        runs = list(map(_Processes.check, started, times))
+    return runs
+
+
+def time_run(program: Program, variant: Variant) -> Run:
+    return time_together([(program, variant)], contextlib.nullcontext())[0]

@@ -15,7 +15,8 @@ std::unique_ptr<Reader::Connection> Reader::connect() const {
                             .name = spec_.name.c_str(),
                             .cache_blocks = spec_.cache_blocks,
                             .prefetch = FF_PREFETCH_OFF});
-  return std::make_unique<Connection>(Connection{job, job.open(loaded_region_name(spec_.region))});
+  return std::make_unique<Connection>(
+      Connection{job, job.open(loaded_region_name(spec_.region, spec_.owner))});
 }
 
 void Reader::start(std::uint32_t block, Nanos due) {

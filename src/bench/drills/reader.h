@@ -20,6 +20,7 @@ struct ReaderSpec {
   std::uint32_t blocks = 0;
   bool log_hits = false;
   std::size_t log_bytes = 0;  // Set aside for the log, which may outgrow it.
+  std::uint32_t owner = 0;    // Of the region.
 };
 
 using AccessOutcome = RecordedAccess::Outcome;

@@ -289,6 +289,7 @@ class FairScheduler final : public LinkScheduler {
   void batch_turn(std::uint32_t room, Nanos now, std::vector<Transfer>& send) {
     const Flow flow = batch_.order.front();
     TransferQueue& queue = batch_.waiting[flow];
+    queue.gather_for_front(room);
     std::uint32_t sent = 0;
     while (sent < room && !queue.empty()) sent += send_front(queue, send);
     picked_.demand_bytes_per_weight += sent / batch_.order.waiting_weight();

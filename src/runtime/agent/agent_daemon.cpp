@@ -1,19 +1,19 @@
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/wait_until.h"
 #include "protocol/permit.h"
 #include "runtime/agent/collector.h"
 #include "runtime/agent/job_session.h"
 #include "runtime/agent/reopener.h"
 #include "runtime/agent/term_record.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/life_sign.h"
+#include "runtime/repeat.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
 
@@ -131,14 +131,6 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
   }
 }
 
-void repeat(Nanos period_ns, const std::stop_token& stop, const std::function<void()>& step) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any pause;
-  const std::chrono::nanoseconds gap(period_ns);
-  while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) step();
-}
-
 void follow_catalog(const JobServices& node, const std::stop_token& stop) {
   if (const auto controller = node.runtime.leases().next_lessor(clock_now())) {
     node.catalog.prefer(*controller);
@@ -202,6 +194,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
+  runtime.open_times().serve(*admin, /*is_forgetful=*/true);
   admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
   // Tidying up may take minutes, and suspended handles must not wait for it.

@@ -13,6 +13,7 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, const Registration& star
       incarnation_(start.incarnation),
       staff_(staff_for(config.agent_cpu)),
       leases_(std::make_shared<NodeLeases>(start.sequence)),
+      open_times_(config.directory / fmt::format("agent-{}.opened", id_)),
       threads_(config,
                {.id = id_,
                 .incarnation = incarnation_,
@@ -52,6 +53,9 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant, cons
     BlockCache cache = job->make_cache(config_.link.protect);
     refusable.reset();
     threads_.attach(tenant.id, job, std::move(cache));
+    const std::scoped_lock lock(slots_mutex_);
+    if (auto* const slot = std::ranges::find(slots_, nullptr); slot != slots_.end())
+      *slot = job.get();
     return job;
   } catch (...) {
     release_cache(tenant.id, call.cache_blocks);
@@ -62,6 +66,10 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant, cons
 void AgentRuntime::detach(std::shared_ptr<AttachedJob> job) {
   const TenantId tenant = job->state->tenant;
   const std::uint64_t blocks = job->layout.capacity();
+  {
+    const std::scoped_lock lock(slots_mutex_);
+    std::ranges::replace(slots_, job.get(), nullptr);
+  }
   threads_.detach(std::move(job));
   release_cache(tenant, blocks);
 }

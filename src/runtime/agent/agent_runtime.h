@@ -6,6 +6,7 @@
 #include "link/tally.h"
 #include "runtime/agent/agent_threads.h"
 #include "runtime/catalog_client.h"
+#include "runtime/open_times.h"
 
 namespace ff {
 
@@ -32,6 +33,7 @@ class AgentRuntime {
   [[nodiscard]] Epoch epoch() { return map()->epoch; }
   [[nodiscard]] MapPtr map();
   AgentThreads& threads() { return threads_; }
+  OpenTimes& open_times() { return open_times_; }
   nlohmann::json stats();
   Tally tally();
 
@@ -44,17 +46,23 @@ class AgentRuntime {
   void reserve_cache(TenantId tenant, std::uint64_t blocks);
   void release_cache(TenantId tenant, std::uint64_t blocks);
   AgentCounters counters();
+  nlohmann::json job_stats();
 
   const ClusterConfig& config_;
   const NodeId id_;
   const std::uint32_t incarnation_;
   const Staff staff_;
   const std::shared_ptr<NodeLeases> leases_;
+  OpenTimes open_times_;
   AgentThreads threads_;
 
   std::mutex mutex_;
   std::map<TenantId, Holdings> holdings_;
   std::uint64_t cache_blocks_ = 0;
+
+  // Metrics name a job by its slot, which a later job takes over, so their labels are bounded.
+  std::mutex slots_mutex_;
+  std::array<AttachedJob*, 256> slots_{};
 
   std::mutex stats_mutex_;
   std::map<TenantId, double> demand_p99_us_;

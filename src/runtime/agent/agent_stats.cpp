@@ -28,6 +28,25 @@ AgentCounters AgentRuntime::counters() {
   return threads_.locked([](Agent& agent, Nanos /*now*/) { return agent.counters(); });
 }
 
+nlohmann::json AgentRuntime::job_stats() {
+  auto rows = nlohmann::json::array();
+  for (std::size_t slot = 0; slot < slots_.size(); ++slot) {
+    const std::scoped_lock lock(slots_mutex_);
+    AttachedJob* const job = slots_[slot];
+    if (job == nullptr) continue;
+    const auto [fetches, written_bytes] = threads_.locked([&](Agent& /*agent*/, Nanos /*now*/) {
+      return std::pair(job->desk_keeper.desks().added_to(job->state->stats), job->written_bytes);
+    });
+    rows.push_back({{"slot", std::to_string(slot)},
+                    {"tenant", std::to_string(job->tenant)},
+                    {"pid", job->first_pid.load()},
+                    {"fetched_bytes_total", fetches.fetched_blocks * kBlockBytes},
+                    {"prefetched_bytes_total", fetches.prefetched_blocks * kBlockBytes},
+                    {"written_bytes_total", written_bytes}});
+  }
+  return rows;
+}
+
 nlohmann::json AgentRuntime::stats() {
   const std::scoped_lock one_at_a_time(stats_mutex_);
   const bool takes_latencies = clock_now() - latencies_taken_at_ >= kShortestLatencyPeriod;
@@ -78,6 +97,7 @@ nlohmann::json AgentRuntime::stats() {
                  {"write_retries_total", counters.write_retries},
                  {"rerouted_reads_total", counters.rerouted_reads},
                  {"corrupt_blocks_total", corrupt_blocks},
+                 {"jobs", job_stats()},
                  {"tenants", std::move(tenants)}});
   return result;
 }

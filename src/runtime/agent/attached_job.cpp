@@ -90,8 +90,10 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     const auto [bytes, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
     if (request.slot == nullptr || bytes > kMaxWriteBytes) return complete(token, FF_INVALID, {});
     if (is_blocks == 0) ++meter->writes;  // The planner counts the others, by their events.
+    written_bytes += bytes;
     agent.write_sections(*state, operation, Bytes(request.slot->bytes).first(bytes), now);
   } else {
+    written_bytes += kBlockBytes;
     agent.write(*state, operation, request.data, request.crc, now);
   }
 }

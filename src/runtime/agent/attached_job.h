@@ -81,7 +81,9 @@ class AttachedJob final : public JobPort {
   Couriers* couriers = nullptr;
   RingSource* planner_source = nullptr;
   TenantMeter* meter = nullptr;
-  // The host's lock guards these two.
+  std::atomic<pid_t> first_pid = 0;  // For operators.
+  // The host's lock guards these three.
+  std::uint64_t written_bytes = 0;
   Job* state = nullptr;  // Null once detached.
   std::vector<IndexLink> index_links;
 

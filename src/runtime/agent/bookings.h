@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "runtime/agent/roll.h"
+#include "runtime/directory/roll.h"
 
 namespace ff {
 

@@ -1,6 +1,6 @@
 #include "runtime/agent/collector.h"
 
-#include "runtime/control/wait_until.h"
+#include "base/wait_until.h"
 #include "runtime/log_topic.h"
 
 namespace ff {

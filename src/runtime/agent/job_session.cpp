@@ -7,8 +7,8 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
+#include "base/wait_until.h"
 #include "runtime/agent/session_snapshots.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/log_topic.h"
 
 namespace ff {
@@ -16,7 +16,7 @@ namespace {
 
 constexpr Nanos kGreetingTimeout = 5 * kSecond;
 constexpr Nanos kLastLockLimit = 50 * kMillisecond;
-constexpr std::size_t kMaxOpenHandles = 4096;
+constexpr std::size_t kMaxOpenHandles = 16384;
 constexpr std::size_t kRegionsOnRoll = 16;  // See Signature::hold_more.
 
 // When the controllers must be done with a call, if the program is to hear of it in time.
@@ -52,6 +52,7 @@ class JobSession {
       agent.note_credential(state_, tenant_.lost_credentials, now);
     });
     signature_.join(name_);
+    if (job_.first_pid == 0) job_.first_pid = signature_.owner().pid;
   }
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
@@ -103,10 +104,12 @@ class JobSession {
   JobReply answer(const JobCall& call) {
     if (call.verb != JobVerb::kClose && call.verb != JobVerb::kStats) check_not_expelled();
     switch (call.verb) {
+      case JobVerb::kPublish:
+        if (!call.snapshot.targets.empty()) return publish_copies(call);
+        [[fallthrough]];
       case JobVerb::kCreate:
       case JobVerb::kOpen:
       case JobVerb::kReopen:
-      case JobVerb::kPublish:
       case JobVerb::kDelete:
         return replies_to({&call, 1}, call).front();
       case JobVerb::kEach:
@@ -227,7 +230,7 @@ class JobSession {
       case JobVerb::kReopen:
         return reopen(calls);
       case JobVerb::kPublish:
-        return publish(calls, deadline_of(whole));
+        return publish(calls, /*are_one=*/false, deadline_of(whole));
       case JobVerb::kDelete:
         return node_.catalog.remove(tenant_.id, names_in(calls), whole.unlinks, deadline_of(whole));
       default:
@@ -269,7 +272,7 @@ class JobSession {
       attempt();
       if (std::ranges::any_of(made, lacks_room) && discard_leftovers()) attempt();
       if (!calls[0].makes_hidden() && made[0].status == FF_OK)
-        publish(calls, deadline_of(whole)).front().check();
+        publish(calls, /*are_one=*/false, deadline_of(whole)).front().check();
     } catch (const Error& error) {
       for (const JobCall& call : calls) {
         if (!handles_.contains(call.handle)) continue;
@@ -384,6 +387,7 @@ class JobSession {
 
   void opened(HandleId id, const RegionInfo& region, bool is_owner,
               const NodeLeases::Opening& opening) {
+    node_.runtime.open_times().note(region.full_id());
     job_.threads->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
       agent.apply(opening.changes_to(region.id), now);
@@ -402,7 +406,20 @@ class JobSession {
     }
   }
 
-  RegionAnswers publish(Calls calls, Nanos deadline) {
+  // A snapshot's. The reply has no room to describe them all.
+  JobReply publish_copies(const JobCall& whole) {
+    const std::set<HandleId> copies(whole.snapshot.targets.begin(), whole.snapshot.targets.end());
+    if (copies.size() > handles_.size()) fail(FF_INVALID, "the region is not open");
+    std::vector<JobCall> calls;
+    calls.reserve(copies.size());
+    for (const HandleId id : copies) calls.push_back({.verb = JobVerb::kPublish, .handle = id});
+    const RegionAnswers answers = publish(calls, /*are_one=*/true, deadline_of(whole));
+    node_.holds.settle();
+    for (const RegionAnswer& answer : answers) answer.check();
+    return {};
+  }
+
+  RegionAnswers publish(Calls calls, bool are_one, Nanos deadline) {
     RegionAnswers all(calls.size());
     std::vector<RegionId> regions;
     std::vector<bool> was_writable(calls.size());
@@ -425,7 +442,8 @@ class JobSession {
     const auto is_ready = [](const RegionAnswer& answer) { return answer.status == FF_OK; };
     fill_in(all, is_ready, regions, [&](const std::vector<RegionId>& ready) {
       try {
-        return node_.catalog.publish(name_, ready, epoch, deadline);
+        if (are_one) std::ranges::for_each(all, &RegionAnswer::check);
+        return node_.catalog.publish(name_, ready, epoch, are_one, deadline);
       } catch (const Error& error) {
         return RegionAnswers(ready.size(), {error.status(), error.what()});
       }

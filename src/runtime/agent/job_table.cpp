@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {

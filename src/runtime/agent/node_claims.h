@@ -8,8 +8,8 @@
 #include <mutex>
 #include <stop_token>
 
-#include "runtime/agent/roll.h"
 #include "runtime/catalog_client.h"
+#include "runtime/directory/roll.h"
 
 namespace ff {
 

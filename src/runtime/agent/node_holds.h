@@ -5,8 +5,8 @@
 #pragma once
 
 #include "agent/node_leases.h"
-#include "runtime/agent/holds_file.h"
 #include "runtime/catalog_client.h"
+#include "runtime/directory/holds_file.h"
 
 namespace ff {
 

@@ -6,8 +6,8 @@
 
 #include <bit>
 
-#include "runtime/agent/roll.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
+#include "runtime/directory/roll.h"
 
 namespace ff {
 namespace {

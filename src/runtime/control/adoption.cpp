@@ -1,9 +1,9 @@
 #include "runtime/control/adoption.h"
 
 #include "base/error.h"
+#include "base/wait_until.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/provenance.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "base/pack.h"
 #include "runtime/control/combiner.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 #include "runtime/http/admin_client.h"
 
 namespace ff {
@@ -100,9 +100,11 @@ class RemoteCatalog final : public CatalogClient {
   }
 
   RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions, Epoch map_epoch,
-                        Nanos deadline) override {
-    const Json request{
-        {"job", pack(job)}, {"epoch", map_epoch}, {"each", each_with("id", regions)}};
+                        bool are_one, Nanos deadline) override {
+    const Json request{{"job", pack(job)},
+                       {"epoch", map_epoch},
+                       {"are_one", are_one},
+                       {"each", each_with("id", regions)}};
     bool was_repeated = false;
     RegionAnswers answers = answers_in(change("/region/publish", request, deadline, &was_repeated));
     for (RegionAnswer& answer : answers) {

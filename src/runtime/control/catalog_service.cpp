@@ -10,8 +10,8 @@
 #include "controller/catalog_keys.h"
 #include "controller/footprint.h"
 #include "runtime/catalog_client.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/disk_status.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {
@@ -284,6 +284,7 @@ Json list_regions(const Json& request, const State& state, Edit& /*edit*/) {
     if (!state.catalog.tenants().contains(region.tenant)) continue;
     rows.push_back(
         {{"id", id},
+         {"full_id", region.info.full_id()},
          {"tenant", state.catalog.tenant(region.tenant).name},
          {"name", region.spec.name},
          {"size_bytes", region.info.size_bytes},
@@ -476,7 +477,8 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     decisions.emplace_back(std::bind_front(decide, at));
   const bool places = call == create_region || call == grow_region;
   if (places) enforcer.await_suspects((deadline - clock_now()) / 2);
-  const auto outcomes = ledger.update_each(decisions, does_harm_if_late(call));
+  const bool are_one = request.contains("are_one") && request.at("are_one");
+  const auto outcomes = ledger.update_each(decisions, does_harm_if_late(call), are_one);
   if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
   const bool is_single = !request.contains("each");
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);

@@ -10,13 +10,15 @@
 #include "controller/capacity.h"
 #include "controller/forgetting.h"
 #include "runtime/control/disk_status.h"
+#include "runtime/directory/saved_path.h"
 #include "runtime/http/http_client.h"
-#include "runtime/server/saved_file.h"
 
 namespace ff {
 namespace {
 
 using Json = nlohmann::json;
+
+double in_seconds(Nanos duration) { return static_cast<double>(duration) / kSecond; }
 
 // The servers that shards wait for, and that will not be up without an operator's help.
 std::vector<ServerId> awaited_in_vain(ClusterMap map, const std::vector<ServerReport>& reports) {
@@ -45,7 +47,7 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
     const ServerEntry& server = map.servers[id];
     Json scrub_age;
     if (const auto& age_ns = reports[id].scrub_age_ns; age_ns && reports[id].heard) {
-      scrub_age = static_cast<double>(*age_ns) / kSecond;
+      scrub_age = in_seconds(*age_ns);
     }
     rows.push_back({{"id", id},
                     {"address", server.address},
@@ -55,6 +57,10 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
                     {"up", server.up},
                     {"heard", reports[id].heard},
                     {"draining", server.draining},
+                    {"slow", server.slow},
+                    {"answers_total", reports[id].latency.answers},
+                    {"latency_seconds_total", in_seconds(reports[id].latency.total_ns)},
+                    {"late_seconds_total", in_seconds(reports[id].latency.late_ns)},
                     {"forgotten", server.forgotten},
                     {"awaited", std::ranges::binary_search(awaited, id)},
                     {"deletions_known", reports[id].deletions},
@@ -100,6 +106,35 @@ Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
         format_size(reserved_blocks * kBlockBytes)));
   }
   return problems;
+}
+
+void describe_slow_servers(const ClusterMap& map, Json& problems) {
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    if (!map.servers[id].slow || map.servers[id].forgotten) continue;
+    const auto copies = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
+      return shard.primary == id || shard.backup == id;
+    });
+    problems.push_back(fmt::format(
+        "server {} is slow: it answered far later than the others, so check its host and its link. "
+        "{}",
+        id,
+        copies == 0
+            ? "Its work has moved, and returns once it has been sound for a while"
+            : fmt::format("{} shards still use it, until they have as safe a place", copies)));
+  }
+}
+
+// Their primaries have given up on a damaged block, so reads of it fail.
+std::ptrdiff_t count_corrupt_shards(const ClusterMap& map,
+                                    const std::vector<ServerReport>& reports) {
+  std::ptrdiff_t count = 0;
+  for (std::size_t server = 0; server < reports.size(); ++server) {
+    count += std::ranges::count_if(reports[server].holdings, [&](const Holding& holding) {
+      return holding.is_beyond_mending && holding.shard < map.shards.size() &&
+             map.shards[holding.shard].primary == server;
+    });
+  }
+  return count;
 }
 
 // Whether some servers are down, and none of them can come back with its data.
@@ -164,8 +199,7 @@ void confirm_crashes(const ClusterConfig& config, std::vector<ServerReport>& rep
     matters = matters && id < config.servers.size() &&
               HttpClient::knock(config.servers[id].admin, config.timing.lease_ns / 4) ==
                   Knock::kRefusedHere &&
-              !exists(SavedFile::path_in(config.directory, static_cast<ServerId>(id)), error) &&
-              !error;
+              !exists(saved_path(config.directory, static_cast<ServerId>(id)), error) && !error;
     reports[id].has_crashed = matters;
   }
 }
@@ -230,10 +264,13 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
       ++moving;
     }
   }
-  const auto unavailable = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
+  const auto is_out_of_use = [&](const ShardConfig& shard) {
     return is_unavailable(map, shard) ||
            !(reports[shard.primary].heard ||
              (shard.backup != kNoServer && reports[shard.backup].heard));
+  };
+  const auto rebuilding = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
+    return shard.filling && is_degraded(map, shard) && !is_out_of_use(shard);
   });
   Holdings holdings;
   for (const ServerReport& report : reports) holdings.push_back(report.holdings);
@@ -248,19 +285,22 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
               {"copies", map.copies},
               {"shards", map.shards.size()},
               {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack)},
-              {"unavailable_shards", unavailable},
+              {"unavailable_shards", std::ranges::count_if(map.shards, is_out_of_use)},
+              {"rebuilding_shards", rebuilding},
               {"shards_on_one_host", on_one_host},
               {"shards_in_one_rack", in_one_rack},
               {"shards_away", away},
               {"shards_without_room", count_without_room(*state.map, holdings)},
               {"moving_shards", moving},
               {"lost_shards", count_lost_shards(state)},
+              {"corrupt_shards", count_corrupt_shards(map, reports)},
               {"balanced", is_at_rest && on_one_host + in_one_rack == 0},
               {"room_bytes", room_blocks(*state.map) * kBlockBytes},
               {"reserved_bytes", reserved * kBlockBytes},
               {"regions", state.catalog.regions().size()},
               {"tenants", state.catalog.tenants().size()},
               {"servers", describe_servers(map, reports)}};
+  describe_slow_servers(map, status["problems"]);
   describe_disks(state, status);
   return status;
 }

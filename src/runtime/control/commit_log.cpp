@@ -1,5 +1,6 @@
 #include "runtime/control/commit_log.h"
 
+#include "base/gzip.h"
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
 #include "runtime/control/provenance.h"
@@ -41,7 +42,7 @@ EtcdClient::Range CommitLog::append(std::uint64_t sequence, const Edit& edit, Ed
       entry.changes.emplace_back(key, value);
     }
   }
-  writes[log_key(sequence)] = pack(entry);
+  writes[log_key(sequence)] = gzip_if_long(pack(entry));
   const std::uint64_t kept = is_full_ ? sizes_.size() : kMostEntries;
   return {kLogPrefix, log_key(sequence - std::min(sequence, kept))};
 }
@@ -72,7 +73,7 @@ bool LogReader::read_unless(const std::optional<EtcdClient::Expectation>& expect
     const std::size_t had_edits = edits_.size();
     const std::size_t had_keys = left_out.size();
     while (const auto packed = value_of(log_key(known_ + edits_.size() + 1))) {
-      const auto entry = unpack<Entry>(*packed);
+      const auto entry = unpack<Entry>(gunzip_if_zipped(*packed));
       edits_.emplace_back(entry.changes.begin(), entry.changes.end());
       left_out.insert(entry.left_out.begin(), entry.left_out.end());
     }

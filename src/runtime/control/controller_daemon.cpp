@@ -10,15 +10,17 @@
 #include "controller/forgetting.h"
 #include "runtime/control/catalog_service.h"
 #include "runtime/control/cluster_status.h"
-#include "runtime/control/crypto.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/control/map_keeper.h"
 #include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
+#include "runtime/crypto.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/http/metrics.h"
+#include "runtime/open_times.h"
+#include "runtime/repeat.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -52,6 +54,7 @@ class ControllerDaemon {
     admin_->handle("/status", [this](const Json&) { return status(); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_nodes(); });
     marks_.serve(*admin_);
+    open_times_.serve(*admin_, /*is_forgetful=*/false);
   }
 
   // Not in the constructor: if a thread can't start, the destructor must stop those that did.
@@ -61,6 +64,10 @@ class ControllerDaemon {
                   [this] { return stats(); });
     marks_.start();
     keeper_.start();
+    collector_ = std::jthread([this](const std::stop_token& stop) {
+      repeat(OpenTimes::kCollectionPeriod.count() * kSecond, stop,
+             [this] { collect_open_times(); });
+    });
   }
 
   ~ControllerDaemon() {
@@ -75,6 +82,20 @@ class ControllerDaemon {
   }
 
  private:
+  void collect_open_times() try {
+    open_times_.add(ask_open_times(config_, /*asks_controllers_too=*/false));
+    open_times_.forget_if([this](FullRegionId region) {
+      bool is_gone = false;
+      ledger_.peek([&, id = static_cast<RegionId>(region)](const Ledger::State& state) {
+        is_gone = id < state.catalog.next_region() && !state.catalog.regions().contains(id);
+      });
+      return is_gone;
+    });
+    open_times_.save();
+  } catch (const std::exception& error) {
+    spdlog::warn("can't collect when regions were opened: {}", error.what());
+  }
+
   bool is_linked(NodeId node) {
     const Host::Guard guard(*host_);
     return controller_->is_linked(node);
@@ -84,6 +105,7 @@ class ControllerDaemon {
     ControllerOptions options{config_.timing, config_.servers.size(), random_id(), config_.shards,
                               id_};
     options.feed = ledger_.feed();
+    options.controllers = config_.controller_addresses();
     return options;
   }
 
@@ -141,7 +163,12 @@ class ControllerDaemon {
         spdlog::info("map {}: server {} has joined", map.epoch, id);
       } else if (now.up != was.up) {
         spdlog::info("map {}: server {} is {}", map.epoch, id, now.up ? "back" : "suspected");
-        suspicions_ += now.up ? 0 : 1;
+        suspicions_ += static_cast<std::uint64_t>(!now.up);
+      } else if (!now.up && now.awaited_since != was.awaited_since) {
+        spdlog::info("map {}: server {} is no longer awaited, so its shards are rebuilt", map.epoch,
+                     id);
+      } else if (now.slow != was.slow) {
+        spdlog::info("map {}: server {} is {}slow", map.epoch, id, now.slow ? "" : "no longer ");
       }
     }
     const auto degraded = std::ranges::count_if(
@@ -226,7 +253,9 @@ class ControllerDaemon {
   std::string logged_cut_;
   std::atomic<bool> founded_ = false;
   std::atomic<std::uint64_t> suspicions_ = 0;
+  OpenTimes open_times_{config_.directory / fmt::format("controller-{}.opened", id_)};
   std::optional<AdminServer> admin_;
+  std::jthread collector_;
 };
 
 }  // namespace

@@ -1,7 +1,7 @@
 #include "runtime/control/enforcer.h"
 
+#include "base/wait_until.h"
 #include "controller/forgetting.h"
-#include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
 
 namespace ff {

@@ -2,14 +2,11 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
-#include <netdb.h>
 
 #include <nlohmann/json.hpp>
 
-#include "base/clock.h"
-#include "runtime/address.h"
-#include "runtime/http/http.h"
-#include "runtime/net/resolver.h"
+#include "base/error.h"
+#include "runtime/control/etcd_connection.h"
 
 namespace ff {
 namespace {
@@ -54,88 +51,32 @@ std::int64_t count_in(const Json& reply, std::size_t response) {
 }
 
 // What follows "etcd at ENDPOINT".
-std::string describe_failure(httplib::Error error, int status, const std::string& body) {
+std::string describe_failure(int status, const std::string& body) {
   constexpr std::size_t kMostQuoted = 200;
-  if (status > 0 && status != 200) {
-    const Json reply = Json::parse(body, nullptr, false);
-    const Json said =
-        reply.is_object() ? reply.value("message", reply.value("error", Json())) : Json();
-    const std::string cause =
-        said.is_string()
-            ? said.get<std::string>()
-            : fmt::format("HTTP status {}: {}", status,
-                          absl::CHexEscape(body.substr(0, std::min(body.find('\n'), kMostQuoted))));
-    if (status == 404 && !said.is_string()) {
-      return fmt::format("has no JSON gateway ({}): set enable-grpc-gateway to true", cause);
-    }
-    if (absl::StrContains(cause, "user name is empty") || absl::StrContains(cause, "CommonName")) {
-      return fmt::format(
-          "wants a user ({}): fairfetch needs an etcd without users and roles, which certificates "
-          "guard",
-          cause);
-    }
-    const bool is_full = cause.find(kNoSpace) != std::string::npos;
-    return is_full ? fmt::format(
-                         "has used up its quota ({}): compact and defragment it, then "
-                         "`etcdctl alarm disarm`",
-                         cause)
-                   : "refuses: " + cause;
+  if (status == 200) return "sends something other than etcd's JSON";
+  const Json reply = Json::parse(body, nullptr, false);
+  const Json said =
+      reply.is_object() ? reply.value("message", reply.value("error", Json())) : Json();
+  const std::string cause =
+      said.is_string()
+          ? said.get<std::string>()
+          : fmt::format("HTTP status {}: {}", status,
+                        absl::CHexEscape(body.substr(0, std::min(body.find('\n'), kMostQuoted))));
+  if (status == 404 && !said.is_string()) {
+    return fmt::format("has no JSON gateway ({}): set enable-grpc-gateway to true", cause);
   }
-  switch (error) {
-    case httplib::Error::Success:
-      return "sends something other than etcd's JSON";
-    case httplib::Error::Connection:
-      return "can't be connected to";
-    case httplib::Error::SSLConnection:
-      return "fails the TLS handshake";
-    case httplib::Error::SSLLoadingCerts:
-      return "can't be verified: etcd_tls.authority does not load";
-    default:
-      // Versions of the library differ in how many errors they have for this.
-      return absl::StrContains(httplib::to_string(error), "erification")
-                 ? "has a certificate that is not from etcd_tls.authority, or not for that address"
-                 : "does not answer";
+  if (absl::StrContains(cause, "user name is empty") || absl::StrContains(cause, "CommonName")) {
+    return fmt::format(
+        "wants a user ({}): fairfetch needs an etcd without users and roles, which certificates "
+        "guard",
+        cause);
   }
-}
-
-std::string address_in(const std::string& url) { return url.substr(url.find("//") + 2); }
-
-// The library would look a name up by itself, with no limit on the time.
-bool send(httplib::ClientImpl& client, const std::string& endpoint, Nanos deadline,
-          httplib::Request& request, httplib::Response& response, httplib::Error& error) {
-  if (endpoint.starts_with(kUnixScheme) || client.is_socket_open() != 0) {
-    return client.send(request, response, error);
-  }
-  const std::string named = address_in(endpoint);
-  for (const net::SocketAddress& address : net::shared_resolver().find_all(named, deadline)) {
-    std::array<char, NI_MAXHOST> numeric{};
-    getnameinfo(reinterpret_cast<const sockaddr*>(address.bytes.data()), address.bytes.size(),
-                numeric.data(), numeric.size(), nullptr, 0, NI_NUMERICHOST);
-    client.set_hostname_addr_map({{Address::parse(named).host, numeric.data()}});
-    error = {};
-    if (client.send(request, response, error)) return true;
-    if (error != httplib::Error::Connection && error != httplib::Error::ConnectionTimeout) break;
-  }
-  return false;
-}
-
-std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, const EtcdTls& tls) {
-  std::unique_ptr<httplib::ClientImpl> client;
-  if (endpoint.starts_with(kUnixScheme)) {
-    client = std::make_unique<httplib::ClientImpl>(endpoint.substr(kUnixScheme.size()), 0);
-    client->set_address_family(AF_UNIX);
-    client->set_default_headers({{"Host", "localhost"}});
-    return client;
-  }
-  // The library's own reading of URLs fails on IPv6 addresses with letters.
-  const auto [host, port] = Address::parse(address_in(endpoint));
-  client = endpoint.starts_with("https:")
-               ? std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key)
-               : std::make_unique<httplib::ClientImpl>(host, port);
-  if (!client->is_valid()) fail(FF_INVALID, "can't load the certificate and key for {}", endpoint);
-  if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
-  client->set_tcp_nodelay(true);
-  return client;
+  const bool is_full = cause.find(kNoSpace) != std::string::npos;
+  return is_full ? fmt::format(
+                       "has used up its quota ({}): compact and defragment it, then "
+                       "`etcdctl alarm disarm`",
+                       cause)
+                 : "refuses: " + cause;
 }
 
 }  // namespace
@@ -145,51 +86,37 @@ EtcdClient::EtcdClient(const ClusterConfig& config)
       endpoints_(config.etcd),
       timeout_ns_(std::max(config.timing.suspect_ns, Timing{}.suspect_ns)) {
   for (const std::string& endpoint : endpoints_) {
-    clients_.push_back(make_client(endpoint, config.etcd_tls));
+    clients_.push_back(std::make_unique<EtcdConnection>(endpoint, config.etcd_tls));
   }
 }
 
 EtcdClient::~EtcdClient() = default;
 
 Json EtcdClient::call(const std::string& path, const Json& request) {
-  httplib::ClientImpl& client = *clients_[current_];
   // A request that is sent as etcd's leader dies hangs for seconds, so the first wait is short. It
   // grows once every member has failed, in case etcd is only slow.
   const auto rounds = failures_ / static_cast<Nanos>(clients_.size());
   const Nanos timeout_ns = timeout_ns_ * std::min(1 + rounds, kMostStretch);
-  configure(client, timeout_ns);
-  httplib::Request post{.method = "POST",
-                        .path = "/v3/" + path,
-                        .headers = {{"Content-Type", "application/json"}},
-                        .body = request.dump()};
-  // etcd ends an error with a trailer, at which the library fails. The body has arrived by then.
-  httplib::Response response;
-  httplib::Error error{};
-  const Nanos sent = clock_now();
   const std::string& endpoint = endpoints_[current_];
   const auto give_up = [&](std::string_view cause) {
     current_ = (current_ + 1) % clients_.size();
     ++failures_;
     return Error(FF_UNAVAILABLE, fmt::format("etcd at {} {}", endpoint, cause));
   };
-  bool is_whole = false;
+  HttpReply response;
   try {
-    is_whole = send(client, endpoint, sent + timeout_ns, post, response, error);
-  } catch (const Error& unknown) {
-    throw give_up(fmt::format("can't be connected to ({})", unknown.what()));
+    response = clients_[current_]->post("/v3/" + path, request.dump(), timeout_ns);
+  } catch (const Error& failure) {
+    throw give_up(failure.what());
   }
   Json reply = Json::parse(response.body, nullptr, false);
-  if (is_whole && response.status == 200 && reply.is_object()) {
+  if (response.status == 200 && reply.is_object()) {
     // Only a write shows that the disk is quick again.
     if (request.contains("success")) failures_ = 0;
     revision_ = number(reply.value("header", Json::object()), "revision");
     return reply;
   }
-  const bool hung_up = response.status < 0 && clock_now() - sent < timeout_ns_ &&
-                       (error == httplib::Error::Read || error == httplib::Error::Write);
-  throw give_up(hung_up
-                    ? "closes the connection: it is stopping, or wants TLS with another certificate"
-                    : describe_failure(error, response.status, response.body));
+  throw give_up(describe_failure(response.status, response.body));
 }
 
 Json EtcdClient::comparison(const Expectation& expected) const {

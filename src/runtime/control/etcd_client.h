@@ -8,11 +8,9 @@
 
 #include "runtime/config.h"
 
-namespace httplib {
-class ClientImpl;
-}
-
 namespace ff {
+
+class EtcdConnection;
 
 // Not thread-safe. A call that fails throws FF_UNAVAILABLE, may still take effect, and makes the
 // next one go to another member.
@@ -69,7 +67,7 @@ class EtcdClient {
 
   std::string prefix_;
   std::vector<std::string> endpoints_;
-  std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
+  std::vector<std::unique_ptr<EtcdConnection>> clients_;
   std::size_t current_ = 0;
   Nanos timeout_ns_;
   Nanos failures_ = 0;  // In a row.

@@ -1,9 +1,9 @@
 #include "runtime/control/ledger.h"
 
 #include "base/clock.h"
-#include "runtime/control/crypto.h"
+#include "base/wait_until.h"
 #include "runtime/control/disk_status.h"
-#include "runtime/control/wait_until.h"
+#include "runtime/crypto.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/net/memory_reserve.h"
 
@@ -14,9 +14,12 @@ namespace {
 constexpr const char* kAnnouncementKey = "announcement";
 // For another controller's commit to follow its announcement.
 constexpr Nanos kAnnouncementPatience = 100 * kMillisecond;
-// A batch ends once it is this large. One more edit still fits in etcd's 128 keys and 1.5 MiB.
+// With the head and the log's entry, so much fits in etcd's 128 keys and 1.5 MiB.
+constexpr std::size_t kCommitKeys = 124;
+constexpr std::size_t kCommitBytes = 1 << 20;
+// A batch ends once it is this large, so that one more edit still fits.
 // A record may leave one of etcd's keys for another.
-constexpr std::size_t kBatchKeys = 124 - 2 * Catalog::kMaxEdit;
+constexpr std::size_t kBatchKeys = kCommitKeys - 2 * Catalog::kMaxEdit;
 constexpr std::size_t kBatchBytes = 160 << 10;
 constexpr std::size_t kKeysInARead = 256;
 
@@ -27,6 +30,7 @@ EtcdClient::Values read_on(EtcdClient& etcd, std::string& from, std::optional<st
   head = found ? std::optional(found.mapped()) : std::nullopt;
   if (values.size() > kKeysInARead) values.erase(std::prev(values.end()));
   from = values.size() < kKeysInARead ? "" : values.rbegin()->first + '\0';
+  for (auto& [key, value] : values) value = Records::plain(key, std::move(value));
   return values;
 }
 
@@ -71,12 +75,16 @@ void Ledger::update_before_roll_call(const Decision& decide) {
 }
 
 std::vector<Ledger::Outcome> Ledger::update_each(std::span<const Decision> decisions,
-                                                 bool is_announced) {
+                                                 bool is_announced, bool are_one) {
   std::vector<Call> calls;
   std::vector<Outcome> outcomes;
   calls.reserve(decisions.size());
   outcomes.reserve(decisions.size());
-  for (const Decision& decide : decisions) calls.push_back({decide, is_announced});
+  for (const Decision& decide : decisions) {
+    calls.push_back({.decide = decide,
+                     .is_announced = is_announced,
+                     .group = are_one ? decisions.data() : nullptr});
+  }
   if (!calls.empty()) await(calls);
   for (const Call& call : calls) outcomes.push_back({call.changed, call.error});
   return outcomes;
@@ -97,7 +105,8 @@ void Ledger::await(std::span<Call> own) {
     if (own.back().done) break;
     serving_ = true;
     const auto differs = [&](const Call* other) {
-      return other->needs_roll_call != waiting_.front()->needs_roll_call;
+      return other->needs_roll_call != waiting_.front()->needs_roll_call ||
+             other->group != waiting_.front()->group;
     };
     const Calls calls(waiting_.begin(), std::ranges::find_if(waiting_, differs));
     lock.unlock();
@@ -166,13 +175,15 @@ bool Ledger::outwait_announcement() {
 std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   const std::lock_guard lock(peek_);
   const StoredMap stored_map = state_.stored_map;
+  for (Call* call : calls) call->error = nullptr;
   std::set<std::string> keys;
   std::size_t count = 0;
-  for (std::size_t bytes = 0;
-       count < calls.size() && keys.size() < kBatchKeys && bytes < kBatchBytes; ++count) {
+  std::size_t bytes = 0;
+  const bool are_one = calls.front()->group != nullptr;
+  for (; count < calls.size() && (are_one || (keys.size() < kBatchKeys && bytes < kBatchBytes));
+       ++count) {
     Call& call = *calls[count];
     Edit edit;
-    call.error = nullptr;
     try {
       call.decide(state_, edit);
     } catch (const std::exception&) {
@@ -194,7 +205,24 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   state_.stored_map = stored_map;
   state_.map = stored_map.get();
   for (const auto& [key, value] : merged) state_.catalog.apply(key, records_.find(key));
-  return count;
+  if (!are_one) return count;
+  fail_together(calls, keys.size() <= kCommitKeys && bytes <= kCommitBytes, merged);
+  return calls.size();
+}
+
+void Ledger::fail_together(const Calls& calls, bool fits, Edit& merged) {
+  const auto failed =
+      std::ranges::find_if(calls, [](const Call* call) { return call->error != nullptr; });
+  if (failed == calls.end() && fits) return;
+  const std::exception_ptr error =
+      failed != calls.end()
+          ? (*failed)->error
+          : std::make_exception_ptr(Error(FF_LIMIT, "they don't fit in one commit"));
+  for (Call* call : calls) {
+    call->error = error;
+    call->changed = false;
+  }
+  merged.clear();
 }
 
 void Ledger::peek(const std::function<void(const State&)>& look) const {

@@ -51,8 +51,10 @@ class Ledger {
   // wait together share one exchange with etcd.
   // If it `is_announced`, it can't take effect after any later call has been answered without it.
   bool update(const Decision& decide, bool is_announced = false);
-  // The same for several, in order. Each takes effect, or fails, by itself.
-  std::vector<Outcome> update_each(std::span<const Decision> decisions, bool is_announced);
+  // The same for several, in order. Each takes effect, or fails, by itself. If they `are_one`,
+  // all take effect in one commit, or all fail: with FF_LIMIT if they don't fit in one.
+  std::vector<Outcome> update_each(std::span<const Decision> decisions, bool is_announced,
+                                   bool are_one = false);
   // An announced update that does not wait for the servers that must answer after a full stop. It
   // is for the operator's word that some never will.
   void update_before_roll_call(const Decision& decide);
@@ -90,6 +92,7 @@ class Ledger {
     const Decision& decide;
     bool is_announced = false;
     bool needs_roll_call = true;
+    const Decision* group = nullptr;  // The first of some that are one. They share no batch.
     std::exception_ptr error;
     bool changed = false;
     bool done = false;
@@ -100,6 +103,7 @@ class Ledger {
   void await(std::span<Call> own);
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
+  static void fail_together(const Calls& calls, bool fits, Edit& merged);
   void refresh();
   [[nodiscard]] bool has_announcement() const;
   bool outwait_announcement();

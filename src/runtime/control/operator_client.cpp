@@ -5,8 +5,9 @@
 #include "base/error.h"
 #include "base/pack.h"
 #include "protocol/sync.h"
-#include "runtime/control/crypto.h"
-#include "runtime/local/processes.h"
+#include "runtime/crypto.h"
+#include "runtime/directory/processes.h"
+#include "runtime/open_times.h"
 
 namespace ff {
 namespace {
@@ -86,6 +87,12 @@ Json OperatorClient::regions() const {
   Json all = Json::array();
   for (Json page = regions_after(0); !page.empty(); page = regions_after(all.back().at("id"))) {
     for (Json& row : page) all.push_back(std::move(row));
+  }
+  const OpenTimes::Times times = ask_open_times(config_, /*asks_controllers_too=*/true);
+  for (Json& row : all) {
+    const auto found = times.find(row.at("full_id"));
+    row["last_opened"] = found == times.end() ? Json() : Json(found->second);
+    row.erase("full_id");
   }
   return all;
 }

@@ -8,7 +8,7 @@
 #include "base/pack.h"
 #include "controller/forgetting.h"
 #include "controller/ownership.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {

@@ -9,7 +9,7 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "protocol/permit.h"
-#include "runtime/agent/holds_file.h"
+#include "runtime/directory/holds_file.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/life_sign.h"
 

@@ -1,8 +1,9 @@
 #include "runtime/control/records.h"
 
+#include "base/gzip.h"
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 
 namespace ff {
 namespace {
@@ -75,6 +76,10 @@ std::uint64_t Records::digest_after(const Edit& edit) const {
   return digest;
 }
 
+std::string Records::plain(const std::string& key, std::string value) {
+  return key.starts_with(kPagePrefix) ? gunzip_if_zipped(std::move(value)) : std::move(value);
+}
+
 // A page that can't be read counts as another program's key, so the digest shows it.
 void Records::load(const std::string& key, const std::string& value) {
   Page page;
@@ -104,7 +109,7 @@ Edit Records::lay_out(const Edit& edit) const {
     put_in(page->second, key, value);
   }
   for (const auto& [key, page] : pages) {
-    writes[key] = page.empty() ? std::nullopt : std::optional(pack(page));
+    writes[key] = page.empty() ? std::nullopt : std::optional(gzip_if_long(pack(page)));
   }
   return writes;
 }

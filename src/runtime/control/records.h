@@ -24,6 +24,8 @@ class Records {
 
   // ---- By etcd's keys ----
 
+  // Long pages are compressed. `load` takes, and `stored_from` gives, what this makes of them.
+  [[nodiscard]] static std::string plain(const std::string& key, std::string value);
   void load(const std::string& key, const std::string& value);
   // What etcd must change for that edit of the records.
   [[nodiscard]] Edit lay_out(const Edit& edit) const;

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 #include "runtime/http/http_client.h"
 
 namespace ff {

@@ -7,7 +7,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 #include "runtime/http/http_server.h"
 #include "runtime/http/metrics.h"
 

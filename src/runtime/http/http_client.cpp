@@ -1,11 +1,6 @@
 #include "runtime/http/http_client.h"
 
-#include <optional>
-
-#include "base/clock.h"
-#include "base/error.h"
-#include "runtime/http/beast.h"
-#include "runtime/net/resolver.h"
+#include "runtime/http/timed_socket.h"
 
 namespace ff {
 namespace {
@@ -25,7 +20,9 @@ class HttpClient::Impl {
   HttpReply send(const HttpRequest& request, std::size_t body_limit, Nanos timeout_ns) {
     const Nanos deadline = clock_now() + timeout_ns;
     has_sent_ = false;
-    if (!std::exchange(is_reusable_, false)) connect(deadline);
+    if (!std::exchange(is_reusable_, false) && !line_.connect(address_, deadline)) {
+      require(asio::error::not_connected);
+    }
     has_sent_ = true;
     const std::string output = fmt::format(
         "{} {} HTTP/1.1\r\nHost: {}\r\n{}: {}\r\n{}\r\n{}", request.is_post ? "POST" : "GET",
@@ -35,18 +32,18 @@ class HttpClient::Impl {
                           kBinary, request.body.size())
             : "",
         request.body);
-    asio::async_write(socket_, asio::buffer(output), on_done());
-    require(finish(deadline));
+    asio::async_write(line_.socket(), asio::buffer(output), line_.on_done());
+    require(line_.finish(deadline));
 
     std::string input;
-    read_head(socket_, input, on_done());
-    const ErrorCode error = finish(deadline);
+    read_head(line_.socket(), input, line_.on_done());
+    const ErrorCode error = line_.finish(deadline);
     if (error == asio::error::not_found) {
       fail(FF_UNAVAILABLE, "{} answers with over {} bytes of headers", address_, kMaxHeadBytes);
     }
     require(error);
     http::response_parser<http::empty_body> parser;
-    if (!parse_head(parser, input, bytes_) || !parser.content_length()) {
+    if (!parse_head(parser, input, line_.bytes()) || !parser.content_length()) {
       fail(FF_UNAVAILABLE, "{} does not answer as an admin port", address_);
     }
     const std::uint64_t length = parser.content_length().value_or(0);
@@ -54,8 +51,8 @@ class HttpClient::Impl {
       fail(FF_UNAVAILABLE, "{} answers with over {} bytes", address_, body_limit);
     }
     HttpReply reply{static_cast<int>(parser.get().result_int())};
-    read_body(socket_, input, reply.body, length, on_done());
-    require(finish(deadline));
+    read_body(line_.socket(), input, reply.body, length, line_.on_done());
+    require(line_.finish(deadline));
     is_reusable_ = !request.is_post && parser.keep_alive();
     return reply;
   }
@@ -66,10 +63,10 @@ class HttpClient::Impl {
     const auto addresses = net::shared_resolver().find_all(address_, deadline);
     Knock least_sure = addresses.empty() ? Knock::kUnanswered : Knock::kRefusedHere;
     for (const net::SocketAddress& address : addresses) {
-      if (connect(address, deadline)) return Knock::kAccepted;
+      if (line_.connect(address, deadline)) return Knock::kAccepted;
       int error = 0;
       socklen_t size = sizeof error;
-      getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
+      getsockopt(line_.socket().native_handle(), SOL_SOCKET, SO_ERROR, &error, &size);
       const Knock refusal = is_loopback(address) ? Knock::kRefusedHere : Knock::kRefused;
       least_sure = std::max(least_sure, error == ECONNREFUSED ? refusal : Knock::kUnanswered);
     }
@@ -77,63 +74,12 @@ class HttpClient::Impl {
   }
 
  private:
-  // A name's addresses share the time.
-  void connect(Nanos deadline) {
-    const auto addresses = net::shared_resolver().find_all(address_, deadline);
-    Nanos untried = std::ssize(addresses);
-    for (const net::SocketAddress& address : addresses) {
-      const Nanos now = clock_now();
-      if (connect(address, now + (deadline - now) / untried--)) return;
-    }
-    require(asio::error::not_connected);
-  }
-
-  bool connect(const net::SocketAddress& address, Nanos deadline) {
-    close();
-    try {
-      if (adopt(socket_, net::dial(address))) return false;
-    } catch (const Error&) {
-      return false;
-    }
-    socket_.async_wait(Socket::wait_write, [this](ErrorCode error) { outcome_ = error; });
-    ErrorCode error = finish(deadline);
-    if (!error) std::ignore = socket_.remote_endpoint(error);
-    return !error;
-  }
-
-  std::function<void(ErrorCode, std::size_t)> on_done() {
-    return [this](ErrorCode error, std::size_t bytes) {
-      outcome_ = error;
-      bytes_ = bytes;
-    };
-  }
-
-  // Waits for the operation that has been started.
-  ErrorCode finish(Nanos deadline) {
-    outcome_.reset();
-    io_.restart();
-    io_.run_for(std::chrono::nanoseconds(deadline - clock_now()));
-    if (!outcome_) io_.poll();  // This process may have been paused while the answer came.
-    if (outcome_) return *outcome_;
-    close();
-    io_.run();
-    return asio::error::timed_out;
-  }
-
   void require(ErrorCode error) const {
     if (error) fail(FF_UNAVAILABLE, "{} does not answer", address_);
   }
 
-  void close() {
-    ErrorCode ignored;
-    std::ignore = socket_.close(ignored);
-  }
-
   const std::string address_;
-  asio::io_context io_;
-  Socket socket_{io_};
-  std::optional<ErrorCode> outcome_;
-  std::size_t bytes_ = 0;
+  TimedSocket line_;
   bool is_reusable_ = false;
   bool has_sent_ = false;
 };

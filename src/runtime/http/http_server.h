@@ -1,5 +1,5 @@
 // An HTTP server that strangers can reach. One thread reads and writes every connection, so a slow
-// peer holds up nobody, and docs/limits.md has the bounds on what peers can make it keep.
+// peer holds up nobody, and spec/formats.md has the bounds on what peers can make it keep.
 #pragma once
 
 #include <cstdint>

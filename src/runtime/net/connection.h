@@ -38,6 +38,7 @@ struct Connection : std::enable_shared_from_this<Connection> {
   FileDescriptor socket;
   Poller* poller = nullptr;
   std::atomic<bool> is_remote = false;
+  std::atomic<std::uint32_t> segment_bytes = 0;  // 0 unless it is remote.
   std::atomic<Worker*> reader = nullptr;
 
   // Under the machine's lock.

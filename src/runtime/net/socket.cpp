@@ -135,6 +135,13 @@ bool is_remote(int socket) {
   }
 }
 
+std::uint32_t segment_bytes(int socket) {
+  std::uint32_t bytes = 0;
+  socklen_t size = sizeof bytes;
+  getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &bytes, &size);
+  return bytes;
+}
+
 void limit_silence(int socket, Nanos lease_ns, bool even_when_idle) {
   const Nanos silence_ns = std::clamp(2 * lease_ns, kShortestSilenceNs, kLongestSilenceNs);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence_ns / kMillisecond));

@@ -43,7 +43,7 @@ class SocketOutlet final : public Outlet {
         count_ + 1 + payload.size() > parts_.size()) {
       flush();
     }
-    wire_->send(head_, payload_bytes, clock_now());
+    wire_->send(*connection_, head_, payload_bytes, clock_now());
     char* head = &heads_[std::exchange(heads_bytes_, heads_bytes_ + head_.size())];
     parts_[count_++] = {head, head_.copy(head, head_.size())};
     for (const Bytes bytes : payload) {

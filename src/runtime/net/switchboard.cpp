@@ -15,7 +15,7 @@ bool is_any_of(const Message& message) {
 // An idle cluster keeps sending these, so they are no reason to spin.
 bool is_upkeep(const Message& message) {
   return is_any_of<Renew, Grant, Heartbeat, MapQuery, Permit, MapUpdate, Usage, Ping, Complaint,
-                   Echo>(message);
+                   Hearing, Echo>(message);
 }
 
 }  // namespace
@@ -194,7 +194,7 @@ void Switchboard::do_chores(Errands& errands) {
 void Switchboard::push(Connection& connection, const Message& message, Custody custody) {
   connector_.log().on_sent(connection.link, message, now_);
   const Bytes block = encode(message, head_);
-  wire_.send(head_, block.size(), now_);
+  wire_.send(connection, head_, block.size(), now_);
   connection.outbox.push(head_, block, custody);
   if (custody != Custody::kCopied && !std::exchange(connection.is_lending, true)) {
     lenders_.push_back(&connection);

@@ -41,7 +41,9 @@ class TcpHost final : public Host {
     bulk.naps = bulk_threads_work && cpu.spin;
     // Where one thread can't fill a link with prefetches, several do so only on a core each.
     const bool share_prefetches = demand_lines_to_ != nullptr && cpu.bulk_threads > 1;
-    bulk.roams = bulk.naps && !share_prefetches;
+    if (bulk.naps && !share_prefetches) bulk.place = Worker::Place::kAnywhere;
+    // One that loses its core with the lock stops all the threads for single reads.
+    if (bulk.naps && cpu.demand_threads > 1) bulk.place = Worker::Place::kOffClaimedCores;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 

@@ -22,8 +22,14 @@ Nanos Wire::carry(std::size_t bytes, Nanos now, Nanos late_ns) {
   return shared_->emulator->carry(bytes, now, late_ns);
 }
 
-void Wire::send(std::string& head, std::size_t payload_bytes, Nanos now) {
-  const Nanos carried_at = counts_sending() ? carry(head.size() + payload_bytes, now) : now;
+// Frames share packets, so each pays for its part of one.
+void Wire::send(const Connection& to, std::string& head, std::size_t payload_bytes, Nanos now) {
+  constexpr std::size_t kPacketOverheadBytes = 90;  // TCP, IPv4, and Ethernet with its gap.
+  std::size_t bytes = head.size() + payload_bytes;
+  if (const std::size_t segment = to.segment_bytes; segment != 0) {
+    bytes += bytes * kPacketOverheadBytes / segment;
+  }
+  const Nanos carried_at = counts_sending() ? carry(bytes, now) : now;
   stamp_times(head, now, carried_at - now);
 }
 

@@ -22,8 +22,8 @@ class Wire {
 
   // Returns when the frame will have been carried: `now`, unless the wire is emulated and busy.
   Nanos carry(std::size_t bytes, Nanos now, Nanos late_ns = 0);
-  // Counts a frame that this host sends, and stamps the times in its header.
-  void send(std::string& head, std::size_t payload_bytes, Nanos now);
+  // Counts a frame that this host sends, with its packets' headers, and stamps its times.
+  void send(const Connection& to, std::string& head, std::size_t payload_bytes, Nanos now);
   // How much later the emulator delivers a frame that is due on this link.
   [[nodiscard]] Nanos jitter_ns(LinkId link, Nanos due) const {
     return jitter_at(due, jitter_ns_, seed_ + link);

@@ -86,6 +86,7 @@ void Worker::adopt(ConnectionPtr connection, FileDescriptor socket) {
     limit_silence(socket.get(), options_.lease_ns,
                   connection->lane == Lane::kDemand || connection->is_line);
   if (remote && connection->lane == Lane::kBulk) mark_as_bulk(socket.get());
+  if (remote) connection->segment_bytes = segment_bytes(socket.get());
   connection->socket = std::move(socket);
   connection->poller = &poller_;
   connection->is_remote = remote;
@@ -148,7 +149,11 @@ void Worker::run() {
     take_flushes();
     Nanos now = clock_now();
     const bool is_crowded = crowding_.is_crowded(now);
-    core.want(!options_.roams && window_.needs_core(now) && (!is_crowded || stands_ground_));
+    if (options_.place == Place::kOffClaimedCores) {
+      core.keep_clear(window_.needs_core(now), /*may_claim=*/false, now);
+    } else if (options_.place == Place::kOwnCore) {
+      core.want(window_.needs_core(now) && (!is_crowded || stands_ground_));
+    }
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;

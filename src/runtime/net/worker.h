@@ -13,6 +13,9 @@ namespace ff::net {
 
 class Worker {
  public:
+  // Where it runs while it is busy, if it may spin.
+  enum class Place : std::uint8_t { kOwnCore, kOffClaimedCores, kAnywhere };
+
   struct Options {
     std::string name;
     std::vector<Lane> lanes;       // Whose due work it does.
@@ -25,7 +28,7 @@ class Worker {
     bool naps = false;
     // No read waits for it, so it claims no core, and polls only while that usually finds work.
     bool only_writes = false;
-    bool roams = false;  // It claims no core.
+    Place place = Place::kOwnCore;
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
   };

@@ -6,6 +6,7 @@
 
 #include <functional>
 
+#include "base/errno_error.h"
 #include "base/file_descriptor.h"
 
 namespace ff {
@@ -18,17 +19,9 @@ constexpr int kThreads = 4;
 // A twentieth of the disk is left free, and this much at most: etcd and the logs may be on it too.
 constexpr std::uintmax_t kMostSpareBytes = std::uintmax_t{1} << 30;
 
-[[noreturn]] void raise(int error) { throw std::system_error(error, std::generic_category()); }
-
-template <typename Result>
-Result checked(Result result) {
-  if (result < 0) raise(errno);
-  return result;
-}
-
 // Tenants' data is for the daemon's user alone.
 FileDescriptor open_file(const fs::path& path, int flags) {
-  return FileDescriptor(checked(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)));
+  return FileDescriptor(check_errno(open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)));
 }
 
 // Past the page cache where the file system allows it. The server has these bytes in memory
@@ -41,11 +34,11 @@ std::size_t transfer(const FileDescriptor& file, std::span<std::byte> bytes, Cal
   while (done < bytes.size()) {
     const ssize_t count = call(file.get(), bytes.data() + done, bytes.size() - done);
     if (count < 0 && errno == EINVAL && std::exchange(is_direct, false)) {
-      checked(fcntl(file.get(), F_SETFL, 0));
+      check_errno(fcntl(file.get(), F_SETFL, 0));
     } else if (count == 0) {
       break;
     } else if (count > 0 || errno != EINTR) {
-      done += checked(count);
+      done += check_errno(count);
     }
   }
   return done;
@@ -54,12 +47,12 @@ std::size_t transfer(const FileDescriptor& file, std::span<std::byte> bytes, Cal
 void write_file(const fs::path& path, const FileBytes& bytes) {
   const fs::space_info space = fs::space(path.parent_path());
   const std::uintmax_t spare = std::min(space.capacity / 20, kMostSpareBytes);
-  if (space.capacity != 0 && space.available < spare + bytes.size()) raise(ENOSPC);
+  if (space.capacity != 0 && space.available < spare + bytes.size()) throw_errno(ENOSPC);
   const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
-  if (transfer(file, bytes.span(), write) != bytes.size()) raise(ENOSPC);
+  if (transfer(file, bytes.span(), write) != bytes.size()) throw_errno(ENOSPC);
 }
 
-void sync_path(const fs::path& path) { checked(fsync(open_file(path, O_RDONLY).get())); }
+void sync_path(const fs::path& path) { check_errno(fsync(open_file(path, O_RDONLY).get())); }
 
 // A new folder may get the number of one that was deleted.
 std::uint64_t identity_of(const fs::path& folder) {
@@ -75,10 +68,10 @@ std::uint64_t identity_of(const fs::path& folder) {
 FileBytes read_whole_file(const fs::path& path) {
   const FileDescriptor file = open_file(path, O_RDONLY);
   struct stat found {};
-  checked(fstat(file.get(), &found));
+  check_errno(fstat(file.get(), &found));
   FileBytes bytes(found.st_size);
-  if (std::cmp_not_equal(bytes.size(), found.st_size)) raise(ENOMEM);
-  if (transfer(file, bytes.span(), read) != bytes.size()) raise(EIO);
+  if (std::cmp_not_equal(bytes.size(), found.st_size)) throw_errno(ENOMEM);
+  if (transfer(file, bytes.span(), read) != bytes.size()) throw_errno(EIO);
   return bytes;
 }
 
@@ -140,10 +133,10 @@ void FileStorage::take(const DiskStep& step, DiskResult& result) const {
     case DiskStep::Kind::kSyncFolder:
       return sync_path(folder_);
     case DiskStep::Kind::kMakeFolder:
-      if (mkdir(folder_.c_str(), S_IRWXU) < 0 && errno != EEXIST) raise(errno);
+      if (mkdir(folder_.c_str(), S_IRWXU) < 0 && errno != EEXIST) throw_errno(errno);
       // A folder that the daemon may use but not list can't be synced by itself.
       if (access(folder_.parent_path().c_str(), R_OK) == 0) return sync_path(folder_.parent_path());
-      checked(syncfs(open_file(folder_, O_RDONLY).get()));
+      check_errno(syncfs(open_file(folder_, O_RDONLY).get()));
       return;
     case DiskStep::Kind::kRead:
       result.bytes = read_whole_file(path);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/shared_memory.h"
 #include "base/types.h"
 
 namespace ff {
@@ -45,6 +46,27 @@ class PageWarmer {
   std::byte* last_seen_ = nullptr;
   std::byte* warm_end_ = nullptr;
   Nanos grew_at_ = 0;
+};
+
+// Puts a growing store's sums on huge pages, which spares each row's read or write a miss in the
+// TLB. A page is asked for only as it is filled in, so that no read waits while one is zeroed.
+class SumsWarmer {
+ public:
+  // Two huge pages' worth, so that a page is there before its first frame is used.
+  static constexpr std::uint64_t kFramesAhead = 2 * kHugePage / (kBlockBytes / 32);
+
+  // `wanted` has the sums of all frames that have been used, and of kFramesAhead more. It leaves
+  // the first pages small, which are all that a small store needs.
+  void warm(std::span<std::byte> wanted) {
+    const std::size_t skew = reinterpret_cast<std::uintptr_t>(wanted.data()) % kHugePage;
+    if (wanted.size() < 3 * kHugePage || (pages_ + 1) * kHugePage - skew > wanted.size()) return;
+    std::byte* const page = &wanted[pages_++ * kHugePage - skew];
+    madvise(page, kHugePage, MADV_HUGEPAGE);
+    madvise(page, kHugePage, MADV_POPULATE_WRITE);
+  }
+
+ private:
+  std::size_t pages_ = 1;
 };
 
 }  // namespace ff

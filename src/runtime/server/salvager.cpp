@@ -4,10 +4,12 @@
 
 #include <condition_variable>
 #include <fstream>
+#include <future>
 
 #include "base/checksum.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "server/disk/archive.h"
 
 namespace ff {
 namespace {
@@ -118,6 +120,29 @@ class Courier {
 
 struct Stopped {};
 
+using Search = std::pair<Finding, std::optional<SegmentFile>>;
+
+Search search_cluster(Host& host, Server& server, const Segment& segment, const Timing& timing,
+                      const std::stop_token& stop) {
+  for (const Nanos deadline = clock_now() + kPatientLeases * timing.lease_ns;;) {
+    const auto promise = std::make_shared<std::promise<Search>>();
+    std::future<Search> answer = promise->get_future();
+    {
+      const Host::Guard guard(host);
+      server.archive().find(segment, guard.now(),
+                            [promise](Finding finding, std::optional<SegmentFile> file, Nanos) {
+                              promise->set_value({finding, std::move(file)});
+                            });
+    }
+    while (answer.wait_for(std::chrono::milliseconds(10)) != std::future_status::ready) {
+      if (stop.stop_requested()) throw Stopped{};
+    }
+    Search search = answer.get();
+    if (search.first != Finding::kUnsure || clock_now() >= deadline) return search;
+    if (!pause(stop, timing.retry_ns)) throw Stopped{};
+  }
+}
+
 }  // namespace
 
 void Salvager::start() try {
@@ -169,6 +194,10 @@ void Salvager::look_for_saves(const std::stop_token& stop) {
 }
 
 std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
+  if (stalled_under != 0 && stalled_under != map.epoch) {
+    stalled_under = 0;
+    spent.clear();
+  }
   std::map<ShardId, Recovery> wanted;
   for (std::size_t index = 0; index < map.shards.size(); ++index) {
     const ShardConfig& shard = map.shards[index];
@@ -204,8 +233,16 @@ void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& 
     incomplete.insert(shard);
     return false;
   };
+  // Sealed blocks are served from the disks anyway, so they are fetched only to end an era.
+  const auto find_elsewhere = [&](const Segment& segment) -> std::optional<SegmentFile> {
+    if (incomplete.contains(segment.shard)) return std::nullopt;
+    auto [finding, file] = search_cluster(host_, server_, segment, timing_, stop);
+    if (finding == Finding::kUnsure || finding == Finding::kStranded)
+      save.stalled_under = map->epoch;
+    return file;
+  };
   for_each_saved_block(
-      in.seekg(0), id_, file_.sealed_folder(), is_wanted,
+      in.seekg(0), id_, {file_.sealed_folder(), find_elsewhere}, is_wanted,
       [&](ShardId shard, const BlockCopy& block) {
         const Recovery& recovery = wanted.at(shard);
         if (checksum(block.key, block.data) == block.crc) {

@@ -27,6 +27,8 @@ class Salvager {
     std::optional<SavedOrigin> origin;
     // Eras of which it has given all that it can, with their shards' number of eras then.
     std::map<Recovery, std::size_t> spent;
+    // The map under which a sealed file could be neither found nor ruled out. A later one may do.
+    Epoch stalled_under = 0;
     bool is_unreadable = false;
 
     std::map<ShardId, Recovery> wanted_by(const ClusterMap& map);

@@ -10,7 +10,6 @@
 #include "base/file_descriptor.h"
 #include "base/files.h"
 #include "base/pack.h"
-#include "runtime/server/omissions.h"
 #include "runtime/server/postscripts.h"
 #include "server/debts.h"
 #include "server/disk/archive.h"
@@ -362,7 +361,7 @@ SavedOrigin read_origin(std::istream& in, ServerId id) {
   return {saved.incarnation, std::move(saved.unjoined), MapName::of(saved.map), std::move(shards)};
 }
 
-void for_each_saved_block(std::istream& in, ServerId id, const fs::path& sealed_folder,
+void for_each_saved_block(std::istream& in, ServerId id, const SealedFiles& files,
                           const std::function<bool(ShardId, BlockKey)>& is_wanted,
                           const std::function<void(ShardId, const BlockCopy&)>& visit) {
   SectionReader reader(in);
@@ -370,7 +369,7 @@ void for_each_saved_block(std::istream& in, ServerId id, const fs::path& sealed_
   read_blocks(reader, start, is_wanted, visit, [&](const Omission& omission) {
     const Segment& segment = omission.segment;
     if (!is_wanted(segment.shard, {segment.region, segment.first})) return;
-    for_each_omitted_block(omission, start.server.map.cluster_id, sealed_folder,
+    for_each_omitted_block(omission, start.server.map.cluster_id, files,
                            std::bind_front(visit, segment.shard));
   });
 }

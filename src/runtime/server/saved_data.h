@@ -1,11 +1,11 @@
-// A stopped server's blocks and map, as one file. docs/formats.md lays it out.
+// A stopped server's blocks and map, as one file. spec/formats.md lays it out.
 #pragma once
 
 #include <filesystem>
 #include <iosfwd>
 #include <memory>
 
-#include "server/server.h"
+#include "runtime/server/omissions.h"
 
 namespace ff {
 
@@ -47,8 +47,8 @@ struct SavedOrigin {
 };
 SavedOrigin read_origin(std::istream& in, ServerId id);
 // Reads the bytes only of the blocks that are wanted. They may fail their checksums. Those that
-// the save has left out come from the folder.
-void for_each_saved_block(std::istream& in, ServerId id, const std::filesystem::path& sealed_folder,
+// the save has left out come from those files.
+void for_each_saved_block(std::istream& in, ServerId id, const SealedFiles& files,
                           const std::function<bool(ShardId, BlockKey)>& is_wanted,
                           const std::function<void(ShardId, const BlockCopy&)>& visit);
 

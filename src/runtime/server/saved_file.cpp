@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "base/pack.h"
+#include "runtime/directory/saved_path.h"
 #include "runtime/server/file_storage.h"
 #include "runtime/server/postscripts.h"
 
@@ -51,12 +52,8 @@ std::vector<std::uint64_t> SavedFile::Note::crashed() const {
 
 SavedFile::SavedFile(const fs::path& directory, ServerOptions options)
     : options_(std::move(options)),
-      file_(path_in(directory, options_.id)),
+      file_(saved_path(directory, options_.id)),
       note_file_(directory / fmt::format("server-{}.owner", options_.id)) {}
-
-fs::path SavedFile::path_in(const fs::path& directory, ServerId id) {
-  return directory / fmt::format("server-{}.data", id);
-}
 
 fs::path SavedFile::sealed_folder() const {
   return FileStorage::path_in(file_.parent_path(), options_.id);

@@ -12,7 +12,6 @@ class SavedFile {
  public:
   SavedFile(const std::filesystem::path& directory, ServerOptions options);
 
-  static std::filesystem::path path_in(const std::filesystem::path& directory, ServerId id);
   [[nodiscard]] const std::filesystem::path& path() const { return file_; }
   [[nodiscard]] std::filesystem::path sealed_folder() const;
 

@@ -4,7 +4,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "runtime/control/crypto.h"
+#include "runtime/crypto.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_server.h"
@@ -165,14 +165,17 @@ class ServerDaemon {
   }
   void warm_pages_until(const StopSignal& stop_signal) {
     PageWarmer warmer;
+    SumsWarmer sums_warmer;
+    std::span<std::byte> sums;
     const auto look = [&] {
       const Host::Guard guard(*host_);
-      const std::span<std::byte> unused = server_->store().frames().never_used();
+      const BlockStore& store = server_->store();
+      sums = store.sums().of_first(store.frames().first_never_used() + SumsWarmer::kFramesAhead);
+      const std::span<std::byte> unused = store.frames().never_used();
       server_->pause_fills(warmer.is_behind(unused), guard.now());
       return unused;
     };
-    while (!stop_signal.wait_for(warmer.warm(look(), clock_now()))) {
-    }
+    while (!stop_signal.wait_for(warmer.warm(look(), clock_now()))) sums_warmer.warm(sums);
   }
   MapPtr map() {
     const Host::Guard guard(*host_);

@@ -2,7 +2,7 @@
 //
 // It stands beside the protocol that keeps a shard's copies alike, and changes nothing in it. After
 // a loss of power the shards are reset as before. But a block of a sealed region that would then
-// read as lost is first looked for on the disks. docs/disks.md has the rules.
+// read as lost is first looked for on the disks. spec/rules.md has the rules.
 #pragma once
 
 #include "server/disk/loader.h"
@@ -26,6 +26,10 @@ class Archive {
   [[nodiscard]] std::vector<Omission> omissions(
       const std::function<bool(const Segment&)>& is_in_place) const;
   void add(Omission omission) { residence_.add(std::move(omission)); }
+  // For a save that is given back. The server may have handed its file to other keepers since.
+  void find(const Segment& segment, Nanos now, Finder::Then then) {
+    finder_.find(segment, replica_.maps.epoch(), Finder::Scope::kCluster, now, std::move(then));
+  }
 
   void on_message(LinkId link, const Message& message, Nanos now);
   void on_closed(LinkId link);

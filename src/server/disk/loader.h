@@ -17,6 +17,8 @@ class SegmentLoader {
 
   // As Server::pause_fills.
   void pause(bool is_paused) { is_paused_ = is_paused; }
+  // Meanwhile it loads only for reads, since it would fetch from others what its own disk has.
+  void await_listing(bool awaits) { awaits_listing_ = awaits; }
   void on_map(const ClusterMap& old, const Keepers& keepers);
   void remove_regions(RegionId first, RegionId below) {
     lost_.erase(lost_.lower_bound({first}), lost_.lower_bound({below}));
@@ -50,6 +52,7 @@ class SegmentLoader {
   std::deque<Found> found_;
   absl::btree_map<Segment, Nanos> lost_;  // Until when no read has it looked for again.
   bool is_paused_ = false;
+  bool awaits_listing_ = false;
 };
 
 }  // namespace ff

@@ -23,6 +23,9 @@ class OwnDisk {
 
   // Until it is, the disk may have any segment.
   [[nodiscard]] bool is_listed() const { return is_listed_; }
+  [[nodiscard]] bool is_listed_soon(Nanos now) const {
+    return !is_listed_ && change_problem_.empty() && !is_slow(now);
+  }
   // Only if this process has written or checked it.
   [[nodiscard]] bool keeps(const Segment& segment) const { return is(segment, Health::kSound); }
   [[nodiscard]] bool is_unchecked(const Segment& segment) const {

@@ -67,7 +67,7 @@ std::optional<SegmentFile> SegmentFile::begin(const Segment& segment, std::size_
 void SegmentFile::put(std::size_t place, const BlockCopy& block) {
   const Entry entry{block.key.block, block.crc, block.version.epoch, block.version.sequence};
   std::memcpy(&bytes_.span()[entry_offset(place)], &entry, sizeof entry);
-  std::ranges::copy(block.data, &bytes_.span()[offset_of(place)]);
+  std::copy_n(block.data.data(), block.data.size(), &bytes_.span()[offset_of(place)]);
 }
 
 void SegmentFile::finish() { std::memcpy(bytes_.span().data(), head().data(), sizeof(Head)); }

@@ -53,6 +53,7 @@ void SegmentSource::serve(const Transfer& transfer, Nanos now) {
                              .bytes = {rest.first(std::min(kSliceBytes, rest.size()))}};
   replica_.network.send(transfer.link, Lane::kBulk, message);
   task.sent += message.bytes.size();
+  replica_.counters.segment_bytes_sent += message.bytes.size();
   queue(transfer.task, now);
 }
 

@@ -13,6 +13,7 @@ bool is_sound(const BlockCopy& block) { return checksum(block.key, block.data) =
 
 void add_marks(const Server& server, Marks& marks) {
   marks["blocks filled"] += server.counters().fills_received;
+  marks["blocks spared a fill"] += server.counters().fills_spared;
   marks["bases merged"] += server.counters().merges;
   marks["retries recognised"] += server.counters().retries_recognised;
   marks["doubtful blocks settled"] += server.counters().doubts_settled;
@@ -58,6 +59,7 @@ Faults::Faults(Stage& stage, std::uint64_t seed)
   }
   if (seed % 4 == 0) mix_.push_back(&Faults::strand_writes);
   if (seed % 5 == 0) mix_.push_back(&Faults::forget_server);
+  if (seed % 7 == 3) mix_.push_back(&Faults::find_slow);
   if (stage_.has_groups()) {
     mix_.insert(mix_.end(), {&Faults::crash_rack, &Faults::lend_shards, &Faults::start_spare,
                              &Faults::replace_region});
@@ -369,16 +371,21 @@ void Faults::throttle() {
 
 // ---- The map ----
 
-void Faults::drain_server() {
+void Faults::mark_server(const std::string& fault, bool ServerEntry::*mark) {
   const ServerId id = any_server();
   if (id >= cluster_.map().servers.size()) return;
-  note("drain", std::to_string(id));
-  const auto set_draining = [this, id](bool draining) {
-    cluster_.control.edit([&](ClusterMap& next) { next.servers[id].draining = draining; });
+  note(fault, std::to_string(id));
+  const auto set = [this, id, mark](bool is_marked) {
+    cluster_.control.edit([&](ClusterMap& next) { next.servers[id].*mark = is_marked; });
   };
-  set_draining(true);
-  mend_after(2 * duration(), [set_draining] { set_draining(false); });
+  set(true);
+  mend_after(2 * duration(), [set] { set(false); });
 }
+
+void Faults::drain_server() { mark_server("drain", &ServerEntry::draining); }
+
+// Sooner than a real controller could.
+void Faults::find_slow() { mark_server("find slow", &ServerEntry::slow); }
 
 // What a controller with bad hearing would commit, sooner than a real one could.
 void Faults::suspect(ServerId id) {
@@ -386,6 +393,7 @@ void Faults::suspect(ServerId id) {
   note("false suspicion", std::to_string(id));
   cluster_.control.edit([&](ClusterMap& next) {
     News news{.up = {{id, false}}};
+    if (next.epoch % 2 == 0 && next.servers[id].awaited_since == 0) news.awaited[id] = true;
     // No heartbeats come here, so none has reported the map.
     for (std::size_t each = 0; each < next.servers.size(); ++each) news.behind.insert(each);
     next = repair(cluster_.map(), news);

@@ -37,6 +37,7 @@ class Faults {
   void reset_links();
   void throttle();
   void drain_server();
+  void find_slow();
   void start_spare();
   void suspect_falsely();
   void swap_copies();
@@ -47,6 +48,7 @@ class Faults {
 
   void flip(const ServerHost& host, const BlockCopy& block);
   void pause(Host& host, Nanos duration_ns = 0);  // 0: as long as any fault lasts.
+  void mark_server(const std::string& fault, bool ServerEntry::*mark);
   void suspect(ServerId id);
   void cut(Host& from, Host& to, std::initializer_list<Lane> lanes, Nanos duration_ns);
   void crash(ServerId id);

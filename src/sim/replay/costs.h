@@ -1,5 +1,5 @@
-// What real processes spend outside the emulated wire, on loopback. docs/scale.md compares the
-// result with `fairfetch bench`, and journal/simulating-scale.md has each figure's source.
+// What real processes spend outside the emulated wire, on loopback. tools/daemon_costs measures it,
+// and journal/tarnwell.md has each figure's source.
 #pragma once
 
 #include "sim/processors.h"
@@ -12,15 +12,18 @@ inline constexpr DaemonCosts kServerCosts{.demand_threads = 2,
                                           .send_ns = 5000,
                                           .receive_ns = 1500,
                                           .message_ns = 400,
-                                          .sent_block_ns = 1300,
-                                          .received_block_ns = 1500,
-                                          .piece_ns = 40,
+                                          .sent_block_ns = 2550,
+                                          .received_block_ns = 2300,
+                                          .piece_ns = 50,
                                           .map_shard_ns = 100};
-inline constexpr DaemonCosts kAgentCosts{.send_ns = 5000,
+inline constexpr DaemonCosts kAgentCosts{.demand_threads = 4,
+                                         .bulk_threads = 2,
+                                         .send_ns = 5000,
                                          .receive_ns = 1500,
                                          .message_ns = 300,
-                                         .sent_block_ns = 1300,
-                                         .received_block_ns = 1200,
+                                         .sent_block_ns = 1000,
+                                         .received_block_ns = 2350,
+                                         .landed_block_ns = 1400,
                                          .map_shard_ns = 100,
                                          .access_ns = 300};
 

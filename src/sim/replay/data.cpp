@@ -37,7 +37,6 @@ std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionS
   const ClusterMap map = with_all_room_usable(cluster.map());
   std::vector<RegionInfo> regions;
   Sites sites;
-  std::map<std::string, TenantId> owners;
   for (const RegionSpec& spec : specs) {
     RegionInfo& region = regions.emplace_back(
         RegionInfo{.id = cluster.create_region(),
@@ -45,11 +44,8 @@ std::vector<RegionInfo> load_regions(Cluster& cluster, const std::vector<RegionS
                    .kind = spec.sealed ? RegionKind::kSealed : RegionKind::kShared,
                    .writable = !spec.sealed,
                    .sealed_epoch = spec.sealed ? map.epoch : 0});
-    // The regions of one set of data have one owner, whoever reads them.
-    const std::string data = spec.name.substr(0, spec.name.find('.'));
-    const TenantId owner = owners.try_emplace(data, owners.size()).first->second;
-    sites.place(owner, region, {spec.min_servers, spec.server}, map);
-    sites.add(owner, region);
+    sites.place(spec.owner, region, {spec.min_servers, spec.server}, map);
+    sites.add(spec.owner, region);
   }
   // Tables go first, so that their whole blocks lie together in each server's memory.
   for (const bool loads_tables : {true, false}) {

@@ -17,8 +17,9 @@ std::vector<Figure> list_figures(const ClusterFigures& cluster) {
   const auto ms = [](Nanos ns) { return static_cast<double>(ns) / kMillisecond; };
   return {
       {"mean_blocks_per_second", "blocks/s fetched by jobs", cluster.mean_blocks_per_second},
-      {"used_blocks_per_second", "  and used, while every job ran", cluster.used_blocks_per_second},
       {"peak_blocks_per_second", "  in the best 100 ms", peak},
+      {"used_blocks_per_second", "blocks/s used by jobs", cluster.used_blocks_per_second},
+      {"used_at_full_load", "  while every job ran", cluster.used_at_full_load},
       {"flooder_blocks_per_second", "blocks/s fetched by the busiest flooder",
        cluster.flooder_blocks_per_second},
       {"mean_link_percent", "% use of servers' links", 100 * cluster.mean_link_use},

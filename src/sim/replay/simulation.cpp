@@ -1,6 +1,5 @@
 #include "sim/replay/simulation.h"
 
-#include "sim/replay/costs.h"
 #include "sim/replay/data.h"
 #include "sim/replay/instruments.h"
 #include "sim/replay/table_program.h"
@@ -39,10 +38,11 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
           .servers = spec.servers,
           .nodes = spec.nodes,
           .capacity_blocks = 2 * blocks + kExtentBlocks,
+          .racks = spec.racks,
           .timing = Timing{}.slowed(slowdown_of(scenario)),
           .link = {.gbps = spec.link_gbps, .protect = options.protect},
-          .server_costs = options.charges_work ? kServerCosts : DaemonCosts{},
-          .agent_costs = options.charges_work ? kAgentCosts : DaemonCosts{},
+          .server_costs = options.charges_work ? options.server_costs : DaemonCosts{},
+          .agent_costs = options.charges_work ? options.agent_costs : DaemonCosts{},
           .whole_regions = std::move(tables)};
 }
 
@@ -166,10 +166,10 @@ class Simulation {
       used_blocks += stats.fetched_blocks - stats.prefetched_blocks + stats.used_prefetches;
       steps += job->steps_done();
     }
-    if (std::ranges::none_of(jobs_, &JobProgram::has_ended)) {
-      used_blocks_per_second_ =
-          static_cast<double>(used_blocks) / to_seconds(cluster_.world.now() - started_);
-    }
+    used_blocks_per_second_ =
+        static_cast<double>(used_blocks) / to_seconds(cluster_.world.now() - started_);
+    if (std::ranges::none_of(jobs_, &JobProgram::has_ended))
+      used_at_full_load_ = used_blocks_per_second_;
     watch.sample(fetched_blocks);
     if ((cluster_.world.now() - started_) % kShareSampleNs == 0) {
       for (ShareWatch& share : shares_) share.sample();
@@ -191,6 +191,7 @@ class Simulation {
         static_cast<double>(results.total(&JobResult::fetched_blocks)) /
         to_seconds(std::max<Nanos>(results.elapsed_ns, 1));
     outcomes.cluster.used_blocks_per_second = used_blocks_per_second_;
+    outcomes.cluster.used_at_full_load = used_at_full_load_;
     for (std::size_t i = 0; i < probes_.size(); ++i) {
       outcomes.probes.push_back({probe_names_[i], probes_[i]->latency_ns()});
       outcomes.wrong_reads += probes_[i]->wrong_reads();
@@ -221,6 +222,7 @@ class Simulation {
   std::vector<ShareWatch> shares_;
   Nanos started_ = 0;
   double used_blocks_per_second_ = 0;
+  double used_at_full_load_ = 0;
 };
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "checkers/promises.h"
+#include "sim/replay/costs.h"
 #include "workload/policy.h"
 
 namespace ff::sim {
@@ -15,7 +16,9 @@ struct SimulationOptions {
   std::size_t threads = 1;  // The outcome is the same for any number.
   bool protect = true;
   bool charges_work = true;  // Otherwise only the links and the protocol limit the daemons.
-  bool probes = false;       // See add_probes.
+  DaemonCosts server_costs = kServerCosts;
+  DaemonCosts agent_costs = kAgentCosts;
+  bool probes = false;  // See add_probes.
   std::function<void(std::uint64_t steps_done)> progress;
 };
 
@@ -25,7 +28,8 @@ struct ClusterFigures {
 
   std::vector<double> blocks_per_second;  // Fetched by jobs, flooders apart, in each whole bin.
   double mean_blocks_per_second = 0;
-  double used_blocks_per_second = 0;     // Less wasted prefetches, until the first job ends.
+  double used_blocks_per_second = 0;     // Less wasted prefetches, until the last job ends.
+  double used_at_full_load = 0;          // The same, until the first job ends.
   double flooder_blocks_per_second = 0;  // The busiest flooder's.
   double mean_link_use = 0;              // Of servers' links, over the run. 1 is full.
   double peak_link_use = 0;              // The fullest link in the fullest bin.

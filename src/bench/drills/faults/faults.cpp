@@ -5,8 +5,10 @@
 #include "base/clock.h"
 #include "base/interrupt.h"
 #include "base/parallel.h"
+#include "bench/drills/faults/absence.h"
 #include "bench/drills/faults/findings.h"
 #include "bench/drills/faults/power.h"
+#include "bench/drills/faults/slowness.h"
 #include "bench/loader.h"
 #include "bench/progress.h"
 
@@ -15,6 +17,10 @@ namespace {
 
 constexpr std::uint32_t kNodes = 4;
 constexpr std::uint32_t kBlocks = 4096;
+// For absences the load writes about 1% of the data, and two regions that it leaves alone have the
+// rest.
+constexpr std::uint32_t kFewBlocks = 256;
+constexpr std::uint32_t kRestingBlocks = 16384;
 // Slow enough for the relay and a few cores to keep the links full.
 constexpr double kLinkGbps = 0.5;
 constexpr Nanos kGapNs = 100 * kMicrosecond;
@@ -23,7 +29,7 @@ constexpr std::uint32_t kPatientMs = 3000;
 constexpr std::uint32_t kImpatientMs = 150;
 constexpr double kFailovers = 10;
 
-enum class Deck : std::uint8_t { kEveryKind, kServerKills };
+enum class Deck : std::uint8_t { kEveryKind, kServerKills, kSlowServers, kAbsences };
 
 void drive(std::span<Witness*> crew, const std::function<bool()>& may_start) {
   for (bool is_busy = true; is_busy;) {
@@ -36,20 +42,27 @@ void drive(std::span<Witness*> crew, const std::function<bool()>& may_start) {
 
 class FaultDrill {
  public:
-  explicit FaultDrill(const DrillOptions& options)
+  FaultDrill(const DrillOptions& options, Deck deck)
       : options_(options),
+        deck_(deck),
         slowdown_(options.slowdown > 0 ? options.slowdown : 1),
         // The load follows the cores. The timeouts stay as they are unless they were asked for.
         load_divisor_(slowdown_ * (usable_cores() < 8 ? 4 : 1)),
-        blocks_(std::max<std::uint32_t>(kBlocks / load_divisor_, kBlocks / 4)),
+        blocks_(deck == Deck::kAbsences
+                    ? kFewBlocks
+                    : std::max<std::uint32_t>(kBlocks / load_divisor_, kBlocks / 4)),
         cluster_(cluster_options()) {
-    load_regions(cluster_, {{"shared", blocks_}, {"sealed", blocks_, true}});
+    if (deck == Deck::kAbsences) {
+      const auto blocks = static_cast<std::uint32_t>(std::ceil(kRestingBlocks * options.length));
+      regions_.insert(regions_.end(), {{"resting", blocks}, {"resting, sealed", blocks, true}});
+    }
+    load_regions(cluster_, regions_);
     credential_ = add_guest(cluster_, "witness", 1);
     RowWitness(next_spec(Habit::kMix, 0, 10 * kPatientMs, 0), testimony_.rows).create_region();
     testimony_.patient_ms = kPatientMs * slowdown_;
   }
 
-  CaseResult run(Deck deck) {
+  CaseResult run() {
     CaseResult result{.conditions = fmt::format(
                           "Real processes behind loopback relays: {} servers, {} nodes, 3 "
                           "controllers and etcd members, "
@@ -59,9 +72,15 @@ class FaultDrill {
     double utilization = 0;
     under_load([&] {
       utilization = measure_utilization();
-      strike_all(deck);
+      if (deck_ == Deck::kAbsences)
+        return strike_absences(cluster_, nemesis_, testimony_.faults, result);
+      if (deck_ != Deck::kSlowServers) return strike_all();
+      for (const Ailment ailment : {Ailment::kStalls, Ailment::kThrottle}) {
+        testimony_.faults.push_back(slow_a_server(cluster_, ailment, result));
+      }
     });
     audit();
+    if (deck_ == Deck::kAbsences) result.figures.push_back(audit_resting_blocks());
     if (!options_.record.empty()) write_record(testimony_, options_.record);
     add_safety(testimony_, result);
     add_delays(testimony_, slowdown_, result);
@@ -76,6 +95,7 @@ class FaultDrill {
     LocalOptions local;
     // The protection here is the second copy, which a cluster of one server doesn't keep.
     local.servers = options_.unprotected ? 1 : 4;
+    if (deck_ == Deck::kSlowServers) local.servers = 6;  // The rest must have 80% of the links.
     local.nodes = kNodes;
     local.controllers = 3;
     local.link.gbps = kLinkGbps / static_cast<double>(load_divisor_);
@@ -162,8 +182,8 @@ class FaultDrill {
   }
 
   // Each kind once in its order, and from then on at random.
-  void strike_all(Deck deck) {
-    const bool only_kills = deck == Deck::kServerKills || options_.unprotected;
+  void strike_all() {
+    const bool only_kills = deck_ == Deck::kServerKills || options_.unprotected;
     const std::size_t kinds = only_kills ? 1 : std::max<std::size_t>(nemesis_.kinds(), 1);
     const double usual = options_.unprotected ? 1
                          : only_kills         ? kFailovers
@@ -194,10 +214,24 @@ class FaultDrill {
     nemesis_.require_everyone();
   }
 
+  [[nodiscard]] Figure audit_resting_blocks() const {
+    std::vector<BlockKey> keys;
+    for (RegionId region = kSealedRegion + 1; region <= regions_.size(); ++region) {
+      for (std::uint32_t block = 0; block < regions_[region - 1].blocks; ++block)
+        keys.push_back({region, block});
+    }
+    ReadChecker checker(regions_, 0);
+    const std::uint64_t wrong =
+        audit_blocks(cluster_, regions_, keys, checker, 10 * testimony_.patient_ms);
+    return {"wrong_resting_blocks", static_cast<double>(wrong), Better::kLower, 0};
+  }
+
   const DrillOptions options_;
+  const Deck deck_;
   const Nanos slowdown_;
   const Nanos load_divisor_;
   const std::uint32_t blocks_;
+  std::vector<RegionSpec> regions_{{"shared", blocks_}, {"sealed", blocks_, true}};
   Relay relay_;
   LocalCluster cluster_;
   Nemesis nemesis_{cluster_, relay_};
@@ -209,11 +243,13 @@ class FaultDrill {
 
 std::vector<DrillCase> faults_cases() {
   const auto with = [](Deck deck) {
-    return [deck](const DrillOptions& options) { return FaultDrill(options).run(deck); };
+    return [deck](const DrillOptions& options) { return FaultDrill(options, deck).run(); };
   };
   return {{"everything", true, with(Deck::kEveryKind)},
           {"failover", false, with(Deck::kServerKills)},
-          {"power", false, run_power_case}};
+          {"power", false, run_power_case},
+          {"slow", false, with(Deck::kSlowServers)},
+          {"absence", false, with(Deck::kAbsences)}};
 }
 
 }  // namespace ff

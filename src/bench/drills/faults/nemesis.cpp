@@ -71,13 +71,23 @@ Nemesis::Nemesis(LocalCluster& cluster, Relay& relay) : cluster_(cluster), relay
                 pick(kController)});
        }},
   };
+  by_name_ = {{"cut a server from one controller",
+               [=, this] { cut({pick(kServer)}, {pick(kController)}, kBoth, past_the_lease); }},
+              {"cut off a server past its lease",
+               [=, this] { cut({pick(kServer)}, everyone(), kBoth, past_the_lease); }},
+              {"kill a server as another returns", [=, this] {
+                 pause(pick(kServer), past_the_lease);
+                 wait_leases(0, 0.1);
+                 crash({pick(kServer)});
+               }}};
+  by_name_.insert(kinds_.begin(), kinds_.end());
 }
 
-FaultRecord Nemesis::strike(std::size_t kind) {
+FaultRecord Nemesis::strike(std::string_view kind) {
   picked_.clear();
-  FaultRecord record{.kind = std::string(kinds_.at(kind).first), .start = clock_now()};
+  FaultRecord record{.kind = std::string(kind), .start = clock_now()};
   try {
-    kinds_[kind].second();
+    by_name_.at(kind)();
     require_everyone();
     cluster_.wait_healthy();
   } catch (const Error& error) {

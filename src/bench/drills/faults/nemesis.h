@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/random.h"
 #include "bench/drills/faults/relay.h"
@@ -25,7 +26,8 @@ class Nemesis {
   [[nodiscard]] std::size_t kinds() const { return kinds_.size(); }
   // Injects the fault, undoes it, and waits for the copies to be restored. So a crash never follows
   // another too closely for the promises to apply. Throws if the cluster doesn't recover.
-  FaultRecord strike(std::size_t kind);
+  FaultRecord strike(std::size_t kind) { return strike(kinds_.at(kind).first); }
+  FaultRecord strike(std::string_view kind);
   // Throws, with its last words, if a daemon has died by itself.
   void require_everyone() const;
 
@@ -56,6 +58,7 @@ class Nemesis {
   Random random_{1};
   Group picked_;
   std::vector<std::pair<std::string_view, std::function<void()>>> kinds_;
+  std::map<std::string_view, std::function<void()>> by_name_;  // Those, and a few more.
 };
 
 }  // namespace ff

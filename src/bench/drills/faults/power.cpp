@@ -10,10 +10,10 @@
 #include "base/clock.h"
 #include "base/interrupt.h"
 #include "base/random.h"
+#include "base/wait_until.h"
 #include "bench/drills/faults/volatile_disk.h"
 #include "bench/progress.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/local/local_cluster.h"
+#include "local/local_cluster.h"
 #include "workload/content.h"
 
 namespace ff {

@@ -1,0 +1,1 @@
+fairfetch_module(local ff_runtime)
