@@ -17,9 +17,16 @@ The region grows by an eighth at a time. `put` worked a row's size out from the 
 
 ## Who waits
 
-If B's append finishes before A's earlier one, the length must cover B's rows, and so A's. Either B waits, or readers see zeros, or readers wait. A paused process must not delay another job's writes,
-and zeros in a healthy cluster would be a wrong answer, so readers of the length wait. They give a claim up once it has stood still for 15 s. Its rows are never given to anyone else, so a wrong guess about its death loses nothing:
-it only shows zeros early. Having no such gap at all would need others to finish a dead appender's copy, and a late copier could then undo a newer write.
+If B's append finishes before A's earlier one, B's ids leave a gap until A has written. If A is dead, that is never. Ids with no gaps, no waiting and no false rows can't all be had, unless others can finish A's append.
+
+| way | why not |
+|---|---|
+| B returns, and readers of the length wait for A, for 15 s at most | It [showed zeros](bugs/paused-appender-shows-zeros.md). |
+| B returns, and A's rows raise when they are read | One kill would spoil `table[:]` for good, and `get` and mappings would still show zeros. Not built. |
+| A first puts its rows aside, so that others can finish its append | Every row is written twice, in room that outlives A, and a late copier could undo a newer write. Not built. |
+| B waits for A, and ousts it once its term is over. A's writes carry that term, and the servers refuse them after it. | Chosen. A dead append costs later ones 2.1 s, and readers nothing. |
+
+The fence is the deadline that every write already carries, so it rests on the same clock rates as `FF_WRITE_UNKNOWN` does. The library puts ordinary deadlines off when its thread was paused, which is just what a fence must not do.
 
 `shape` reads nothing, because lookups use it for every batch. `len` costs 2 to 3 µs.
 

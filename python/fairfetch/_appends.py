@@ -1,60 +1,49 @@
-"""How processes append to one table together. No append waits for another.
+"""How processes append to one table together, so that its length covers only appended rows.
 
-The length is the first number of the shape in the table's .npy header. An append claims the rows
-after all others' in a comment there, writes them, and then raises the length and drops its claim.
-Each change of the header is a compare-and-swap. Appends may finish out of order, so it is the
-reader of a new length who waits, for the claims below it.
+An append claims the rows after all others' in the table's header, and writes them. Once the length
+has reached them, it raises that and drops its claim, which is the one point at which it takes
+effect. Each change of the header is a compare-and-swap.
+
+A claim has a term, after which the servers refuse its writes. So whoever has waited that long for
+it may oust it, and its rows go to others. An append that has been ousted, or finds a gap before its
+rows, begins again. spec/appends.pml checks these rules.
 """
 
 import contextlib
 import os
-import re
 import time
-from typing import Any, Callable, NamedTuple, Optional
+from typing import Any
 
 from numpy.typing import NDArray
 
 from ._abi import BLOCK_SIZE, Error, Status, check, lib, new_bytes
 from ._layout import Layout
-from .region import Region
+from ._table_header import TEXT_BYTES, Claim, Header, parse
+from ._values import pieces
+from .region import STEP_BYTES, Region
 
-# A claim that stands still for so long is taken to be a dead process's. That is longer than a
-# write can take with the default timeout.
-PATIENCE_S = 15.0
+# A dead append holds up others for its term. A write that needs longer gets the next, and the last
+# outlasts any job's timeout.
+TERMS_MS = (2_000, 16_000, 128_000, 999_000)
 
-_TEXT_BYTES = BLOCK_SIZE // 2  # The most that one swap covers.
-_TEXT = re.compile(rb"(?s)(\x93NUMPY.*'shape': \()(\d+)(,[\d, ]*\)\})(?: #((?: [\d:]+)+))?")
+_MS = 1_000_000  # In nanoseconds.
+_CLOCK_MARGIN = 1.05  # Each of two clocks may be 1% off.
 _START = bytes(8)
+_LENGTH_DIGITS = 19
 # Growing takes a controller's commit, so a region takes an eighth more, and at least this much.
 _LEAST_SPARE_BYTES = 256 << 10
 
 
-class _Claim(NamedTuple):
-    start: int
-    stop: int
-    steps: int = 0  # That have been written, which shows that a long append is alive.
-
-
-class _State(NamedTuple):
-    rows: int
-    claims: dict[int, _Claim]  # By their random marks, the oldest first.
-
-    def without(self, mark: int, least_rows: int = 0) -> "_State":
-        others = {each: claim for each, claim in self.claims.items() if each != mark}
-        return _State(max(self.rows, least_rows), others)
-
-
-class _Crowded(Exception):
-    """The header has no room for another claim."""
+def _now_ns() -> int:
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
 class Appends:
     """Thread-safe."""
 
     def __init__(self, region: Region, layout: Layout) -> None:
-        self._region, self._offset, self._row_bytes = region, layout.offset, layout.row_bytes
+        self.region, self._offset, self._row_bytes = region, layout.offset, layout.row_bytes
         self._known = b"", 0  # The last text that `length` saw, and its answer.
-        self._given_up: set[int] = set()  # For a reader that may not change the header.
 
     @staticmethod
     def have_room(region: Region, layout: Layout) -> bool:
@@ -62,122 +51,182 @@ class Appends:
 
     def length(self) -> int:
         """It covers every append that has returned. It is 0 if the header gives none."""
-        text, (known_text, rows) = self._read(), self._known
+        text, (known_text, rows) = self._read_text(), self._known
         if text != known_text:
-            rows, claims = _parse(text) or _State(0, {})
-            self._await({mark: claim for mark, claim in claims.items() if claim.start < rows})
-            self._known = text, rows
+            header = parse(text, self.region._id)
+            self._known = text, (rows := header.rows if header else 0)
         return rows
 
-    def append(self, rows: NDArray[Any]) -> tuple[range, int]:
-        """Gives their ids, and how many of the table's rows are known to be whole."""
-        mark = int.from_bytes(os.urandom(8), "little")
-        try:
-            start, stop, _ = self._claim(mark, len(rows))
-            for done in self._region._fill(self._offset + start * self._row_bytes, rows):
-                if done < rows.nbytes:
-                    self._show_life(mark, done)
-            state = self._change(lambda state: state.without(mark, stop))
-        except BaseException:
-            # The next append may take these rows: a write in doubt never replaces a later one.
-            with contextlib.suppress(Error, ValueError):
-                self._change(lambda state: state.without(mark))
-            raise
-        whole = min([state.rows, *(claim.start for claim in state.claims.values())])
-        return range(start, stop), whole
+    def append(self, rows: NDArray[Any]) -> range:
+        """Gives their ids."""
+        return _Append(self).run(rows)
 
-    def _claim(self, mark: int, count: int) -> _Claim:
-        def with_claim(state: _State) -> _State:
-            if mark in state.claims:
-                return state
-            start = max([state.rows, *(claim.stop for claim in state.claims.values())])
-            self._make_room(start + count)
-            return _State(state.rows, state.claims | {mark: _Claim(start, start + count)})
+    def offset_of(self, row: int) -> int:
+        return self._offset + row * self._row_bytes
 
-        while True:
-            try:
-                return self._change(with_claim).claims[mark]
-            except _Crowded as crowded:
-                self._await(dict([*crowded.args[0].items()][:1]))
-
-    def _show_life(self, mark: int, done_bytes: int) -> None:
-        def advanced(state: _State) -> _State:
-            if mark not in state.claims:
-                return state
-            claim = state.claims[mark]._replace(steps=(done_bytes >> 20) % 1000)
-            return _State(state.rows, state.claims | {mark: claim})
-
-        self._change(advanced)
-
-    def _make_room(self, rows: int) -> None:
-        needed = self._offset + rows * self._row_bytes
-        if self._region.holds(needed):
+    def make_room(self, rows: int) -> None:
+        if self.region.holds(self.offset_of(rows)):
             return
         spare_rows = max(rows // 8, _LEAST_SPARE_BYTES // self._row_bytes)
         try:
-            self._region.grow(needed + spare_rows * self._row_bytes)
+            self.region.grow(self.offset_of(rows + spare_rows))
         except Error as error:
             if error.status not in (Status.FULL, Status.LIMIT):
                 raise
-            self._region.grow(needed)
+            self.region.grow(self.offset_of(rows))
 
-    def _await(self, claims: dict[int, _Claim]) -> None:
-        """Until each has gone, or has stood still for too long."""
-        waiting = {mark: (claim, time.monotonic()) for mark, claim in claims.items()}
-        began = time.monotonic()
-        while waiting:
-            now = time.monotonic()  # Before the read, whose own delay proves nothing.
-            present = (_parse(self._read()) or _State(0, {})).claims
-            for mark, (claim, since) in list(waiting.items()):
-                if mark not in present:
-                    del waiting[mark]
-                elif present[mark] != claim:
-                    waiting[mark] = present[mark], time.monotonic()
-                elif mark in self._given_up or now - since > PATIENCE_S:
-                    self._give_up(mark, claim)
-                    del waiting[mark]
-            time.sleep(min((now - began) / 8, 0.02))
+    def read(self) -> tuple[bytes, Header]:
+        if (header := parse(text := self._read_text(), self.region._id)) is None:
+            raise ValueError(f"region '{self.region.name}' has no header that can be changed")
+        return text, header
 
-    def _give_up(self, mark: int, claim: _Claim) -> None:
-        """Its rows stay its own, since its process may only be paused."""
-        self._given_up.add(mark)
-        try:
-            self._change(lambda state: state.without(mark, claim.stop * (mark in state.claims)))
-        except Error as error:
-            if error.status != Status.READ_ONLY:
-                raise
-
-    def _read(self) -> bytes:
-        text = new_bytes(_TEXT_BYTES)
-        check(lib.ff_gather(self._region._handle, _START, 1, _TEXT_BYTES, text))
+    def _read_text(self) -> bytes:
+        text = new_bytes(TEXT_BYTES)
+        check(lib.ff_gather(self.region._handle, _START, 1, TEXT_BYTES, text))
         return text
 
-    def _change(self, changed: Callable[[_State], _State]) -> _State:
-        """Swaps until `changed` finds nothing left to do."""
+
+class _Displaced(Exception):
+    """The length will never reach the rows that an append had claimed."""
+
+
+class _Append:
+    """One call, and the header as it last read it."""
+
+    def __init__(self, table: Appends) -> None:
+        self._table, self._region = table, table.region
+        self._text, self._header = table.read()
+        self._mark = -1
+        self._terms_ms = list(TERMS_MS)  # For its writes: the present one, and the longer ones.
+        self._term_began_ns = 0  # No later than anybody can have seen that.
+        self._seen_ns: dict[tuple[int, Claim], int] = {}  # Since when each claim has stood.
+
+    def run(self, rows: NDArray[Any]) -> range:
+        try:
+            while True:
+                with contextlib.suppress(_Displaced):
+                    claim = self._claim(len(rows))
+                    self._write(self._table.offset_of(claim.start), rows)
+                    self._commit(claim)
+                    return range(claim.start, claim.stop)
+                self._withdraw()
+        except BaseException:
+            with contextlib.suppress(Error, ValueError):
+                self._withdraw()
+            raise
+
+    def _claim(self, count: int) -> Claim:
+        while self._mark not in (claims := self._header.claims):
+            if len(self._header.in_line()) < len(claims):  # Those beyond the gap are leaving.
+                self._wait()
+                continue
+            start = max([self._header.rows, *(claim.stop for claim in claims.values())])
+            self._table.make_room(start + count)
+            self._mark = int.from_bytes(os.urandom(8), "little")
+            claim = Claim(start, start + count, self._terms_ms[0])
+            wanted = self._header._replace(claims=claims | {self._mark: claim})
+            if not claims and not _fits(wanted):
+                wanted = wanted._replace(ousted_marks=())
+            if _fits(wanted):
+                self._term_began_ns = _now_ns()
+                self._swap(wanted)
+            elif claims:
+                self._wait()
+            else:
+                raise ValueError(f"the dtype of '{self._region.name}' fills its header")
+        return claims[self._mark]
+
+    def _write(self, offset: int, rows: NDArray[Any]) -> None:
+        for number, piece in enumerate(pieces(rows, STEP_BYTES)):
+            if number > 0:
+                self._renew()
+            while not self._write_in_term(offset, piece):
+                del self._terms_ms[0]
+                self._renew()
+            offset += piece.nbytes
+
+    def _write_in_term(self, offset: int, piece: NDArray[Any]) -> bool:
+        """False if the term ended before the job's timeout did."""
+        term_ns = self._terms_ms[0] * _MS
+        try:
+            self._region._scatter_before(self._term_began_ns + term_ns, offset, piece)
+        except Error as error:
+            is_late = error.status in (Status.TIMEOUT, Status.WRITE_UNKNOWN)
+            has_ended = (_now_ns() - self._term_began_ns) * _CLOCK_MARGIN >= term_ns
+            if is_late and has_ended and len(self._terms_ms) > 1:
+                return False
+            raise
+        return True
+
+    def _commit(self, claim: Claim) -> None:
+        self._read()
         while True:
-            text = self._read()
-            if (state := _parse(text)) is None:
-                raise ValueError(f"region '{self._region.name}' has no header that can be changed")
-            if (wanted := changed(state)) == state:
-                return state
-            desired = _compose(text, wanted)
-            # The length may gain 19 digits while these claims last.
-            if len(wanted.claims) > len(state.claims) and len(desired) + 19 > _TEXT_BYTES:
-                if not state.claims:
-                    raise ValueError(f"the dtype of '{self._region.name}' fills its header")
-                raise _Crowded(state.claims)
-            self._region.compare_swap(0, text, desired.ljust(_TEXT_BYTES))
+            self._require_place()
+            if self._header.rows == claim.start:
+                if self._raise_length(claim.stop):
+                    return
+            elif _now_ns() - self._term_began_ns > self._terms_ms[0] * _MS // 4:
+                self._renew()
+            else:
+                self._wait()
+
+    def _raise_length(self, rows: int) -> bool:
+        """A swap gives no answer, but a claim that has gone, and was not ousted, went by this."""
+        ousted = self._header.ousted
+        self._offer(self._header.without(self._mark)._replace(rows=rows))
+        doubt = f"the rows may have been appended to '{self._region.name}'"
+        try:
+            self._read()
+        except (Error, ValueError) as error:
+            raise Error(Status.WRITE_UNKNOWN, f"{doubt}, but its header can't be read") from error
+        header = self._header
+        if header.rows < rows or self._mark in header.ousted_marks:
+            return False
+        if header.ousted - ousted > len(header.ousted_marks):
+            raise Error(Status.WRITE_UNKNOWN, f"{doubt}, but it was too long ago to tell")
+        return True
+
+    def _require_place(self) -> None:
+        if self._mark not in self._header.in_line():
+            raise _Displaced
+
+    def _renew(self) -> None:
+        claim = self._header.claims[self._mark]
+        claim = claim._replace(term_ms=self._terms_ms[0], beat=(claim.beat + 1) % 1_000_000)
+        while self._header.claims[self._mark] != claim:
+            self._term_began_ns = _now_ns()
+            self._swap(self._header._replace(claims=self._header.claims | {self._mark: claim}))
+            self._require_place()
+
+    def _withdraw(self) -> None:
+        """Its rows are free at once, since a write in doubt never replaces a later one."""
+        self._read()
+        while self._mark in self._header.claims:
+            self._swap(self._header.without(self._mark))
+
+    def _wait(self) -> None:
+        """For a moment, unless there is an earlier claim whose term is over."""
+        now = _now_ns()
+        self._seen_ns = {each: self._seen_ns.get(each, now) for each in self._header.claims.items()}
+        for (mark, claim), since in self._seen_ns.items():
+            if mark == self._mark:
+                break
+            if now - since > claim.term_ms * _MS * _CLOCK_MARGIN:
+                return self._swap(self._header.ousting(mark))
+        time.sleep(min((now - max(self._seen_ns.values())) / 8e9, 0.005))
+        self._read()
+
+    def _read(self) -> None:
+        self._text, self._header = self._table.read()
+
+    def _offer(self, wanted: Header) -> None:
+        self._region.compare_swap(0, self._text, wanted.text().ljust(TEXT_BYTES))
+
+    def _swap(self, wanted: Header) -> None:
+        self._offer(wanted)
+        self._read()
 
 
-def _parse(text: bytes) -> Optional[_State]:
-    if not (parts := _TEXT.fullmatch(text.rstrip(b" "))):
-        return None
-    claims = [[*map(int, each.split(b":"))] for each in (parts[4] or b"").split()]
-    return _State(int(parts[2]), {mark: _Claim(*fields) for mark, *fields in claims})
-
-
-def _compose(earlier: bytes, state: _State) -> bytes:
-    parts = _TEXT.fullmatch(earlier.rstrip(b" "))
-    assert parts
-    claims = b"".join(b" %d:%d:%d:%03d" % (mark, *claim) for mark, claim in state.claims.items())
-    return b"%b%d%b%b" % (parts[1], state.rows, parts[3], claims and b" #" + claims)
+def _fits(header: Header) -> bool:
+    """The length may gain digits while these claims last."""
+    return len(header.text()) + _LENGTH_DIGITS <= TEXT_BYTES

@@ -180,6 +180,12 @@ class Region:
         source = content.ctypes.data
         check(lib.ff_scatter(self._handle, starts.tobytes(), starts.size, length, source))
 
+    def _scatter_before(self, fence_ns: int, offset: int, data: Data) -> None:
+        """Writes one range. No part of that takes effect after this time of CLOCK_BOOTTIME."""
+        content = _content(data)
+        source = content.ctypes.data
+        check(lib.ff_scatter_before(self._handle, fence_ns, offset, content.size, source))
+
     def _fill(self, offset: int, values: NDArray[Any]) -> Iterator[int]:
         """Writes them there in C order, a step at a time, and yields the bytes that are done."""
         done = 0

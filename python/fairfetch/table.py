@@ -14,7 +14,6 @@ from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, as_shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
-from ._snapshots import step_of
 from ._values import plain_array
 from .region import Region, as_integers
 
@@ -70,7 +69,6 @@ class Table(Rows):
             )
         grows = dtype is None and not as_shape(row_shape) and Appends.have_room(region, layout)
         self.__setstate__((region, layout._replace(torn_rows=torn_rows, grows=grows)))
-        len(self)  # Waits for appends that the header's length includes.
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
         """A copy is given the layout, since the region's first bytes may suggest another by now."""
@@ -133,9 +131,8 @@ class Table(Rows):
             raise ValueError(
                 f"an array of shape {values.shape} doesn't hold rows of shape {self._row_shape}"
             )
-        with step_of(self.region._handle.owner):
-            ids, whole = self._appends.append(values)
-        self._grow_to(whole)
+        ids = self._appends.append(values)
+        self._grow_to(ids.stop)
         return ids
 
     def __repr__(self) -> str:

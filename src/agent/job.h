@@ -35,10 +35,11 @@ struct Operation {
   std::uint64_t token = 0;
   BlockKey key;
   Nanos deadline = kNever;
-  // The rest is for agent/calls.h.
+  // The next three are for agent/calls.h.
   std::uint64_t caller = 0;  // One of the job's threads.
   bool has_more = false;     // Its next operation belongs to the same call.
   Nanos unheard_ns = 0;      // See longest_unheard_ns.
+  Nanos fence = kNever;      // The deadline is never put off beyond this.
 };
 
 struct OpenRegion {

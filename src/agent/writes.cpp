@@ -50,7 +50,10 @@ void Writes::start_sections(Job& job, const Operation& operation, std::span<cons
     const bool wants_cache = section.head.wants_cache != 0;
     const Lane lane = wants_cache || bytes > kDemandLaneBytes ? Lane::kBulk : Lane::kDemand;
     start({.job = &job,
-           .operation = {operation.token, {section.region(), 0}, operation.deadline},
+           .operation = {.token = operation.token,
+                         .key = {section.region(), 0},
+                         .deadline = operation.deadline,
+                         .fence = operation.fence},
            .outcome = outcome,
            .op = section.head.op,
            .stepping = stepping_of(job, section.head),
@@ -74,9 +77,12 @@ void Writes::report(const Pending& write, ff_status status) {
 
 void Writes::start(Pending write, Bytes patches, bool may_borrow, Nanos now) {
   vouch(now);
-  if (write.job->port.is_given_up(write.operation.token)) return report(write, FF_TIMEOUT);
-  write.operation.deadline = std::max(write.operation.deadline,
-                                      now + node_.options.timing.lease_ns / kLeastTimeoutsPerLease);
+  Operation& operation = write.operation;
+  if (write.job->port.is_given_up(operation.token) || now >= operation.fence) {
+    return report(write, FF_TIMEOUT);
+  }
+  const Nanos soonest = now + node_.options.timing.lease_ns / kLeastTimeoutsPerLease;
+  operation.deadline = std::min(std::max(operation.deadline, soonest), operation.fence);
   OpenRegion& region = *write.job->region_of(write.operation.key);
   const auto first = PatchReader(patches).next();
   write.id = node_.calls.begin_write(region.info, first ? first->head.block : 0);

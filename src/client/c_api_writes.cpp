@@ -1,4 +1,6 @@
 // The C ABI's writes of rows and of byte ranges.
+#include <absl/cleanup/cleanup.h>
+
 #include "client/c_api_rows.h"
 #include "client/scatter.h"
 
@@ -55,6 +57,19 @@ void update_ranges(ff_region* region, ff::Numbers offsets, size_t length, const 
 ff_status ff_scatter(ff_region* region, const uint64_t* offsets, size_t count, size_t length,
                      const void* data) {
   return guarded([&] { update_ranges(region, {offsets, count}, length, data, PatchOp::kSet); });
+}
+
+// For the Python package's appends alone. It is ff_scatter of one range, none of which takes effect
+// after that time of CLOCK_BOOTTIME, whichever process is paused meanwhile.
+extern "C" FF_API ff_status ff_scatter_before(ff_region* region, int64_t fence_ns, uint64_t offset,
+                                              size_t length, const void* data) {
+  return guarded([&] {
+    require(region);
+    ff::Cursor& cursor = region->job->client.cursor();
+    cursor.set_fence(fence_ns);
+    const absl::Cleanup lift = [&] { cursor.set_fence(ff::kNever); };
+    update_ranges(region, {&offset, 1}, length, data, PatchOp::kSet);
+  });
 }
 
 ff_status ff_scatter_add(ff_region* region, const uint64_t* offsets, size_t count, size_t length,

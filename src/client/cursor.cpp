@@ -229,6 +229,8 @@ void Cursor::submit_write(ff_ticket ticket, Nanos now) {
   details.moves = moves_;
   clock_.check(now);
   channel_->write_ends[ticket].store(clock_.convert(details.give_up_at), std::memory_order_relaxed);
+  const Nanos fence = details.fence == kNever ? 0 : clock_.convert(details.fence);
+  channel_->write_fences[ticket].store(fence, std::memory_order_relaxed);
   submit(ticket);
 }
 

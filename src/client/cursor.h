@@ -77,6 +77,8 @@ class Cursor {
   OpenCall& call() { return call_; }
   // Throws only if it has not failed already.
   void end_call(CallEnd how);
+  // For the writes that it starts from now on. See Channel::write_fences.
+  void set_fence(Nanos fence) { fence_ = fence; }
   // For each block that a write of patches changes.
   void count_write(const RegionHandle& region, std::uint32_t block);
   // Both give the ticket back when it has ended, well or not.
@@ -174,6 +176,7 @@ class Cursor {
     Regions regions;              // All that its patches may be for.
     Nanos latest = kNever;  // The deadline of its call, if that has waited for something else.
     Nanos deadline = kNever;
+    Nanos fence = kNever;
     Nanos give_up_at = 0;  // If the agent has said nothing by then.
     Nanos next_check = 0;
     Nanos harmless_at = 0;  // Of a write that is given up: no server applies it after that.
@@ -256,6 +259,7 @@ class Cursor {
   std::uint32_t moves_ = 0;
   std::shared_ptr<RegionHandle> no_region_;
   Nanos call_deadline_ = kNever;
+  Nanos fence_ = kNever;
   std::uint32_t stream_ = 0;
   bool is_gathering_ = false;
   bool has_permit_ = false;

@@ -22,6 +22,7 @@ constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
 
 ff_ticket Cursor::take_ticket(Ticket details) {
   details.latest = std::exchange(call_deadline_, kNever);
+  details.fence = fence_;
   // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
   while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
     if (abandoned_tickets_ == 0) {

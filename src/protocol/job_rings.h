@@ -90,6 +90,8 @@ struct alignas(kBlockBytes) Channel {
   // By ticket and the agent's clock: when the program stops waiting for a write, if it is still
   // there. The agent answers FF_UNAVAILABLE to one that it takes later.
   alignas(kCacheLine) std::array<std::atomic<Nanos>, kTickets> write_ends;
+  // Likewise: no server applies the write after this time, which no stall puts off. 0 for none.
+  std::array<std::atomic<Nanos>, kTickets> write_fences;
   // Accesses and hints, for the predictors. The program drops those that find it full.
   alignas(kCacheLine) std::atomic<std::uint32_t> events_taken;
   alignas(kCacheLine) std::atomic<std::uint32_t> events_sent;  // For its owners.

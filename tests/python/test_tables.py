@@ -3,9 +3,7 @@
 import copy
 import os
 import pickle
-import signal
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -15,7 +13,7 @@ from harness import FAIRFETCH, output
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch import Status, _appends, _numpy_index, _storing
+from fairfetch import Status, _numpy_index, _storing
 
 ROWS = np.arange(1, 6001, dtype=np.int64).reshape(-1, 3)
 CUBE = np.arange(600).reshape(50, 4, 3)
@@ -142,45 +140,6 @@ def test_appends_from_two_nodes_lose_nothing_and_show_no_gap(job, other):
         assert_array_equal(table[ids], rows)
 
 
-def test_a_paused_append_holds_up_readers_of_the_length_and_no_writer(job, other, monkeypatch):
-    def pause(*given):
-        is_paused.set()
-        may_go_on.wait()
-        fairfetch.Region.scatter(slow.region, *given)
-
-    slow, quick = job.empty("log", (0, 3), np.int64), other.table("log")
-    is_paused, may_go_on = threading.Event(), threading.Event()
-    slow.region.scatter = pause
-    monkeypatch.setattr(_appends, "PATIENCE_S", 1000)
-    monkeypatch.setattr(_appends.time, "sleep", lambda _: may_go_on.set())
-    with ThreadPoolExecutor(1) as thread:
-        first = thread.submit(slow.append, ROWS[:5])
-        try:
-            assert is_paused.wait(100) and len(quick) == 0
-            assert quick.append(ROWS[5:]) == range(5, 2000) and not may_go_on.is_set()
-            assert_array_equal(quick[:], ROWS)
-        finally:
-            may_go_on.set()
-    assert first.result() == range(5)
-
-
-@pytest.mark.parametrize("deaths", [1, 70])  # More claims than the header has room for.
-def test_killed_appends_leave_zeros_and_the_table_goes_on(job, monkeypatch, deaths):
-    table = job.store("log", ROWS[:1], writable=True)
-    monkeypatch.setattr(_appends, "PATIENCE_S", 0)
-    for _ in range(deaths):
-        if (child := os.fork()) == 0:
-            try:
-                table.region.scatter = lambda *_: os.kill(os.getpid(), signal.SIGKILL)
-                table.append(ROWS[:2])
-            finally:
-                os._exit(1)
-        assert os.waitpid(child, 0)[1] == signal.SIGKILL
-    assert table.append(ROWS[1:]).start == 1 + 2 * deaths
-    assert_array_equal(table[:], np.insert(ROWS, [1] * 2 * deaths, 0, axis=0))
-    assert b"#" not in table.region.read(0).tobytes()
-
-
 def test_a_refused_append_changes_nothing(job):
     table = job.store("log", ROWS[:5], writable=True)
     for rows in ROWS[0], ROWS[:, :1], CUBE, 7:
@@ -189,10 +148,10 @@ def test_a_refused_append_changes_nothing(job):
     with pytest.raises(fairfetch.Error) as refusal:
         table.append(np.broadcast_to(ROWS[0], (1 << 37, 3)))
     assert refusal.value.status == Status.FULL
-    table.region.scatter = None
+    table.region._scatter_before = None
     with pytest.raises(TypeError):
         table.append(ROWS)
-    del table.region.scatter
+    del table.region._scatter_before
     for fixed in job.store("sealed", ROWS), job.table("log", np.int64):
         with pytest.raises(ValueError, match="can't grow"):
             fixed.append(ROWS)

@@ -82,7 +82,8 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
       .deadline = std::min(now + timeout_ns_, request.end),
       .caller = request.caller,
       .has_more = !is_end && (request.has_more || out_of_order_.contains(request.caller)),
-      .unheard_ns = longest_unheard_ns(timeout_ns_)};
+      .unheard_ns = longest_unheard_ns(timeout_ns_),
+      .fence = request.fence != 0 ? request.fence : kNever};
   if (is_end) {
     out_of_order_.erase(request.caller);
     agent.end_call(*state, operation, now);

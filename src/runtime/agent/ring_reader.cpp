@@ -57,6 +57,7 @@ std::optional<RingRequest> RingReader::take_request() {
       .crc = record.crc.load(std::memory_order_relaxed),
       .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
       .end = channel.write_ends[ticket].load(std::memory_order_relaxed),
+      .fence = channel.write_fences[ticket].load(std::memory_order_relaxed),
       .caller = std::uint64_t{vacancies_[*number]} * kMaxChannels + *number,
       .has_more = record.has_more.load(std::memory_order_relaxed) != 0,
       .data = channel.blocks[ticket],

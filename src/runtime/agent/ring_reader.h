@@ -16,6 +16,7 @@ struct RingRequest {
   std::uint32_t crc = 0;
   bool is_abandoned = false;  // Its process has gone.
   Nanos end = kNever;         // See Channel::write_ends.
+  Nanos fence = 0;            // See Channel::write_fences.
   // These two are as in Operation.
   std::uint64_t caller = 0;
   bool has_more = false;
