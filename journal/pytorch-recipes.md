@@ -39,10 +39,10 @@ For the same reason a program can't skip a step whose gradient isn't finite, as 
 
 The wrong steps took 8 to 11 ms with two ranks, and 13 to 17 with four. These are medians of 30 steps of 4,096 ids for each rank, over gloo, on a busy machine. No GPU was tried.
 
-No class is patched for this. PyTorch's global hook on the registration of modules finds each wrapper, and a forward hook notes whether DDP will average. A hook on each parameter makes a rank take part even if it has looked nothing up.
+PyTorch's global hook on the registration of modules finds each wrapper, and a forward hook notes whether DDP will average. A hook on each parameter makes a rank take part even if it has looked nothing up.
 The exchange comes after DDP's own last callback, so that an error leaves DDP able to go on.
 
-Gradients from `no_sync` wait in the process, and `zero_grad` must drop them, as at the end of an epoch. It has no hook, and may zero a gradient in place, so the switch's gradient is minus zero while rows wait: adding and clipping keep that sign, and zeroing doesn't.
+Gradients from `no_sync` wait in the process, and `zero_grad` must drop them, as at the end of an epoch. So they wait in [the switch's gradient](gradient-of-rows.md).
 
 What has no right answer on one shared table raises: ranks with different tables or rates, a second backward pass that DDP wouldn't average, an optimizer's step under `no_sync`, `Join`, FSDP and `replicate`.
 A program that averages gradients by its own collectives can't be seen. Its ranks step by themselves, as any processes that share a table do.

@@ -1,11 +1,13 @@
-"""Clips the gradients of parameters and of tables together. PyTorch's calls can't see a table's."""
+"""Clips by a norm that counts tables whose gradient is spread over ranks, or over modules."""
 
 from typing import Iterable, Union
 
 import torch
 
-from ._piles import piles_among
+from ._compiling import outside_graphs
+from ._piles import why_mixed
 from ._steps import summed
+from ._switch_gradients import norm_of, pile_in
 
 _Owner = Union[torch.Tensor, torch.nn.Module]
 Clipped = Union[_Owner, Iterable[_Owner]]
@@ -16,40 +18,37 @@ def _parameters_of(given: Clipped) -> list[torch.Tensor]:
         return [given]
     if isinstance(given, torch.nn.Module):
         return list(given.parameters())
-    return list(dict.fromkeys(each for part in given for each in _parameters_of(part)))
+    return list({id(each): each for part in given for each in _parameters_of(part)}.values())
 
 
-def _dense_gradients(parameters: list[torch.Tensor]) -> list[torch.Tensor]:
-    piles = piles_among(parameters)
-    ours = {own for pile in piles for own in (pile.gauge, pile.module.table_switch)}
-    return [each.grad for each in parameters if each.grad is not None and each not in ours]
-
-
+@outside_graphs
 @torch.no_grad()  # type: ignore[misc]
 def clip_grad_norm_(
     parameters: Clipped, max_norm: float, norm_type: float = 2.0, error_if_nonfinite: bool = False
 ) -> torch.Tensor:
-    """Like torch.nn.utils.clip_grad_norm_, and counts the tables that our optimizers train.
+    """Like torch.nn.utils.clip_grad_norm_, also for a table that ranks or modules share.
 
     It takes modules too. Under DistributedDataParallel every rank must call it.
     """
     def norm(values: torch.Tensor) -> float:
-        by_row = torch.linalg.vector_norm(values, float(norm_type), -1)  # One long sum is inexact.
-        return float(torch.linalg.vector_norm(by_row.double(), float(norm_type)))
+        return float(norm_of([values], float(norm_type)))
 
-    given = _parameters_of(parameters)
-    dense = _dense_gradients(given)
-    piles = [each for each in piles_among(given) if each.gradients()]
-    norms = [norm(each) for each in dense if each.numel() > 0]
+    given = [each for each in _parameters_of(parameters) if each.grad is not None]
+    piles = list(filter(None, map(pile_in, given)))
+    norms = [norm(each.grad) for each in given if pile_in(each) is None and each.numel() > 0]
     for ranks in dict.fromkeys(pile.ranks for pile in piles):
-        rows = summed(each for pile in piles if pile.ranks == ranks for each in pile.gradients())
-        own = [norm(each.values) for each in rows if each.values.numel() > 0]
-        norms += own if ranks is None else sum(ranks.tell_all(own), [])
+        theirs = [pile for pile in piles if pile.ranks == ranks]
+        rows = summed(each for pile in theirs for each in pile.gradients())
+        report = [norm(each.values) for each in rows if each.values.numel() > 0], why_mixed(theirs)
+        for found, flaw in [report] if ranks is None else ranks.tell_all(report):
+            if flaw:
+                raise RuntimeError(flaw)
+            norms += found
     total = torch.tensor(norm(torch.tensor(norms or [0.0], dtype=torch.float64)))
     if error_if_nonfinite and not total.isfinite():
         raise RuntimeError(f"the gradients' total norm of order {norm_type} is non-finite")
     factor = float((max_norm / (total + 1e-6)).clamp(max=1.0))
     if factor != 1:
-        for values in dense + [each.values for pile in piles for each in pile.gradients()]:
-            values.mul_(factor)
+        for each in given:
+            each.grad.mul_(factor)
     return total

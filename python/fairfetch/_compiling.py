@@ -1,4 +1,8 @@
-"""Keeps lookups out of PyTorch's graphs, which would hold the rows that they first saw."""
+"""Keeps our code out of PyTorch's graphs, which would hold the rows that they first saw.
+
+The compiler also turns arrays into tensors, under the calls of C. It takes every function that runs
+within a compiled one, so all that PyTorch calls back, such as a hook, must be kept out too.
+"""
 
 import functools
 import importlib

@@ -10,6 +10,8 @@ import torch
 from numpy.typing import NDArray
 from torch.utils._pytree import tree_flatten, tree_map
 
+from ._compiling import outside_graphs
+
 # Encloses an operator's write to a plain tensor. It stores the result, or refuses by raising.
 Writer = Callable[[Any, torch.Tensor], ContextManager[None]]
 
@@ -69,6 +71,7 @@ class GuardedTensor(torch.Tensor):  # type: ignore[misc]
         return self
 
     @classmethod
+    @outside_graphs
     def __torch_dispatch__(
         cls, operator: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
     ) -> Any:

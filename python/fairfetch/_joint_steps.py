@@ -11,8 +11,15 @@ import torch
 from torch import distributed
 
 from ._snapshots import one_step
-from ._steps import Gradient, Rule, summed, why_not_to_step
+from ._steps import Gradient, Rule, extremes_of, summed
 from ._tensors import as_array, as_tensor
+
+
+class Share(NamedTuple):
+    """Of one module's mean gradient."""
+
+    gradients: list[Gradient]  # Of this rank's rows.
+    overflows: torch.Tensor  # Some numbers that aren't finite, if any rank has found one.
 
 
 class Ranks(NamedTuple):
@@ -35,30 +42,36 @@ class Ranks(NamedTuple):
     def tell_all(self, message: Any) -> list[Any]:
         return self._exchange([message] * self.group.size())
 
-    def share_out(
-        self, rules: list[Rule], gradients: list[Gradient]
-    ) -> tuple[list[Gradient], dict[object, str]]:
-        """Gives the mean gradient of this rank's rows, and what is wrong with any rule's."""
-        ranks, own = self.group.size(), summed(gradients)
-        by_key = {rule.key: rule for rule in rules + [each.rule for each in own]}
+    def share_out(self, modules: list[tuple[list[Rule], list[Gradient]]]) -> list[Share]:
+        """Takes the rules of each module, and the gradients that this rank has found for it."""
+        found = [summed(gradients) for _, gradients in modules]
+        by_key = {
+            (place, rule.key): rule
+            for place, (rules, _) in enumerate(modules)
+            for rule in rules + [each.rule for each in found[place]]
+        }
         if any(isinstance(rule.table, np.ndarray) for rule in by_key.values()):
             raise RuntimeError(
                 "the ranks of DistributedDataParallel can't share an array: store it as a table"
             )
-        shares: list[list[Any]] = [[] for _ in range(ranks)]
-        for rule, ids, values in own:
-            owners, means = ids % ranks, as_array(values / ranks)
-            for rank, share in enumerate(shares):
-                chosen = np.flatnonzero(owners == rank)
-                share.append((rule.key, ids[chosen], means[chosen]))
-        flaws = {each.rule.key: flaw for each in own if (flaw := why_not_to_step([each]))}
-        reports = self._exchange([(set(by_key), flaws, each) for each in shares])
+        ranks = self.group.size()
+        sent: list[list[Any]] = [[] for _ in range(ranks)]
+        for place, gradients in enumerate(found):
+            for rule, ids, values in gradients:
+                owners, means = ids % ranks, as_array(values / ranks)
+                for rank, parts in enumerate(sent):
+                    chosen = np.flatnonzero(owners == rank)
+                    parts.append((place, rule.key, ids[chosen], means[chosen]))
+        overflows = [each[~each.isfinite()].tolist() for each in map(extremes_of, found)]
+        reports = self._exchange([(set(by_key), overflows, each) for each in sent])
         require_agreement([keys for keys, _, _ in reports])
-        parts = (part for _, _, share in reports for part in share)
-        return (
-            summed(Gradient(by_key[key], ids, as_tensor(means)) for key, ids, means in parts),
-            {key: flaw for _, flaws, _ in reports for key, flaw in flaws.items()},
-        )
+        received: list[list[Gradient]] = [[] for _ in modules]
+        for place, key, ids, means in (part for _, _, parts in reports for part in parts):
+            received[place].append(Gradient(by_key[place, key], ids, as_tensor(means)))
+        return [
+            Share(summed(gradients), torch.tensor([x for _, of, _ in reports for x in of[place]]))
+            for place, gradients in enumerate(received)
+        ]
 
     def store(self, tables: Iterable[Any], store_own: Callable[[], None]) -> None:
         """Returns once every rank has stored its rows. If one raises, all do.

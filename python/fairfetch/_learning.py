@@ -1,16 +1,25 @@
 """What the modules share whose tables learn: the switch, and where their rows' gradients go."""
 
+import functools
+import weakref
 from typing import Any, Optional, Sequence
 
 import numpy as np
 import torch
 
 from . import _passes, _ranks, _scaling
+from ._compiling import outside_graphs
 from ._kernels import Ids
-from ._piles import pile_of
+from ._piles import Pile
 from ._steps import Gradient, Rule, take_steps
+from ._switch_gradients import RowsGradient, pile_in, spent_gradient
 from ._tensors import dtype_of
+from ._trainers import trainers_of
+from ._weak import WeakSet
 from .table import Table
+
+# A table's place in its module, distinct ids, and their gradient in 32 bits or more.
+Part = tuple[int, Ids, torch.Tensor]
 
 
 def _is_sealed(table: Any) -> bool:
@@ -53,7 +62,7 @@ class Learner(_ranks.Learner):
             self.register_parameter("table_switch", switch if is_needed else None)
 
     def _rules(self) -> list[Rule]:
-        if self.lr is None and pile_of(self) is None:
+        if self.lr is None and not trainers_of(self.table_switch):
             return []
         return [Rule(table, self.adagrad, self.lr) for table in self.tables if can_learn(table)]
 
@@ -72,7 +81,7 @@ class Learner(_ranks.Learner):
         _passes.note_lookup()
         if not torch.is_grad_enabled() or not self._is_thawed():
             return None
-        rank = _ranks.rank_of(self)
+        rank = _ranks.rank_of(self.table_switch)
         learns = self.training and not all(map(_is_sealed, self.tables))
         # DDP waits for the gradient of every parameter that isn't frozen.
         return Learn(self, rank, learns) if learns or rank is not None else None
@@ -92,33 +101,43 @@ class Learn:
         if not self._learns or self._switch is None or not self._switch.requires_grad:
             return False
         try:
-            torch._C._will_engine_execute_node(context.next_functions[0][0])
+            return bool(torch._C._will_engine_execute_node(context.next_functions[0][0]))
         except RuntimeError:  # It does so only if the gradient is to be returned.
             raise RuntimeError(
                 "torch.autograd.grad can't give a table's gradient: call backward, or leave "
                 "`table_switch` out of the inputs"
             ) from None
-        return True
 
-    def switch_gradient(self) -> torch.Tensor:
-        """What that `backward` returns for the switch. Adding it changes no bit."""
-        return torch.full_like(self._switch, -0.0)
+    def no_gradient(self) -> torch.Tensor:
+        """What that `backward` returns for the switch otherwise, since DDP waits for one."""
+        return torch.zeros_like(self._switch)
 
-    def __call__(self, parts: Sequence[tuple[int, Ids, torch.Tensor]]) -> None:
-        """Each part has a table's place, distinct ids, and their gradient in 32 bits or more.
+    def gradient(self, context: Any, parts: Sequence[Part]) -> RowsGradient:
+        """What it returns for the switch if that is wanted."""
+        self._check()
+        learner, switch = self._learner, self._switch
+        pile = Pile(*(
+            Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)
+            for place, ids, values in parts
+        ))
+        for trainer in trainers_of(switch):
+            for key in (each.rule.key for each in pile.own):
+                pile.ties[key] = trainer._ties.setdefault(key, WeakSet())
+                pile.ties[key].add(learner)
+        node = context.next_functions[0][0]
+        if (_route, id(switch)) not in node.metadata:
+            hook = node.register_prehook(functools.partial(_route, weakref.ref(switch)))
+            node.metadata[_route, id(switch)] = hook
+        return RowsGradient(pile, switch)
 
-        The step waits for the end of the pass, which may yet find more gradient for the rows.
-        """
+    def _check(self) -> None:
         learner, table = self._learner, self._tables[0]
-        pile = pile_of(learner) if learner.lr is None else None
-        if pile is not None:
-            pile.begin_pass()
-        elif learner.lr is None:
+        if learner.lr is None and not trainers_of(self._switch):
             raise RuntimeError(
                 f"nothing trains {table!r}, since PyTorch's optimizers can't: give its module to "
                 "one of fairfetch.torch, give it an `lr`, or freeze it with requires_grad_(False)"
             )
-        elif self._scalings != _scaling.scalings:
+        if learner.lr is not None and self._scalings != _scaling.scalings:
             raise RuntimeError(
                 f"{table!r} takes its step in backward, before GradScaler unscales or skips it: "
                 "train it with an optimizer of fairfetch.torch, in place of its `lr`"
@@ -127,21 +146,40 @@ class Learn:
             raise RuntimeError(
                 f"{table!r} can learn under DistributedDataParallel, not under FSDP or `replicate`"
             )
-        rank = _ranks.rank_of(learner)
-        if rank is not None and not (rank.is_due or rank.is_holding):
-            rank = None
-        if rank is None and self._is_shared:
+        rank = _ranks.rank_of(self._switch)
+        if self._is_shared and (rank is None or not (rank.is_due or rank.is_holding)):
             raise RuntimeError(
                 "DistributedDataParallel doesn't average this second backward pass, but the ranks "
                 f"share {table!r}: add the losses up, and call backward once"
             )
-        for place, ids, values in parts:
-            if _is_sealed(self._tables[place]):
-                continue
-            gradient = Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)
-            if rank is not None:
-                rank.defer((learner, gradient))
-            elif pile is not None:
-                _passes.defer(pile, pile.add, gradient)
-            else:
-                _passes.defer(take_steps, take_steps, gradient)
+
+
+@outside_graphs
+def _route(
+    reference: "weakref.ref[torch.Tensor]", gradients: tuple[Any, ...]
+) -> Optional[tuple[Any, ...]]:
+    """Comes after a switch's own hooks, and before its gradient is added to its `grad`.
+
+    Rows that the ranks will average, or that take a step by an `lr`, wait for the end of the pass.
+    """
+    switch = reference()
+    if switch is None or not isinstance(found := gradients[switch.output_nr], RowsGradient):
+        return None
+    pile, rank = found.pile, _ranks.rank_of(switch)
+    pile.is_held = rank is not None and rank.is_holding
+    if rank is not None and rank.is_due:
+        rank.defer((switch, pile))
+    elif not pile.is_held and any(each.rule.lr is not None for each in pile.own):
+        _passes.defer(_take_steps, _take_steps, (switch, pile))
+    else:
+        if pile_in(switch) is None:
+            switch.grad = None  # A plain one can't take rows.
+        return None
+    return tuple(torch.zeros_like(switch) if each is found else each for each in gradients)
+
+
+def _take_steps(found: list[tuple[torch.Tensor, Pile]]) -> None:
+    for switch, _ in found:
+        if switch.is_leaf and type(switch.grad) is torch.Tensor:
+            switch.grad = spent_gradient(switch)
+    take_steps(each for _, pile in found for each in pile.own)

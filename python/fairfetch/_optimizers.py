@@ -4,16 +4,19 @@ from typing import Any, Callable, ClassVar, Iterable, Iterator, Optional, Union
 
 import torch
 
+from ._compiling import outside_graphs
 from ._joint_steps import Ranks, require_agreement
 from ._kernels import Rows
 from ._learning import Learner, can_learn, check_training
 from ._optimizer_state import State
-from ._piles import Pile, pile_of
+from ._piles import Pile, why_mixed
 from ._row_steps import Step, by_job, has_whole_rows, named, take, why_not_to_take
 from ._snapshots import one_step
 from ._step_abi import Method, Terms
 from ._steps import ADAGRAD_EPSILON, Gradient, key_of, summed
+from ._switch_gradients import pile_in
 from ._tensors import as_array, as_tensor
+from ._trainers import Trainer
 from .table import Table, gather, update
 
 Group = dict[str, Any]
@@ -56,13 +59,13 @@ def _store(steps: list[Step], counted: list[State]) -> None:
             each.count[0] += 1
 
 
-class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
-    """The `params` of its groups are given as modules, and become their piles' gauges."""
+class _Optimizer(Trainer):
+    """The `params` of its groups are given as modules, and become their switches."""
 
     _method: ClassVar[Method]
 
     def __init__(self, modules: Modules, **defaults: Any) -> None:
-        self._piles: dict[torch.Tensor, Pile] = {}
+        self._learners, self._ties = {}, {}
         self._states: dict[object, State] = {}
         super().__init__([modules] if isinstance(modules, torch.nn.Module) else modules, defaults)
 
@@ -74,10 +77,15 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
         return False
 
     def __getstate__(self) -> dict[str, Any]:
-        own = {"_piles": self._piles, "_states": self._states}
+        own = {"_learners": self._learners, "_ties": {}, "_states": self._states}
         return {**super().__getstate__(), **own}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
+        if (piles := state.pop("_piles", None)) is not None:  # As release 0.3.0 pickled it.
+            learners = {each.module.table_switch: each.module for each in piles.values()}
+            state |= {"_learners": learners, "_ties": {}}
+            for group in state["param_groups"]:
+                group["params"] = [piles[each].module.table_switch for each in group["params"]]
         super().__setstate__(state)
         self._states = {key_of(each.table): each for each in self._states.values()}
 
@@ -92,15 +100,15 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
         for name in "momentum", "weight_decay", "maximize":
             if param_group.get(name):
                 raise ValueError(f"this optimizer has no {name}")
-        piles = [pile_of(each) or Pile(each) for each in _learners_in(param_group["params"])]
-        taken = {key_of(table) for pile in self._members() for table in pile.module.tables}
-        for pile in piles:
-            for table in filter(can_learn, pile.module.tables):
+        learners = {each.table_switch: each for each in _learners_in(param_group["params"])}
+        taken = {key_of(table) for each in self._members() for table in each.tables}
+        for each in learners.values():
+            for table in filter(can_learn, each.tables):
                 if key_of(table) in taken:
                     raise ValueError(f"{named(table)} appears in more than one parameter group")
                 self._state_of(table)
-        super().add_param_group({**param_group, "params": [pile.gauge for pile in piles]})
-        self._piles.update((pile.gauge, pile) for pile in piles)
+        self._learners.update(learners)
+        super().add_param_group({**param_group, "params": list(learners)})
 
     def _state_of(self, table: Rows) -> Optional[State]:
         if self._method == Method.SGD:
@@ -114,38 +122,46 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
             self._states[key] = State(table, self._method)
         return self._states[key]
 
-    def _states_in(self, pile: Pile) -> list[State]:
-        tables = filter(can_learn, pile.module.tables)
+    def _states_in(self, learner: Learner) -> list[State]:
+        tables = filter(can_learn, learner.tables)
         return [state for table in tables if (state := self._state_of(table)) is not None]
 
-    def _members(self) -> Iterator[Pile]:
-        return (self._piles[each] for group in self.param_groups for each in group["params"])
-
-    def zero_grad(self, set_to_none: bool = True) -> None:
-        for pile in self._members():
-            pile.clear()
+    def _members(self) -> Iterator[Learner]:
+        return (self._learners[each] for group in self.param_groups for each in group["params"])
 
     def step(self, closure: Optional[Callable[[], Any]] = None) -> Any:
         """Returns once the step is stored: under DistributedDataParallel, by every rank."""
         with torch.enable_grad():
             loss = None if closure is None else closure()
-        by_ranks: dict[Optional[Ranks], list[tuple[Group, Gradient]]] = {}
-        for group in self.param_groups:
-            piles = [self._piles[each] for each in group["params"]]
-            found = [(each, pile.ranks) for pile in piles for each in pile.take_for_step()]
-            for ranks in dict.fromkeys(ranks for _, ranks in found):
-                gradients = summed(each for each, own in found if own == ranks)
-                by_ranks.setdefault(ranks, []).extend((group, each) for each in gradients)
-        for ranks, due in by_ranks.items():
-            self._step_with(ranks, due)
+        self._step()
         return loss
 
-    def _step_with(self, ranks: Optional[Ranks], due: list[tuple[Group, Gradient]]) -> None:
+    @outside_graphs
+    def _step(self) -> None:
+        groups = [(x, list(filter(None, map(pile_in, x["params"])))) for x in self.param_groups]
+        piles = [pile for _, own in groups for pile in own]
+        if any(each.was_stepped and each.was_passed_over for each in piles):
+            raise RuntimeError(
+                "a table still has the gradient of its last step, since an optimizer of PyTorch's "
+                "doesn't clear it: call zero_grad of the table's optimizer, or of the model"
+            )
+        for ranks in dict.fromkeys(each.ranks for each in piles):
+            theirs = [(group, [x for x in own if x.ranks == ranks]) for group, own in groups]
+            self._step_with(ranks, theirs)
+        for pile in piles:
+            pile.was_stepped = not pile.is_zero
+
+    def _step_with(self, ranks: Optional[Ranks], groups: list[tuple[Group, list[Pile]]]) -> None:
+        due = [
+            (group, gradient)
+            for group, piles in groups
+            for gradient in summed(each for pile in piles for each in pile.gradients())
+        ]
         if ranks is None:
             return _store(*self._plan(due))
         try:
             steps, counted = self._plan(due)
-            flaw = why_not_to_take(steps)
+            flaw = why_mixed([x for _, piles in groups for x in piles]) or why_not_to_take(steps)
         except Exception as error:
             steps, flaw = [], f"rank {ranks.group.rank()} failed to begin a step: {error}"
         settings = {key_of(each.rule.table): self._terms(group, 1) for group, each in due}
@@ -173,8 +189,8 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
     def state_dict(self) -> dict[str, Any]:
         """It has copies of the states, which a large table's has in a temporary file."""
         saved: dict[str, Any] = super().state_dict()
-        for place, pile in enumerate(self._members()):
-            if copies := [state.saved() for state in self._states_in(pile)]:
+        for place, learner in enumerate(self._members()):
+            if copies := [state.saved() for state in self._states_in(learner)]:
                 tables = [{"step": count, "rows": as_tensor(rows)} for count, rows in copies]
                 saved["state"][place] = {"tables": tables}
         return saved
@@ -182,11 +198,11 @@ class _Optimizer(torch.optim.Optimizer):  # type: ignore[misc]
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """A table's state is replaced for all who train it."""
         loads = []
-        for place, pile in enumerate(self._members()):
-            states = self._states_in(pile)
+        for place, learner in enumerate(self._members()):
+            states = self._states_in(learner)
             tables = state_dict["state"].get(place, {}).get("tables", [])
             if [each.shape for each in states] != [tuple(each["rows"].shape) for each in tables]:
-                raise ValueError(f"the saved state doesn't fit {named(pile.module.tables[0])}")
+                raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
             loads += list(zip(states, tables))
         super().load_state_dict({**state_dict, "state": {}})
         for state, saved in loads:

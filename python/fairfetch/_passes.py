@@ -7,6 +7,7 @@ from typing import Any, Callable, Hashable, Optional
 import torch
 
 from ._calls import arguments_of
+from ._compiling import outside_graphs
 
 Step = Callable[[list[Any]], None]
 Parts = dict[Hashable, tuple[Step, list[Any]]]
@@ -23,6 +24,7 @@ class _Pass:
         self.parts: Parts = {}
         self.has_ended = False
 
+    @outside_graphs
     def __call__(self) -> None:
         self.has_ended = True
         parts, self.parts = self.parts, {}
@@ -43,6 +45,7 @@ def _nesting_node() -> Any:
 
 def _hand_over(node: Any, parts: Parts) -> None:
     """From a pass that this node has nested in its own, as a reentrant checkpoint's does."""
+    @outside_graphs
     def join(*_: object) -> None:
         while parts:
             key, (step, gradients) = parts.popitem()

@@ -1,127 +1,93 @@
-"""Keeps a module's gradients from its backward passes until its optimizer's step.
+"""The gradients of a module's rows, from the backward passes that find them until a step."""
 
-PyTorch clears and scales the gradients of parameters, so a pile follows those of two. The module's
-switch has a tiny mark while rows wait, which `model.zero_grad()` undoes. The pile's own gauge,
-which only its optimizer has, has the factor by which the rows are to be multiplied.
-"""
-
-import math
-import weakref
-from typing import Any, Optional
+import copy
+from typing import Callable, Optional
 
 import torch
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 
-from . import _scaling
-from ._joint_steps import Ranks
-from ._steps import Gradient, summed, why_not_to_step
+from ._joint_steps import Ranks, Share
+from ._steps import Gradient, extremes_of, summed
+from ._weak import WeakSet
 
-# Too small to change a norm. Unlike minus zero, it outlasts a pass that adds zero to it.
-_MARK = -(2.0**-70)
-
-_by_module: "weakref.WeakValueDictionary[int, Pile]" = weakref.WeakValueDictionary()
-
-
-def mark(module: torch.nn.Module) -> None:
-    """Says that rows wait."""
-    switch = module._parameters["table_switch"]
-    if switch.grad is None:
-        switch.grad = torch.empty_like(switch)
-    switch.grad.detach().fill_(_MARK)
-
-
-def is_marked(module: torch.nn.Module) -> bool:
-    gradient = module._parameters["table_switch"].grad
-    return gradient is not None and (bool(gradient.signbit()) or bool(gradient != 0))
+Change = Callable[[torch.Tensor], torch.Tensor]
 
 
 class Pile:
-    """It lasts for as long as an optimizer has it."""
+    """It replaces its lists and their values, and never changes them, so copies may share them."""
 
-    def __init__(self, module: Any) -> None:
-        self.__setstate__({"module": module, "gauge": torch.nn.Parameter(torch.zeros(1).float())})
+    def __init__(self, *gradients: Gradient) -> None:
+        self.own = list(gradients)  # Not averaged over any ranks.
+        self.is_held = False  # Some of those are from a pass under no_sync.
+        self.share: list[Gradient] = []  # This rank's rows of the mean of `ranks`.
+        self.ranks: Optional[Ranks] = None
+        self._overflows = torch.empty(0)  # What isn't finite in that mean, the same in every rank.
+        self._summed_rows = sum(len(each.ids) for each in gradients)
+        # By a rule's key, all the modules that bring that table's gradient to the same optimizer.
+        self.ties: dict[object, WeakSet[torch.nn.Module]] = {}
+        self.is_zero = not gradients  # In every rank.
+        self.was_stepped = False
+        self.was_passed_over = False  # By the zero_grad of an optimizer that was given its switch.
 
-    def __getstate__(self) -> dict[str, Any]:
-        return {"module": self.module, "gauge": self.gauge}
+    def copy(self) -> "Pile":
+        return copy.copy(self)
 
-    def __setstate__(self, state: dict[str, Any]) -> None:
-        self.module, self.gauge = state["module"], state["gauge"]
-        self.clear()
-        _by_module[id(self.module)] = self
+    def become(self, other: "Pile") -> None:
+        vars(self).update(vars(other))
 
-    def clear(self) -> None:
-        self._gradients: list[Gradient] = []
-        self._summed_rows = 0
-        self._is_spared = False
-        self.ranks: Optional[Ranks] = None  # Those that have the other rows.
-        self.gauge.grad = None
-
-    def begin_pass(self) -> None:
-        """Before the pass adds to the switch's gradient."""
-        self._is_spared = False
-        self._follow_parameters()
-
-    def add(self, gradients: list[Gradient]) -> None:
-        """At the end of a pass."""
-        self.add_share(gradients, None, _scaling.scalings == 0 or not why_not_to_step(gradients))
-
-    def add_share(self, gradients: list[Gradient], ranks: Optional[Ranks], is_finite: bool) -> None:
-        """GradScaler skips the step unless the gauge is finite."""
-        self._gradients += gradients
-        self.ranks = ranks or self.ranks
-        if self.gauge.grad is None or not is_finite:
-            self.gauge.grad = torch.full_like(self.gauge, 1.0 if is_finite else math.nan)
-        mark(self.module)
-        if self._rows() > 4 * self._summed_rows:  # So many passes take little more than one's room.
+    def add(self, other: "Pile") -> None:
+        self.own = self.own + other.own
+        self.is_held |= other.is_held
+        self.is_zero &= other.is_zero
+        self.ties = self.ties | other.ties
+        if other.ranks is not None:
+            self.add_share(other.ranks, Share(other.share, other._overflows))
+        # So many passes take little more than one's room.
+        if sum(len(each.ids) for each in self.own) > 4 * self._summed_rows:
             self.gradients()
 
+    def take_own(self) -> list[Gradient]:
+        own, self.own, self.is_held = self.own, [], False
+        return own
+
+    def add_share(self, ranks: Ranks, share: Share) -> None:
+        self.share, self.ranks, self.is_zero = summed(self.share + share.gradients), ranks, False
+        self._overflows = torch.cat([self._overflows, share.overflows])
+
     def gradients(self) -> list[Gradient]:
-        """One for each table that has any."""
-        self._follow_parameters()
-        self._gradients = summed(self._gradients)
-        self._summed_rows = self._rows()
-        return self._gradients
+        """One for each table that has any, unless `why_mixed` has a reason."""
+        self.own = summed(self.own)
+        self._summed_rows = sum(len(each.ids) for each in self.own)
+        return self.own + self.share
 
-    def take_for_step(self) -> list[Gradient]:
-        """They stay until they are cleared, as a parameter's does."""
-        gradients, self._is_spared = self.gradients(), False
-        return gradients
+    def extremes(self) -> torch.Tensor:
+        """A few numbers, which are finite only if all are."""
+        own = self.gradients()[:len(self.own)]
+        return torch.cat([extremes_of(own), self._overflows, torch.zeros(1)])
 
-    def _rows(self) -> int:
-        return sum(len(each.ids) for each in self._gradients)
+    def change(self, change: Change) -> None:
+        """It must leave zero as it is, since most rows aren't here."""
+        self.gradients()
+        self.own, self.share = (
+            [each._replace(values=change(each.values)) for each in part]
+            for part in (self.own, self.share)
+        )
+        self._overflows = change(self._overflows)
 
-    def _follow_parameters(self) -> None:
-        factor = 0.0 if self.gauge.grad is None else self.gauge.grad.item()
-        if factor == 0 or not (self._is_spared or is_marked(self.module)):
-            self.clear()
-        elif factor != 1:
-            for each in self._gradients:
-                each.values.mul_(factor)
-            self.gauge.grad.fill_(factor / factor)
+    def zero(self) -> None:
+        """As in PyTorch, a step by a gradient of zero still counts."""
+        def emptied(part: list[Gradient]) -> list[Gradient]:
+            return [Gradient(rule, ids[:0].copy(), rows[:0].clone()) for rule, ids, rows in part]
 
-
-def pile_of(module: torch.nn.Module) -> Optional[Pile]:
-    """None unless one of our optimizers trains it."""
-    return _by_module.get(id(module))
-
-
-def piles_among(parameters: list[torch.Tensor]) -> list[Pile]:
-    """Those whose switch or gauge is one of these, in their order."""
-    piles = list(_by_module.values())
-    owners = {id(own): pile for pile in piles for own in (pile.gauge, pile.module.table_switch)}
-    return list(dict.fromkeys(owners[id(each)] for each in parameters if id(each) in owners))
+        zeros = Pile() if self.is_held or self.ranks is not None else Pile(*emptied(self.own))
+        zeros.share, zeros.ranks = emptied(self.share), self.ranks
+        self.become(zeros)
 
 
-def _spare(optimizer: torch.optim.Optimizer, *_: object) -> None:
-    """An optimizer of `model.parameters()` has the switches too, but only by accident.
-
-    So its step and its zero_grad may both come before the tables' step.
-    """
-    if _by_module:
-        stepped = [each for group in optimizer.param_groups for each in group["params"]]
-        for pile in piles_among(stepped):
-            pile._follow_parameters()
-            pile._is_spared = True
-
-
-register_optimizer_step_pre_hook(_spare)
+def why_mixed(piles: list[Pile]) -> Optional[str]:
+    """A pass that has come since the ranks took their mean leaves them with no common gradient."""
+    if any(each.ranks is not None and each.own for each in piles):
+        return (
+            "the ranks share a table, but DistributedDataParallel hasn't averaged its last "
+            "gradient: run the last forward and backward passes through the wrapper"
+        )
+    return None

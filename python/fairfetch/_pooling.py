@@ -12,8 +12,9 @@ from ._abi import NUMPY_API, PREFIX, check
 from ._bag_inputs import (
     Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays
 )
+from ._compiling import outside_graphs
 from ._kernels import Ids, Rows, number_ids
-from ._learning import Learn, can_learn
+from ._learning import Learn, Part, can_learn
 from ._tensors import as_array, dtype_of, unguarded_tensor
 from .region import as_integers
 from .table import Table
@@ -66,14 +67,14 @@ class _Lookup(NamedTuple):
     padding: Optional[int]  # If it is among the ids.
     kept: list[tuple[Ids, object]]  # Each table's distinct ids, and its bags.
 
-    def hand_over(self, gradients: Sequence[Any]) -> None:
+    def parts(self, gradients: Sequence[Any]) -> list[Part]:
         if len(gradients) != len(self.kept):  # The results were joined.
             gradients = gradients[0].split([table.shape[1] for table in self.pooler.tables], 1)
-        self.learn([
+        return [
             (place, *self._summed(place, gradient.to_dense()))
             for place, gradient in enumerate(gradients)
             if gradient is not None and can_learn(self.pooler.tables[place])
-        ])
+        ]
 
     def _summed(self, place: int, gradient: torch.Tensor) -> tuple[Ids, torch.Tensor]:
         ids, bags = self.kept[place]
@@ -99,11 +100,12 @@ class _Learned(torch.autograd.Function):  # type: ignore[misc]
         return tuple(results)
 
     @staticmethod
+    @outside_graphs
     def backward(context: Any, *gradients: Optional[torch.Tensor]) -> tuple[Any, ...]:
         lookup: _Lookup = context.lookup
         if any(each is not None for each in gradients) and lookup.learn.is_wanted(context):
-            lookup.hand_over(gradients)
-        return lookup.learn.switch_gradient(), None, None
+            return lookup.learn.gradient(context, lookup.parts(gradients)), None, None
+        return lookup.learn.no_gradient(), None, None
 
 
 def _source(table: Rows, sums: bool) -> tuple[Any, ...]:

@@ -5,7 +5,7 @@ The ranks exchange their rows' gradients in the same backward passes in which DD
 
 import functools
 import weakref
-from typing import Optional
+from typing import Any, Optional
 
 import torch
 from torch.nn.modules.module import register_module_module_registration_hook
@@ -14,13 +14,18 @@ from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _passes
+from ._compiling import outside_graphs
 from ._joint_steps import Ranks
-from ._piles import is_marked, mark, pile_of
+from ._piles import Pile
+from ._row_steps import not_finite
 from ._steps import Gradient, Rule, take_steps
+from ._switch_gradients import RowsGradient, pile_in, spent_gradient
+from ._trainers import Trainer
 
 _by_wrapper = WeakIdKeyDictionary()  # The Rank of each DistributedDataParallel.
 _by_switch = WeakIdKeyDictionary()  # A weak reference to the Rank that last ran its module.
 _replicated = WeakIdKeyDictionary()  # Parameters that `replicate` averages.
+_pre_forward: Any = getattr(DistributedDataParallel, "_pre_forward", None)  # Since PyTorch 2.1.
 
 
 class Learner(torch.nn.Module):  # type: ignore[misc]
@@ -49,92 +54,130 @@ class Rank:
     def __init__(self, wrapper: DistributedDataParallel) -> None:
         self._wrapper = weakref.ref(wrapper)
         named = _learners(wrapper.module).items()
-        self.learners = [each for name, each in named if name not in wrapper.parameters_to_ignore]
+        ignored = wrapper.parameters_to_ignore
+        self._learners: dict[torch.Tensor, Learner] = {
+            each.table_switch: each for name, each in named if name not in ignored
+        }
         self.is_due = False  # DDP will average in the next pass that reaches a parameter.
         self.is_holding = False  # The last forward pass was under no_sync.
-        self._held: list[tuple[Learner, Gradient]] = []
+        self._aside: Optional[dict[torch.Tensor, RowsGradient]] = None
         # A rank that has looked nothing up takes part too. PyTorch holds these nodes weakly.
         learning = (each for each in wrapper.module.parameters() if each.requires_grad)
         self._nodes = [each.view_as(each).grad_fn.next_functions[0][0] for each in learning]
         for node in self._nodes:
-            hook = node.register_hook(functools.partial(_note_gradient, weakref.ref(self)))
+            hook = node.register_prehook(functools.partial(_note_gradient, weakref.ref(self)))
             weakref.finalize(self, hook.remove)
 
     def note_forward(self, wrapper: DistributedDataParallel) -> None:
         if wrapper._join_config.enable and self._rules():
             raise RuntimeError("a table can't learn under Join: give each rank as many batches")
-        self._drop_cleared()
+        self._aside = None  # Of a pass that failed.
         self.is_holding = not wrapper.require_backward_grad_sync
         self.is_due |= not self.is_holding
-        for each in self.learners:
-            _by_switch[each.table_switch] = weakref.ref(self)
+        for switch in self._learners:
+            _by_switch[switch] = weakref.ref(self)
 
-    def defer(self, found: Optional[tuple[Learner, Gradient]] = None) -> None:
-        if found is not None:
-            self._drop_cleared()
+    @outside_graphs
+    def set_aside(self) -> None:
+        """While DDP works on the parameters' gradients, the switches' are plain zeros."""
+        if self._aside is None:
+            self._aside = {each: each.grad for each in self._learners if pile_in(each)}
+            for switch in self._aside:
+                switch.grad = torch.zeros_like(switch)
+
+    @outside_graphs
+    def put_back(self) -> None:
+        for switch, gradient in (self._aside or {}).items():
+            switch.grad = gradient
+        self._aside = None
+
+    def defer(self, found: Optional[tuple[torch.Tensor, Pile]] = None) -> None:
+        """In a pass that DDP averages."""
+        self.set_aside()
         _passes.defer(self, self._end_pass, found)
 
+    @outside_graphs
     def check_step(self, optimizer: torch.optim.Optimizer) -> None:
-        self._drop_cleared()
-        waiting = {id(learner.table_switch) for learner, _ in self._held}
-        waiting |= {id(pile.gauge) for learner, _ in self._held if (pile := pile_of(learner))}
-        stepped = (each for group in optimizer.param_groups for each in group["params"])
-        if waiting and not waiting.isdisjoint(map(id, stepped)):
-            raise RuntimeError(
-                "the ranks share a table, so it can't take a step under no_sync: run the last "
-                "forward and backward passes of each step outside it"
-            )
+        stepped = {id(each) for group in optimizer.param_groups for each in group["params"]}
+        for switch in (each for each in self._learners if id(each) in stepped):
+            if (pile := pile_in(switch)) is not None and pile.is_held:
+                raise RuntimeError(
+                    "the ranks share a table, so it can't take a step under no_sync: run the last "
+                    "forward and backward passes of each step outside it"
+                )
+            if self._aside is not None and isinstance(optimizer, Trainer):
+                raise RuntimeError(
+                    "the ranks share a table, so it can't take a step before their backward pass "
+                    "has ended"
+                )
 
     def _rules(self) -> list[Rule]:
-        thawed = (each for each in self.learners if each._parameters["table_switch"].requires_grad)
-        return [rule for each in thawed for rule in each._rules()]
+        return [rule for switch in self._learners for rule in self._rules_of(switch)]
 
-    def _drop_cleared(self) -> None:
-        self._held = [each for each in self._held if is_marked(each[0])]
+    def _rules_of(self, switch: torch.Tensor) -> list[Rule]:
+        return self._learners[switch]._rules() if switch.requires_grad else []
 
-    def _end_pass(self, found: list[Optional[tuple[Learner, Gradient]]]) -> None:
-        self._held += filter(None, found)
-        if not self.is_due:
-            for learner in {learner for learner, _ in self._held}:
-                mark(learner)
+    def _end_pass(self, found: list[Optional[tuple[torch.Tensor, Pile]]]) -> None:
+        self.is_due = self.is_holding = False
+        # After DDP's own callback, so that their collectives can't cross.
+        _passes.at_end(lambda: self._average(list(filter(None, found))))
+
+    @outside_graphs
+    def _average(self, found: list[tuple[torch.Tensor, Pile]]) -> None:
+        self.put_back()
+        if not self._rules() or (wrapper := self._wrapper()) is None:
             return
-        held, self._held, self.is_due, self.is_holding = self._held, [], False, False
-        if (rules := self._rules()) and (wrapper := self._wrapper()) is not None:
-            gradients = [  # An lr may have changed since the passes under no_sync.
-                each if owner.lr is None else each._replace(rule=each.rule._replace(lr=owner.lr))
-                for owner, each in held
-            ]
-            ranks = Ranks(wrapper.process_group, next(wrapper.module.parameters()).device)
-            for pile in filter(None, map(pile_of, self.learners)):
-                pile.begin_pass()
-            # After DDP's own callback, so that their collectives can't cross.
-            _passes.at_end(lambda: self._take_shares(ranks, *ranks.share_out(rules, gradients)))
-
-    def _take_shares(self, ranks: Ranks, shares: list[Gradient], flaws: dict[object, str]) -> None:
-        """Those that no optimizer waits for take their step now."""
-        left = {each.rule.key: each for each in shares}
-        for learner in self.learners:
-            if learner.lr is None and (pile := pile_of(learner)) is not None:
-                keys = [rule.key for rule in learner._rules()]
-                if own := [left.pop(key) for key in keys if key in left]:
-                    pile.add_share(own, ranks, flaws.keys().isdisjoint(keys))
-        if flaw := next((flaws[key] for key in left if key in flaws), None):
-            raise RuntimeError(flaw)
-        if left:
-            tables = (each.rule.table for each in left.values())
-            ranks.store(tables, lambda: take_steps(left.values()))
+        ranks = Ranks(wrapper.process_group, next(wrapper.module.parameters()).device)
+        piles = {switch: pile_in(switch) or Pile() for switch in self._learners}
+        for switch, pile in found:
+            piles[switch].add(pile)
+        shares = ranks.share_out([
+            (self._rules_of(switch), _at_rate(pile.take_own(), self._learners[switch].lr))
+            for switch, pile in piles.items()
+        ])
+        due = []  # No optimizer waits for these.
+        for (switch, pile), share in zip(piles.items(), shares):
+            if share.gradients and self._learners[switch].lr is None:
+                pile.add_share(ranks, share)
+                switch.grad = RowsGradient(pile, switch)
+            elif share.gradients:
+                switch.grad = spent_gradient(switch)
+                due.append(share)
+        for share in due:
+            if share.overflows.numel():
+                raise RuntimeError(not_finite(*(each.rule.table for each in share.gradients)))
+        if gradients := [each for share in due for each in share.gradients]:
+            ranks.store((each.rule.table for each in gradients), lambda: take_steps(gradients))
 
 
+def _at_rate(gradients: list[Gradient], lr: Optional[float]) -> list[Gradient]:
+    """It may have changed since the passes under no_sync."""
+    return [each._replace(rule=each.rule._replace(lr=lr)) for each in gradients]
+
+
+@outside_graphs
 def _note_gradient(reference: "weakref.ref[Rank]", *_: object) -> None:
     if (rank := reference()) is not None and rank.is_due:
         rank.defer()
 
 
+@outside_graphs
 def _note_forward(wrapper: DistributedDataParallel, *_: object) -> None:
     if torch.is_grad_enabled():
         if wrapper not in _by_wrapper:
             _by_wrapper[wrapper] = Rank(wrapper)
         _by_wrapper[wrapper].note_forward(wrapper)
+
+
+def _pre_forward_without_rows(wrapper: Any, /, *given: Any, **named: Any) -> Any:
+    """It may rebuild its buckets, and replace each gradient by a view of one."""
+    if (rank := _by_wrapper.get(wrapper)) is None:
+        return _pre_forward(wrapper, *given, **named)
+    rank.set_aside()
+    try:
+        return _pre_forward(wrapper, *given, **named)
+    finally:
+        rank.put_back()
 
 
 def _note_child(parent: torch.nn.Module, name: str, child: Optional[torch.nn.Module]) -> None:
@@ -151,13 +194,13 @@ def _check_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
         rank.check_step(optimizer)
 
 
-def rank_of(learner: Learner) -> Optional[Rank]:
-    """That of the DistributedDataParallel that averages this module's gradients, if one does."""
+def rank_of(switch: torch.Tensor) -> Optional[Rank]:
+    """That of the DistributedDataParallel that averages this switch's gradient, if one does."""
     if (running := DistributedDataParallel._get_active_ddp_module()) is not None:
         rank = _by_wrapper.get(running)
         if rank is None or not rank.is_due:  # A call of its `forward` runs no hook.
             _note_forward(running)
-    reference = _by_switch.get(learner.table_switch)
+    reference = _by_switch.get(switch)
     return None if reference is None else reference()
 
 
@@ -165,5 +208,6 @@ def is_averaged_otherwise(learner: Learner) -> bool:
     return hasattr(learner, "_is_fsdp_managed_module") or learner.table_switch in _replicated
 
 
+DistributedDataParallel._pre_forward = _pre_forward_without_rows
 register_module_module_registration_hook(_note_child)
 register_optimizer_step_pre_hook(_check_step)

@@ -48,11 +48,16 @@ def by_job(parts: Iterable[_Part]) -> list[list[_Part]]:
     return list(groups.values())
 
 
+def not_finite(*tables: Rows) -> str:
+    names = " or ".join(map(named, tables))
+    return f"the gradient of {names} isn't finite, so no table has taken a step"
+
+
 def why_not_to_take(steps: Iterable[Step]) -> Optional[str]:
     """One bad step would spoil rows that others share."""
     for each in steps:
         if not kernels.has_finite_gradient(ctypes.byref(each.for_c())):
-            return f"the gradient of {named(each.table)} isn't finite, so no table has taken a step"
+            return not_finite(each.table)
     return None
 
 

@@ -70,8 +70,10 @@ def summed(gradients: Iterable[Gradient]) -> list[Gradient]:
     return list(map(_sum, by_rule.values()))
 
 
-def why_not_to_step(gradients: Iterable[Gradient]) -> Optional[str]:
-    return why_not_to_take(each.step() for each in gradients)
+def extremes_of(gradients: Iterable[Gradient]) -> torch.Tensor:
+    """The least and the greatest number of each, or NaN if it has one."""
+    pairs = (each.values.aminmax() for each in gradients if each.values.numel())
+    return torch.tensor([float(each) for pair in pairs for each in pair], dtype=torch.float64)
 
 
 def take_steps(gradients: Iterable[Gradient]) -> None:

@@ -157,7 +157,20 @@ def test_an_optimizer_of_all_parameters_may_finish_first(job):
         dense.zero_grad()
         pair.step()
         pair.check()
-        pair.reference.zero_grad()
+        for _, optimizer in pair:
+            optimizer.zero_grad()
+
+
+def test_but_its_clearing_alone_is_refused(job):
+    pair = Pair(job, far.Adagrad)
+    dense = torch.optim.AdamW(pair.far.parameters())
+    pair.train(1)
+    dense.zero_grad()
+    pair.backward()
+    with pytest.raises(RuntimeError, match="gradient of its last step"):
+        pair.optimizer.step()
+    pair.check()
+    pair.train(1)
 
 
 def test_a_penalty_on_all_parameters_clears_nothing(job):

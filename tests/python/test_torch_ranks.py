@@ -1,5 +1,6 @@
 """Under DistributedDataParallel a shared table learns what PyTorch's weights would."""
 
+import contextlib
 import copy
 import datetime
 import itertools
@@ -23,11 +24,11 @@ RANKS = 3
 names = map("table{}".format, itertools.count())
 
 
-def join(ranks, meeting):
+def join(ranks, count, meeting):
     global job
     os.environ["GLOO_SOCKET_IFNAME"] = "lo"
     rank, limit = ranks.get(), datetime.timedelta(seconds=100)
-    distributed.init_process_group("gloo", f"file://{meeting}", limit, RANKS, rank)
+    distributed.init_process_group("gloo", f"file://{meeting}", limit, count, rank)
     job = fairfetch.Job(node=rank % 2)
 
 
@@ -36,14 +37,20 @@ def together(check, options):
     check(distributed.get_rank(), **options)
 
 
-@pytest.fixture(scope="module")
-def in_each_rank(tmp_path_factory):
+@contextlib.contextmanager
+def started_ranks(count, folder):
     context = multiprocessing.get_context("spawn")
     ranks = context.SimpleQueue()
-    for rank in range(RANKS):
+    for rank in range(count):
         ranks.put(rank)
-    with context.Pool(RANKS, join, (ranks, tmp_path_factory.mktemp("ranks") / "meeting")) as pool:
-        yield lambda check, **options: pool.starmap(together, [(check, options)] * RANKS, 1)
+    with context.Pool(count, join, (ranks, count, folder / "meeting")) as pool:
+        yield lambda check, **options: pool.starmap(together, [(check, options)] * count, 1)
+
+
+@pytest.fixture(scope="module")
+def in_each_rank(tmp_path_factory):
+    with started_ranks(RANKS, tmp_path_factory.mktemp("ranks")) as run:
+        yield run
 
 
 def shared(weights):
@@ -120,12 +127,14 @@ def test_a_table_takes_pytorchs_steps(in_each_rank, options):
     in_each_rank(train_beside_pytorch, **options)
 
 
-def optimize_beside_pytorch(rank, idle=None, **options):
+def optimize_beside_pytorch(rank, idle=None, compiled=False, **options):
     torch.manual_seed(1)
     weights = torch.randn(ROWS, WIDTH)
     near = torch.nn.Embedding.from_pretrained(weights.clone(), freeze=False)
     far = Embedding(shared(weights))
     models = [DistributedDataParallel(Model(each), **options) for each in (near, far)]
+    if compiled:
+        models[1] = torch.compile(models[1], backend="aot_eager")
     optimizers = [[torch.optim.Adagrad(each.parameters(), 0.1, 0.5)] for each in models]
     optimizers[1].append(fairfetch.torch.Adagrad([far], 0.1, 0.5))
     scalers = [torch.amp.GradScaler("cpu") for _ in models]
@@ -152,7 +161,12 @@ def optimize_beside_pytorch(rank, idle=None, **options):
 
 @pytest.mark.parametrize(
     "options",
-    [{}, {"gradient_as_bucket_view": True}, {"idle": 0, "find_unused_parameters": True}],
+    [
+        {},
+        {"gradient_as_bucket_view": True},
+        {"idle": 0, "find_unused_parameters": True},
+        {"compiled": True},
+    ],
     ids=lambda options: "-".join(options),
 )
 def test_an_optimizer_takes_pytorchs_steps(in_each_rank, options):
@@ -173,6 +187,49 @@ def keep_frozen(rank):
         for _ in range(3):
             step(model)
         assert not far.table[:].any()
+
+
+def stop_in_eval_mode(rank):
+    model = DistributedDataParallel(far := zeros())
+    optimizer = fairfetch.torch.SGD(model, lr=1)
+    for _ in range(3):
+        model.zero_grad()
+        step(model)
+        optimizer.step()
+        far.eval()
+    assert far.table[1][0] == pytest.approx(-1)
+
+
+class Both(torch.nn.ModuleList):
+    def forward(self, ids):
+        return self[0](ids) + self[1](ids + 1)
+
+
+def keep_each_modules_gradient_for_its_optimizer(rank):
+    table = zeros().table
+    model = DistributedDataParallel(Both([Embedding(table), Embedding(table)]))
+    optimizers = [fairfetch.torch.SGD(each, lr) for each, lr in zip(model.module, (1, 2))]
+    step(model)
+    for each in optimizers:
+        each.step()
+    assert table[:3][:, 0].tolist() == pytest.approx([0, -1, -2])
+
+
+def refuse_what_needs_the_other_ranks_rows(rank):
+    model = DistributedDataParallel(far := zeros())
+    optimizer = fairfetch.torch.SGD(model, lr=1)
+    step(model)
+    with pytest.raises(RuntimeError, match="only a part"):
+        torch.nn.utils.clip_grad_norm_(model.parameters(), 1)
+    if rank == 1:
+        step(far)
+    for call in optimizer.step, lambda: fairfetch.torch.clip_grad_norm_(model, 1):
+        with pytest.raises(RuntimeError, match="hasn't averaged"):
+            call()
+    far.table_switch.register_post_accumulate_grad_hook(lambda _: optimizer.step())
+    with pytest.raises(RuntimeError, match="before their backward pass has ended"):
+        step(model)
+    assert not far.table[:].any()
 
 
 def step_alone_or_in_a_group(rank):
@@ -261,6 +318,9 @@ def refuse_what_is_not_averaged(rank):
     "check",
     [
         keep_frozen,
+        stop_in_eval_mode,
+        keep_each_modules_gradient_for_its_optimizer,
+        refuse_what_needs_the_other_ranks_rows,
         step_alone_or_in_a_group,
         count_steps_while_a_server_restarts,
         keep_tables_of_their_own,

@@ -1,0 +1,166 @@
+"""The `grad` of a module's switch is its table's gradient, to all of PyTorch."""
+
+import copy
+import gc
+import pickle
+import weakref
+
+import pytest
+import torch
+from test_torch_optimizers import Pair, job, store  # noqa: F401
+from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
+
+import fairfetch.torch as far
+from fairfetch._piles import Pile
+
+IDS = torch.tensor([1])
+
+
+@pytest.fixture
+def pair(job):  # noqa: F811
+    pair = Pair(job, far.SGD, (40, 4))
+    pair.near.sparse = False
+    return pair
+
+
+def run(source, module):
+    (parameter,) = module.parameters()
+    exec(source, names := {**globals(), "module": module, "p": parameter, "g": parameter.grad})
+    return names.get("result")
+
+
+@pytest.mark.parametrize("mode", [torch.enable_grad, torch.inference_mode])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "p.grad /= 4",
+        "p.grad = 3 * g - g.clone()",
+        "p.grad = torch.zeros_like(p)",
+        "p.grad = copy.deepcopy(g); g.zero_()",
+        "p.grad.data = g.data.clamp(-0.5, 1)",
+        "g.data.mul_(torch.tensor(0.5))",
+        "g.view(-1).sign_(); g.add_(g, alpha=2)",
+        "kept = g.clone(); g.fill_(0); g.copy_(-kept)",
+        "module.double().float()",
+        "torch.nn.utils.clip_grad_value_(p, 0.5, foreach=True)",
+        "result = torch.nn.utils.clip_grad_norm_(p, 1, foreach=True)",
+        "result = [g.norm(), g.data.norm(1), (g**2).sum(), g.abs().max(), g.abs().mean()]",
+        "result = [g.isfinite().all(), (g / 0).isfinite().all(), (g * 3e38).isinf().any()]",
+    ],
+)
+def test_it_is_changed_and_measured_as_a_parameters_is(pair, statement, mode):
+    pair.backward(9)
+    with torch.enable_grad() if "module" in statement else mode():
+        results = [run(statement, module) for module, _ in pair]
+    torch.testing.assert_close(*results)
+    pair.step()
+    pair.check()
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["g += 1", "g += p", "g.clamp_(1, 2)", "g.normal_()", "g.item()", "g.data = p", "g[0] = 1"],
+)
+def test_or_else_it_refuses(pair, statement):
+    pair.backward(9)
+    with pytest.raises(RuntimeError, match="gradient of `table_switch`"):
+        run(statement, pair.far)
+    pair.step()
+    pair.check()
+
+
+def test_hooks_change_it_and_step_by_it(pair):
+    for module, own in pair:
+        (parameter,) = module.parameters()
+        parameter.register_hook(lambda gradient: gradient.clamp(-1, 1))
+        parameter.register_post_accumulate_grad_hook(lambda _, x=own: x.step() or x.zero_grad())
+    with torch.autograd.detect_anomaly():
+        for _ in range(3):
+            pair.backward()
+            pair.check()
+
+
+def test_a_pass_for_other_inputs_adds_nothing(pair):
+    for module, _ in pair:
+        rows = module(IDS)
+        rows.sum().backward(inputs=[rows._base if module is pair.far else rows])
+    pair.backward()
+    pair.step()
+    pair.check()
+
+
+def test_a_penalty_does_not_bring_back_what_was_cleared(pair):
+    dense = torch.optim.Adam(pair.far.parameters())
+    for _ in range(3):
+        for module, _ in pair:
+            module.zero_grad()
+        (pair.far.table_switch - 1).square().sum().backward()
+        pair.backward()
+        dense.step()
+        pair.step()
+        pair.check()
+
+
+def test_a_step_by_a_zeroed_gradient_counts(job):  # noqa: F811
+    pair = Pair(job, far.Adam)
+    pair.train(1)
+    for module, _ in pair:
+        module.zero_grad(set_to_none=False)
+    pair.step()
+    pair.train(1)
+
+
+def test_another_optimizer_keeps_the_names_and_places_of_its_parameters(pair):
+    model = torch.nn.Sequential(pair.far, torch.nn.Linear(4, 1))
+    copies = copy.deepcopy((model, pair.optimizer, torch.optim.Adam(model.parameters())))
+    model, ours, dense = pickle.loads(pickle.dumps(copies))
+    model(IDS).sum().backward()
+    dense.step()
+    dense.zero_grad()
+    assert model[0].table_switch.grad.norm() > 0 and list(dense.state_dict()["state"]) == [1, 2]
+    (group,) = get_optimizer_state_dict(model, dense)["param_groups"]
+    assert group["params"] == ["0.table_switch", "1.weight", "1.bias"]
+
+
+def test_optimizers_that_release_0_3_0_pickled_are_loaded(pair):
+    pair.optimizer = None
+    gc.collect()
+    dense, pile = torch.optim.Adam(pair.far.parameters()), Pile.__new__(Pile)
+    pile.module, pile.gauge = pair.far, torch.nn.Parameter(torch.zeros(1))
+    state = {"defaults": {"lr": 0.1}, "state": {}, "_piles": {pile.gauge: pile}, "_states": {}}
+    pair.optimizer = far.SGD.__new__(far.SGD)
+    pair.optimizer.__setstate__(state | {"param_groups": [{"params": [pile.gauge], "lr": 0.1}]})
+    pair.train()
+    dense.step()
+
+
+def test_modules_of_one_table_are_clipped_by_their_sum_or_not_at_all(job):  # noqa: F811
+    table = store(job, torch.zeros(9, 1))
+    model = torch.nn.ModuleList(far.Embedding(table) for _ in range(2))
+    optimizer = far.SGD(model, 1)
+    sum(each(IDS) for each in model).sum().backward()
+    for clip in torch.nn.utils.clip_grad_norm_, torch.nn.utils.clip_grad_value_:
+        with pytest.raises(RuntimeError, match="several modules"):
+            clip(model.parameters(), 0.5)
+    assert far.clip_grad_norm_(model, 0.5) == 2
+    optimizer.step()
+    assert table[1] == pytest.approx(-0.5)
+
+
+def test_a_module_with_a_rate_says_that_clipping_comes_too_late(job):  # noqa: F811
+    module = far.Embedding(store(job, torch.zeros(9, 1)), lr=1)
+    module.table_switch.register_hook(lambda gradient: gradient / 2)
+    for statement in "p.grad /= 2", "torch.nn.utils.clip_grad_norm_(p, 1)", "g.data.clamp_(0, 1)":
+        module(IDS).sum().backward()
+        with pytest.warns(UserWarning, match="took its step in backward"):
+            run(statement, module)
+    assert module.table[1] == -1.5
+
+
+def test_it_does_not_keep_its_table(job):  # noqa: F811
+    module = far.Embedding(store(job, torch.zeros(9, 1)))
+    optimizer, region = far.SGD(module), weakref.ref(module.table.region)
+    module(IDS).sum().backward()
+    del module, optimizer
+    gc.collect()
+    assert region() is None
