@@ -65,7 +65,7 @@ def _update(averaged: AveragedModel, model: torch.nn.Module, pairs: Pairs) -> No
         means, rows = ([as_tensor(saved_rows(each)) for each in side] for side in zip(*pairs))
         _update_with(averaged, model, means, rows)
         for (mean, _), new in zip(pairs, means):
-            restore_rows(mean, as_array(new).__getitem__)
+            restore_rows(mean, len(new), as_array(new).__getitem__)
         return
     for mean, table in pairs:
         for part in parts(mean):

@@ -18,6 +18,9 @@ Writer = Callable[[Any, torch.Tensor], ContextManager[None]]
 # Makes a write raise in a tensor that has taken this one's storage by `.data =`. Since PyTorch 2.4.
 _forbid_pointers = getattr(torch._C, "_set_throw_on_mutable_data_ptr", lambda tensor: None)
 
+# The schemas of batch and instance norms hide that they write their running statistics.
+_UPDATES_STATISTICS = "training", "use_input_stats"
+
 
 def _refuse(*_: object, **__: object) -> NoReturn:
     raise RuntimeError(
@@ -49,6 +52,8 @@ def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["G
     if schema.name.startswith("c10d::") and schema.name.endswith("_"):
         _refuse()  # A collective's schema hides its writes, which come later, from another thread.
     targets = [each for each in schema.arguments if each.alias_info and each.alias_info.is_write]
+    if "backward" not in schema.name and all(given.get(each, True) for each in _UPDATES_STATISTICS):
+        targets += (each for each in schema.arguments if each.name.startswith("running_"))
     written = _guarded_in([given.get(each.name) for each in targets])
     if torch.Tag.inplace_view in operator.tags or (written and any(x.is_out for x in targets)):
         _refuse()  # These may change its shape, or give its memory to a plain tensor, as set_ does.
@@ -107,7 +112,11 @@ class GuardedTensor(torch.Tensor):  # type: ignore[misc]
         return int(self._plain.data_ptr())
 
     def untyped_storage(self) -> Any:
-        return _alias(self._plain).untyped_storage()
+        alias = _alias(self._plain)
+        storage = alias.untyped_storage()
+        storage.data_ptr = storage.data_ptr().__int__  # Libraries find tied weights by it.
+        _forbid_pointers(alias)
+        return storage
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return _alias(self._plain).requires_grad_(self.requires_grad).__reduce_ex__(protocol)

@@ -4,12 +4,14 @@ A rule needs a row's whole gradient in one place, so each row has one rank that 
 """
 
 import pickle
-from typing import Any, Callable, Iterable, NamedTuple
+from typing import Any, Iterable, NamedTuple
 
 import numpy as np
 import torch
 from torch import distributed
 
+from ._abi import Error
+from ._row_steps import Write, in_doubt
 from ._snapshots import one_step
 from ._steps import Gradient, Rule, extremes_of, summed
 from ._tensors import as_array, as_tensor
@@ -73,19 +75,24 @@ class Ranks(NamedTuple):
             for place, gradients in enumerate(received)
         ]
 
-    def store(self, tables: Iterable[Any], store_own: Callable[[], None]) -> None:
+    def store(self, tables: Iterable[Any], store_own: Write) -> None:
         """Returns once every rank has stored its rows. If one raises, all do.
 
-        No rank's part ends before all are stored, so a snapshot has all of them or none.
+        No rank's part ends before all are stored, so a snapshot has all of them or none. A rank
+        that wrote nothing can't say so, since others may have written.
         """
         with one_step(tables):
             try:
                 store_own()
+            except Error as error:
+                self.tell_all(failure := in_doubt(f"rank {self.group.rank()} failed: {error}"))
+                raise failure from error
             except Exception as error:
-                self.tell_all(f"rank {self.group.rank()} failed to store a step: {error}")
+                reason = f"rank {self.group.rank()} failed to store its part of a step: {error}"
+                self.tell_all(RuntimeError(reason))
                 raise
-            if failure := next(filter(None, self.tell_all(None)), None):
-                raise RuntimeError(failure)
+            if failures := [each for each in self.tell_all(None) if each]:
+                raise failures[0]
 
 
 def require_agreement(plans: list[Any]) -> None:

@@ -29,7 +29,8 @@ class Membership(Handle):
         return _join, (self._token, self._credential)
 
 
-def _join(token: bytes, credential: Optional[str]) -> Membership:
+def _join(token: bytes, credential: Optional[str], *_: object) -> Membership:
+    """Stored pickles name it. Those of release 0.2 have one more argument."""
     secret = None if credential is None else text(credential)
     # All that is unpickled in one process shares one handle.
     if known := next((each for each in _all if token in (each._token, each._joined_by)), None):

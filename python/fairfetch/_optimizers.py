@@ -1,23 +1,24 @@
 """PyTorch optimizers for the tables of our modules."""
 
-from typing import Any, Callable, ClassVar, Iterable, Iterator, Optional, Union
+from typing import Any, Callable, ClassVar, Iterable, Iterator, NoReturn, Optional, Union
 
 import torch
 
 from ._compiling import outside_graphs
-from ._joint_steps import Ranks, require_agreement
+from ._joint_steps import Ranks
 from ._kernels import Rows
 from ._learning import Learner, can_learn, check_training
 from ._optimizer_state import State
+from ._optimizer_steps import Plan, carry_out, counts_of
 from ._piles import Pile, why_mixed
-from ._row_steps import Step, by_job, has_whole_rows, named, take, why_not_to_take
-from ._snapshots import one_step
+from ._row_steps import has_whole_rows, named
+from ._state import identity
 from ._step_abi import Method, Terms
-from ._steps import ADAGRAD_EPSILON, Gradient, key_of, summed
+from ._steps import ADAGRAD_EPSILON, summed
 from ._switch_gradients import pile_in
 from ._tensors import as_array, as_tensor
 from ._trainers import Trainer
-from .table import Table, gather, update
+from .table import Table
 
 Group = dict[str, Any]
 Modules = Union[torch.nn.Module, Iterable[torch.nn.Module], Iterable[Group]]
@@ -40,23 +41,45 @@ def _learners_in(modules: Any) -> list[Learner]:
     return list(dict.fromkeys(found))
 
 
-def _counts_of(states: list[State]) -> dict[State, int]:
-    counts = {each: each.count for each in states}
-    for group in by_job((each.count, each) for each in states if isinstance(each.count, Table)):
-        found = gather((count, [0]) for count, _ in group)
-        counts.update(zip((each for _, each in group), found))
-    return {state: int(count[0]) for state, count in counts.items()}
+def _refuse_other_options(group: Group) -> None:
+    for name in "momentum", "weight_decay", "maximize", "nesterov", "amsgrad":
+        if group.get(name):
+            raise ValueError(f"this optimizer has no {name}")
 
 
-def _store(steps: list[Step], counted: list[State]) -> None:
-    far = [each.count for each in counted if isinstance(each.count, Table)]
-    with one_step(far):
-        take(steps)
-        for group in by_job((count, 0, 1) for count in far):
-            update(group, adds=True)
-    for each in counted:
-        if not isinstance(each.count, Table):
-            each.count[0] += 1
+def _piles_in(group: Group) -> list[Pile]:
+    return list(filter(None, map(pile_in, group["params"])))
+
+
+def _require_fresh(piles: list[Pile]) -> None:
+    if any(each.was_stepped and each.was_passed_over for each in piles):
+        raise RuntimeError(
+            "a table still has the gradient of its last step, since an optimizer of PyTorch's "
+            "doesn't clear it: call zero_grad of the table's optimizer, or of the model"
+        )
+    if reason := why_mixed(piles):
+        raise RuntimeError(reason)
+
+
+def _saved_tables(state: dict[Any, Any], place: object) -> list[dict[str, Any]]:
+    """torch.distributed.checkpoint puts what it can't load in place under a key of text."""
+    found = [state[key]["tables"] for key in (place, str(place)) if "tables" in state.get(key, ())]
+    return [{name: x for part in parts for name, x in part.items()} for parts in zip(*found)]
+
+
+class _NoState(dict[Any, Any]):
+    """In place of `optimizer.state`, where a change would leave the tables' states as they are."""
+
+    def refuse(self, *_: object, **__: object) -> NoReturn:
+        raise RuntimeError(
+            "a table's state is not in `optimizer.state`, and all its trainers share it: to "
+            "replace it for all of them, call load_state_dict"
+        )
+
+    clear = pop = update = __setitem__ = __delitem__ = refuse  # type: ignore[assignment]
+
+    def __missing__(self, key: object) -> "_NoState":
+        return self
 
 
 class _Optimizer(Trainer):
@@ -69,6 +92,16 @@ class _Optimizer(Trainer):
         self._states: dict[object, State] = {}
         super().__init__([modules] if isinstance(modules, torch.nn.Module) else modules, defaults)
 
+    @property
+    def state(self) -> Any:
+        return _NoState() if self._states else vars(self)["state"]
+
+    @state.setter
+    def state(self, state: dict[Any, Any]) -> None:
+        if self._states and not isinstance(state, _NoState):
+            _NoState().refuse()
+        self.__dict__["state"] = state
+
     def _terms(self, group: Group, number: int) -> Terms:
         raise NotImplementedError
 
@@ -78,7 +111,7 @@ class _Optimizer(Trainer):
 
     def __getstate__(self) -> dict[str, Any]:
         own = {"_learners": self._learners, "_ties": {}, "_states": self._states}
-        return {**super().__getstate__(), **own}
+        return {**super().__getstate__(), **own, "state": vars(self)["state"]}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         if (piles := state.pop("_piles", None)) is not None:  # As release 0.3.0 pickled it.
@@ -87,7 +120,7 @@ class _Optimizer(Trainer):
             for group in state["param_groups"]:
                 group["params"] = [piles[each].module.table_switch for each in group["params"]]
         super().__setstate__(state)
-        self._states = {key_of(each.table): each for each in self._states.values()}
+        self._states = {identity(each.table): each for each in self._states.values()}
 
     def add_param_group(self, param_group: Group) -> None:
         """Its "params" are modules."""
@@ -97,14 +130,12 @@ class _Optimizer(Trainer):
                 raise ValueError(f"betas must be two numbers from 0 to below 1, not {value}")
             if name != "betas" and not value >= 0:
                 raise ValueError(f"{name} must be 0 or more, not {value}")
-        for name in "momentum", "weight_decay", "maximize":
-            if param_group.get(name):
-                raise ValueError(f"this optimizer has no {name}")
+        _refuse_other_options(param_group)
         learners = {each.table_switch: each for each in _learners_in(param_group["params"])}
-        taken = {key_of(table) for each in self._members() for table in each.tables}
+        taken = {identity(table) for each in self._members() for table in each.tables}
         for each in learners.values():
             for table in filter(can_learn, each.tables):
-                if key_of(table) in taken:
+                if identity(table) in taken:
                     raise ValueError(f"{named(table)} appears in more than one parameter group")
                 self._state_of(table)
         self._learners.update(learners)
@@ -113,7 +144,7 @@ class _Optimizer(Trainer):
     def _state_of(self, table: Rows) -> Optional[State]:
         if self._method == Method.SGD:
             return None
-        if (key := key_of(table)) not in self._states:
+        if (key := identity(table)) not in self._states:
             if isinstance(table, Table) and not has_whole_rows(table):
                 raise ValueError(
                     f"the rows of {table!r} span blocks, so they can't change together with a "
@@ -138,75 +169,61 @@ class _Optimizer(Trainer):
 
     @outside_graphs
     def _step(self) -> None:
-        groups = [(x, list(filter(None, map(pile_in, x["params"])))) for x in self.param_groups]
-        piles = [pile for _, own in groups for pile in own]
-        if any(each.was_stepped and each.was_passed_over for each in piles):
-            raise RuntimeError(
-                "a table still has the gradient of its last step, since an optimizer of PyTorch's "
-                "doesn't clear it: call zero_grad of the table's optimizer, or of the model"
-            )
-        for ranks in dict.fromkeys(each.ranks for each in piles):
-            theirs = [(group, [x for x in own if x.ranks == ranks]) for group, own in groups]
-            self._step_with(ranks, theirs)
+        piles = [pile for group in self.param_groups for pile in _piles_in(group)]
+        carry_out(list(dict.fromkeys(each.ranks for each in piles)), self._plan)
         for pile in piles:
             pile.was_stepped = not pile.is_zero
 
-    def _step_with(self, ranks: Optional[Ranks], groups: list[tuple[Group, list[Pile]]]) -> None:
-        due = [
-            (group, gradient)
-            for group, piles in groups
-            for gradient in summed(each for pile in piles for each in pile.gradients())
-        ]
-        if ranks is None:
-            return _store(*self._plan(due))
-        try:
-            steps, counted = self._plan(due)
-            flaw = why_mixed([x for _, piles in groups for x in piles]) or why_not_to_take(steps)
-        except Exception as error:
-            steps, flaw = [], f"rank {ranks.group.rank()} failed to begin a step: {error}"
-        settings = {key_of(each.rule.table): self._terms(group, 1) for group, each in due}
-        numbered = {key_of(each.table): each.terms for each in steps}
-        reports = ranks.tell_all((flaw, settings, numbered))
-        for flaw, _, _ in reports:
-            if flaw:
-                raise RuntimeError(flaw)
-        require_agreement([settings for _, settings, _ in reports])
-        numbered = reports[0][2]  # Another trainer's step may have come between the ranks' reads.
-        counted = counted if ranks.group.rank() == 0 else []
-        steps = [each._replace(terms=numbered[key_of(each.table)]) for each in steps]
-        ranks.store((each.table for each in steps), lambda: _store(steps, counted))
-
-    def _plan(self, due: list[tuple[Group, Gradient]]) -> tuple[list[Step], list[State]]:
-        """The steps, and the states that count them."""
-        parts = [(group, each, self._state_of(each.rule.table)) for group, each in due]
+    def _plan(self, ranks: Optional[Ranks]) -> Plan:
+        """For the tables that these ranks share, or else for those that this process steps."""
+        parts = []
+        for group in self.param_groups:
+            _refuse_other_options(group)
+            piles = [each for each in _piles_in(group) if each.ranks == ranks]
+            _require_fresh(piles)
+            gradients = summed(each for pile in piles for each in pile.gradients())
+            parts += [(group, each, self._state_of(each.rule.table)) for each in gradients]
+        self._require_thawed()
         counted = [state for group, _, state in parts if state and self._counts_steps(group)]
-        counts, steps = _counts_of(counted), []
+        counts, plan = counts_of(counted), Plan([], counted, {})
         for group, gradient, state in parts:
             terms = self._terms(group, 1 + (counts.get(state, 0) if state else 0))
-            steps.append(gradient.step()._replace(terms=terms, state=state.rows if state else None))
-        return steps, counted
+            rows = state.rows if state else None
+            plan.steps.append(gradient.step()._replace(terms=terms, state=rows))
+            plan.settings[identity(gradient.rule.table)] = self._terms(group, 1)
+        return plan
+
+    def _require_thawed(self) -> None:
+        thawed = filter(None, (pile_in(each) for each in self._learners if each.requires_grad))
+        due = {identity(each.rule.table) for pile in thawed for each in pile.gradients()}
+        frozen = (each for switch, each in self._learners.items() if not switch.requires_grad)
+        for table in (table for each in frozen for table in each.tables if identity(table) in due):
+            raise RuntimeError(
+                f"one of this optimizer's modules freezes {named(table)}, and another trains it: "
+                "freeze both, or leave the frozen one out of the optimizer"
+            )
 
     def state_dict(self) -> dict[str, Any]:
         """It has copies of the states, which a large table's has in a temporary file."""
         saved: dict[str, Any] = super().state_dict()
         for place, learner in enumerate(self._members()):
             if copies := [state.saved() for state in self._states_in(learner)]:
-                tables = [{"step": count, "rows": as_tensor(rows)} for count, rows in copies]
+                tables = [{"step": torch.tensor(n), "rows": as_tensor(rows)} for n, rows in copies]
                 saved["state"][place] = {"tables": tables}
         return saved
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """A table's state is replaced for all who train it."""
-        loads = []
-        for place, learner in enumerate(self._members()):
+        loads, places = [], (x for group in state_dict["param_groups"] for x in group["params"])
+        for place, learner in zip(places, self._members()):
             states = self._states_in(learner)
-            tables = state_dict["state"].get(place, {}).get("tables", [])
+            tables = _saved_tables(state_dict["state"], place)
             if [each.shape for each in states] != [tuple(each["rows"].shape) for each in tables]:
                 raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
             loads += list(zip(states, tables))
         super().load_state_dict({**state_dict, "state": {}})
         for state, saved in loads:
-            state.load(saved["step"], as_array(saved["rows"]))
+            state.load(int(saved["step"]), as_array(saved["rows"]))
 
 
 class SGD(_Optimizer):

@@ -109,7 +109,7 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
             if reading is not None and table is rows and reading.exception() is None:
                 found.append(reading.result()[at])
             elif isinstance(rows, torch.Tensor):  # It is being learned.
-                found.append(rows[as_numpy(given)])
+                found.append(rows[_checked(rows, as_numpy(given))])
             elif not isinstance(index := _checked(rows, as_numpy(given)), np.ndarray):
                 found.append(rows[index])
             elif isinstance(rows, Table):
@@ -156,7 +156,7 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
                 raise KeyError(f"there is no feature {label(_key(attr))}: first put all its rows")
         elif attr.index is not None:
             rows = as_numpy(self._features[_key(attr)])
-            rows[_index(attr)] = as_numpy(tensor)
+            rows[_checked(rows, _index(attr))] = as_numpy(tensor)
             return True
         self._remove_tensor(attr)
         rows = tensor if getattr(tensor, "requires_grad", False) else as_numpy(tensor)

@@ -1,18 +1,21 @@
 """Takes steps on the rows of any number of tables, in a fixed number of round trips for a job."""
 
 import ctypes
-from typing import Any, Iterable, NamedTuple, Optional, TypeVar
+import functools
+import math
+from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ._abi import Error, Status, check, lib
 from ._kernels import Ids, Rows
-from ._step_abi import CStep, Terms, kernels, real_of
-from ._tensors import as_array, as_tensor, dtype_of
+from ._snapshots import one_step
+from ._step_abi import CStep, Method, Terms, kernels, real_of
 from .table import Table, gather, update
 
 _Part = TypeVar("_Part", bound=tuple[Any, ...])
+Write = Callable[[], None]
 
 
 class Step(NamedTuple):
@@ -61,9 +64,33 @@ def why_not_to_take(steps: Iterable[Step]) -> Optional[str]:
     return None
 
 
-def _require_finite(steps: list[Step]) -> None:
+def require_finite(steps: list[Step]) -> None:
     if reason := why_not_to_take(steps):
         raise RuntimeError(reason) from None
+
+
+def in_doubt(reason: object) -> Error:
+    return Error(Status.WRITE_UNKNOWN, f"a part of the step may have been taken: {reason}")
+
+
+def write_as_one(tables: Iterable[Optional[Rows]], writes: list[Write]) -> None:
+    """Encloses all the writes of a step, so that no snapshot comes between them.
+
+    Only the first may say that nothing was written.
+    """
+    far = (each for each in tables if isinstance(each, Table))
+    with one_step(far if len(writes) > 1 else ()):
+        for done, write in enumerate(writes):
+            try:
+                write()
+            except Exception as error:
+                if done:
+                    raise in_doubt(error) from error
+                raise
+
+
+def tables_of(steps: Iterable[Step]) -> list[Optional[Rows]]:
+    return [table for each in steps for table in (each.table, each.sums)]
 
 
 def take(steps: list[Step]) -> None:
@@ -82,12 +109,11 @@ def take(steps: list[Step]) -> None:
                     table._require_whole_rows()
     calls = by_job(at_servers)
     if in_memory or by_adding or len(calls) > 1:  # One call checks by itself.
-        _require_finite(steps)
-    for array, each in in_memory:
-        _take_in_memory(array, each)
-    for together in calls:
-        _take_at_servers(together)
-    _take_by_adding(by_adding)
+        require_finite(steps)
+    writes: list[Write] = [functools.partial(_take_at_servers, each) for each in calls]
+    writes += _adding(by_adding)
+    writes += (functools.partial(_take_in_memory, *each) for each in in_memory)  # These can't fail.
+    write_as_one(tables_of(steps), writes)
 
 
 def _take_in_memory(array: NDArray[Any], step: Step) -> None:
@@ -102,18 +128,19 @@ def _take_at_servers(steps: list[Step]) -> None:
         check(lib.ff_step_rows(b"".join(map(bytes, described)), len(steps)))
     except Error as error:
         if error.status == Status.INVALID:
-            _require_finite(steps)
+            require_finite(steps)
         raise
 
 
-def _take_by_adding(steps: list[Step]) -> None:
-    """One write, after one read of the sums. Others' steps may come between the two."""
+def _adding(steps: list[Step]) -> list[Write]:
+    """Reads the sums now, so others' steps may come between that and the writes."""
     so_far = {}
     reads = [(each.sums, each.ids, at) for at, each in enumerate(steps) if each.sums is not None]
     for group in by_job(reads):
         found = gather((sums, ids) for sums, ids, _ in group)
         so_far.update({at: sums for (_, _, at), sums in zip(group, found)})
     adds: list[tuple[Any, Ids, NDArray[Any]]] = []
+    narrow = []
     for at, each in enumerate(steps):
         if each.sums is None:
             each = each._replace(gradient=each.gradient.copy())
@@ -121,6 +148,23 @@ def _take_by_adding(steps: list[Step]) -> None:
         kernels.changes_of_steps(ctypes.byref(step), squares.ctypes.data)
         if each.sums is not None:
             adds.append((each.sums, each.ids, squares))
-        adds.append((each.table, each.ids, as_array(as_tensor(step.data).to(dtype_of(each.table)))))
-    for together in by_job(adds):
-        update(together, adds=True)
+        if step.data.dtype == each.table.dtype:
+            adds.append((each.table, each.ids, step.data))
+        elif step.data.size > 0:
+            narrow.append(_in_pieces(each.table, each.ids, step.data))
+    writes: list[Write] = [functools.partial(update, each, adds=True) for each in by_job(adds)]
+    return writes + [functools.partial(_take_at_servers, each) for each in by_job(narrow)]
+
+
+def _in_pieces(table: Any, ids: Ids, changes: NDArray[Any]) -> Step:
+    """An add would round the changes to 16 bits, and then the sums. A step rounds once.
+
+    It takes rows that each lie in one block, so these are cut into equal pieces that do.
+    """
+    layout, region = table._layout, table.region
+    ends = region.block_bytes, region.first_block_bytes - layout.offset
+    count = 1 if has_whole_rows(table) else layout.row_bytes // math.gcd(layout.row_bytes, *ends)
+    shape = layout.shape[0] * count, layout.shape[1] // count
+    pieces = Table._laid_out(region, layout._replace(shape=shape, grows=False))
+    numbers = (ids[:, None] * count + np.arange(count)).ravel()
+    return Step(pieces, numbers, -changes.reshape(-1, shape[1]), Terms(Method.SGD, 1.0))

@@ -10,6 +10,7 @@ from typing import Any, Callable, Iterable, Iterator, Optional
 import numpy as np
 from numpy.typing import NDArray
 
+from . import _npy
 from ._abi import Error
 from ._kernels import Rows
 from ._layout import Layout
@@ -24,7 +25,7 @@ _MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)  # Python names it since
 
 def parts(table: Rows, span: slice = slice(None)) -> Iterator[slice]:
     """Cuts these consecutive rows into parts that fit in local memory."""
-    step = max(STEP_BYTES * len(table) // max(table.nbytes, 1), 1)
+    step = max(STEP_BYTES // max(table.dtype.itemsize * math.prod(table.shape[1:]), 1), 1)
     first, end, _ = span.indices(len(table))
     return (slice(start, min(start + step, end)) for start in range(first, end, step))
 
@@ -34,14 +35,21 @@ def is_frozen(table: Rows) -> bool:
 
 
 def identity(table: Optional[Rows]) -> object:
-    """The same for every opening of a table, and for every view of all of an array."""
+    """The same for every opening of a table, as it grows, and for every view of all of an array."""
     if isinstance(table, np.ndarray):
         return table.ctypes.data, table.strides, table.shape, table.dtype
-    return None if table is None else (table.region._id, table.shape, table.dtype)
+    if table is None:
+        return None
+    return table.region._id, table._offset, table.shape[1], table.dtype
 
 
-def has_rows(table: Rows, rows_of: RowsOf, span: slice = slice(None)) -> bool:
-    return all(table[part].tobytes() == rows_of(part).tobytes() for part in parts(table, span))
+def present_shape(table: Rows) -> tuple[int, ...]:
+    """`shape` has the length that was last seen."""
+    return len(table), *table.shape[1:]
+
+
+def has_rows(table: Rows, rows_of: RowsOf) -> bool:
+    return all(table[part].tobytes() == rows_of(part).tobytes() for part in parts(table))
 
 
 def gathered(
@@ -65,17 +73,34 @@ def gathered(
 
 def saved_rows(table: Rows) -> NDArray[Any]:
     """A copy."""
-    return gathered((table[part] for part in parts(table)), table.dtype, table.shape)
+    shape = present_shape(table)
+    return gathered((table[part] for part in parts(table, slice(shape[0]))), table.dtype, shape)
 
 
-def restore_rows(table: Rows, rows_of: RowsOf) -> None:
+def restore_rows(table: Rows, length: int, rows_of: RowsOf) -> None:
     """`rows_of(slice)` gives the saved rows. Raises ValueError if a sealed table has others."""
-    for part in parts(table):
+    for part in parts(table, slice(length)):
         rows = np.asarray(rows_of(part), table.dtype)
         if not is_frozen(table):
             table[part] = rows
         elif table[part].tobytes() != rows.tobytes():
             raise ValueError(f"{table!r} is sealed, and has other rows")
+
+
+def _whole(table: Table) -> Table:
+    """All the rows that its region's header gives, which other tables on that region may reach."""
+    with contextlib.suppress(ValueError):
+        if table._offset > 0 and (whole := Table(table.region))._offset == table._offset:
+            return whole if whole.nbytes >= table.nbytes else table
+    return table
+
+
+def _header_of(layout: Layout) -> bytes:
+    """A .npy header that ends where the rows begin, or none if it has no room."""
+    start, _, text = _npy.compose(layout.dtype, layout.shape).partition(b"{")
+    text = (b"{" + text.rstrip()).ljust(layout.offset - len(start) - 1) + b"\n"
+    fits = len(start) + len(text) == layout.offset < 1 << 16
+    return start[:-2] + len(text).to_bytes(2, "little") + text if fits else b""
 
 
 class SavedTable:
@@ -90,10 +115,12 @@ class SavedTable:
         self._table, self._packed, self._unpacked = table, packed, unpacked
 
     def __reduce__(self) -> tuple[Any, ...]:
-        table, region = self._table, self._table.region
+        table, region = _whole(self._table), self._table.region
         handles = pickle.dumps(region._job), pickle.dumps(region) if region._is_frozen else None
-        rows = self._packed(saved_rows(table).reshape(-1).view(np.uint8))
-        return _load, (*handles, region.name, table._layout, self._unpacked, rows)
+        rows = saved_rows(table)
+        layout = table._layout._replace(shape=rows.shape)
+        packed = self._packed(rows.reshape(-1).view(np.uint8))
+        return _load, (*handles, region.name, layout, self._unpacked, packed)
 
 
 def _load(
@@ -113,6 +140,9 @@ def _load(
     except Error:
         membership = Job()._handle
     region = blank_copy(membership, name, layout.size_bytes, layout.row_bytes)
+    if header := _header_of(layout):
+        region.scatter(0, header)
     table = Table._laid_out(region, layout._replace(torn_rows=True))  # Nobody else has it yet.
-    restore_rows(table, unpacked(rows).view(layout.dtype).reshape(layout.shape).__getitem__)
+    values = unpacked(rows).view(layout.dtype).reshape(layout.shape)
+    restore_rows(table, len(values), values.__getitem__)
     return region

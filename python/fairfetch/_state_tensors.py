@@ -65,8 +65,8 @@ class _Copy:
             self._given = weakref.ref(tensor)
         return tensor
 
-    def is_current(self, table: Table, span: slice = slice(None)) -> bool:
-        return has_rows(table, lambda part: np.asarray(self.rows[part], table.dtype), span)
+    def is_current(self, table: Table) -> bool:
+        return has_rows(table, lambda part: np.asarray(self.rows[part], table.dtype))
 
     def _protect(self) -> None:
         access = mmap.PROT_READ | (mmap.PROT_WRITE if self._open_writes else 0)
@@ -117,7 +117,7 @@ class _Copy:
             for other in _copies:
                 if other is not self and other.identity == self.identity:
                     with other._writable():
-                        other.rows[span] = rows
+                        other.rows[span] = rows[:len(other.rows[span])]  # It may be shorter.
 
 
 def state_tensor(table: Table) -> torch.Tensor:

@@ -1,25 +1,19 @@
 """The gradients of looked-up rows, and the steps that modules with an `lr` take by them."""
 
+import functools
 from typing import Iterable, NamedTuple, Optional
 
 import numpy as np
 import torch
 
 from ._kernels import Ids, Rows, number_ids
-from ._row_steps import Step, take, why_not_to_take
+from ._row_steps import Step, require_finite, tables_of, take, write_as_one
 from ._state import identity
 from ._step_abi import Method, Terms
 from ._tensors import as_array
 from .table import Table
 
 ADAGRAD_EPSILON = 1e-10
-
-
-def key_of(table: Optional[Rows]) -> object:
-    """Its identity, which stays the same as it grows."""
-    if isinstance(table, Table):
-        return table.region._id, table._offset, table.shape[1], table.dtype
-    return identity(table)
 
 
 class Rule(NamedTuple):
@@ -32,7 +26,7 @@ class Rule(NamedTuple):
     @property
     def key(self) -> object:
         """The same in every module and process that trains this table in this way."""
-        return key_of(self.table), key_of(self.adagrad), self.lr
+        return identity(self.table), identity(self.adagrad), self.lr
 
 
 class Gradient(NamedTuple):
@@ -81,10 +75,10 @@ def take_steps(gradients: Iterable[Gradient]) -> None:
     rounds: dict[int, list[Step]] = {}
     uses: dict[object, int] = {}
     for each in summed(gradients):
-        sums = key_of(each.rule.adagrad)
+        sums = identity(each.rule.adagrad)
         uses[sums] = 1 if sums is None else uses.get(sums, 0) + 1
         rounds.setdefault(uses[sums], []).append(each.step())
-    if len(rounds) > 1 and (reason := why_not_to_take(sum(rounds.values(), []))):
-        raise RuntimeError(reason)
-    for steps in rounds.values():
-        take(steps)
+    steps = [step for each in rounds.values() for step in each]
+    if len(rounds) > 1:
+        require_finite(steps)
+    write_as_one(tables_of(steps), [functools.partial(take, each) for each in rounds.values()])

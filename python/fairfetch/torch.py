@@ -17,7 +17,7 @@ from ._kernels import Rows
 from ._learning import Learner, can_learn, check_training
 from ._optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from ._pooling import Learning, Pooler, Pooling, checked_table
-from ._state import SavedTable, has_rows, identity, is_frozen, restore_rows
+from ._state import SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows
 from ._state_tensors import state_tensor
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
@@ -46,10 +46,15 @@ def _checked_mode(mode: str) -> str:
 
 
 def _restore(table: Rows, saved: torch.Tensor) -> None:
-    if tuple(saved.shape) != table.shape:
+    if tuple(saved.shape) != present_shape(table):
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")
     dtype = dtype_of(table)
-    restore_rows(table, lambda part: as_array(saved[part].to(dtype)))
+    restore_rows(table, len(saved), lambda part: as_array(saved[part].to(dtype)))
+
+
+def _is_setting_distributed_state() -> bool:
+    helpers = sys.modules.get("torch.distributed.checkpoint.state_dict")
+    return helpers is not None and arguments_of(helpers._load_model_state_dict) is not None
 
 
 def _for_checkpoint(table: Table) -> Optional[SavedTable]:
@@ -96,7 +101,7 @@ class _Tables(Learner):
             state["_pooler"] = Pooler([state.pop("_stage").table])
         super().__setstate__({"persistent": True} | state)
         if "table_switch" not in self._parameters:
-            self._fit_switch(learns)
+            self._fit_switch(learns and self.lr is not None)  # Nothing else trained it then.
         _modules.add(self)
 
     def _hint(self, inputs: Sequence[Any]) -> None:
@@ -122,6 +127,26 @@ class _Tables(Learner):
         """By their keys in a state_dict."""
         tables = self._named_tables() if self.persistent else {}
         return {prefix + name: table for name, table in tables.items() if table is not None}
+
+    def _fqn_modifiers(self) -> dict[str, str]:
+        """torch.distributed.checkpoint follows each key of a state through attributes.
+
+        This tells it where they begin. A `weight` of the module's own would mislead all the loops
+        that initialise whatever has one.
+        """
+        return dict.fromkeys(vars(self._state_keys), "_state_keys")
+
+    @property
+    def _state_keys(self) -> types.SimpleNamespace:
+        firsts = (key.partition(".")[0] for key in self._tables(""))
+        return types.SimpleNamespace(**dict.fromkeys(firsts, types.SimpleNamespace(weight=None)))
+
+    def named_parameters(self, prefix: str = "", *rest: Any, **options: Any) -> Any:
+        """That package also loads a wrapped model by these names, in place of its state's keys."""
+        if options.get("recurse", True) or not _is_setting_distributed_state():
+            return super().named_parameters(prefix, *rest, **options)
+        self._save_to_state_dict(state := dict[str, Any](), prefix, True)
+        return iter(state.items())
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)
@@ -163,7 +188,7 @@ class _OneTable(_Tables):
         adagrad: Optional[Table],
         persistent: bool,
     ) -> None:
-        self.num_embeddings, self.embedding_dim = checked_table(table).shape
+        self.num_embeddings, self.embedding_dim = present_shape(checked_table(table))
         if padding_idx is not None:
             if not -self.num_embeddings <= padding_idx < self.num_embeddings:
                 raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
@@ -201,7 +226,7 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
         [table for each in whole.modules() if isinstance(each, _Tables) for table in each.tables]
         for whole in (averaged.module, model)
     )
-    if [table.shape for table in means] != [table.shape for table in sources]:
+    if list(map(present_shape, means)) != list(map(present_shape, sources)):
         raise RuntimeError("the averaged model's tables don't have the shapes of this model's")
     pairs = {identity(mean): (mean, table) for mean, table in zip(means, sources)}
     changing = []

@@ -191,6 +191,37 @@ def test_a_bad_rate_that_is_set_later_changes_nothing(job, lr):
         assert not np.any(table)
 
 
+@pytest.mark.parametrize("name", ["weight_decay", "momentum", "maximize"])
+def test_an_option_that_is_set_later_is_not_ignored(job, name):
+    pair = Pair(job, far.SGD)
+    pair.optimizer.param_groups[0][name] = 1
+    pair.backward()
+    with pytest.raises(ValueError, match=f"has no {name}"):
+        pair.optimizer.step()
+    pair.check()
+
+
+@pytest.mark.parametrize(
+    "statement", ["o.state.clear()", "o.state = {}", "o.state[p].clear()", "o.state.pop(p, None)"]
+)
+def test_nor_is_a_reset_of_the_state(job, statement):
+    pair = Pair(job, far.Adam)
+    pair.train(1)
+    with pytest.raises(RuntimeError, match="call load_state_dict"):
+        exec(statement, {"o": pair.optimizer, "p": pair.far.table_switch})
+    exec(statement, {"o": far.SGD(pair.far), "p": pair.far.table_switch})
+    pair.train(1)
+
+
+def test_nor_the_freezing_of_a_table_that_another_module_trains(job):
+    table = store(job, torch.zeros(ROWS, 1))
+    frozen, thawed = far.Embedding(table).requires_grad_(False), far.Embedding(table)
+    with pytest.raises(RuntimeError, match="freeze both"):
+        take_steps(thawed, far.SGD([frozen, thawed]), 1)
+    take_steps(thawed, far.SGD(thawed, lr=1), 1)
+    assert table[0] == -1
+
+
 def test_a_scheduler_sets_the_rate(job):
     pair = Pair(job, far.Adam)
     schedulers = [torch.optim.lr_scheduler.OneCycleLR(each, 1, 10) for _, each in pair]

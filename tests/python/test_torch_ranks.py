@@ -14,6 +14,7 @@ from harness import FAIRFETCH, output
 from test_torch_passes import ROWS, WIDTH, checkpointed, plainly, reentrant, store
 from torch import distributed
 from torch.distributed._composable import replicate
+from torch.distributed.checkpoint import state_dict as helpers
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
@@ -283,6 +284,31 @@ def fail_together(rank):
         step(model)
 
 
+def load_through_the_wrapper(rank):
+    model = DistributedDataParallel(Model(far := zeros()))
+    for value, is_full in enumerate([False, True], 1):
+        state = {key: 0 * each + value for key, each in helpers.get_model_state_dict(model).items()}
+        options = helpers.StateDictOptions(full_state_dict=is_full, broadcast_from_rank0=is_full)
+        helpers.set_model_state_dict(model, {} if is_full and rank else state, options=options)
+        assert (far.table[:] == value).all()
+        distributed.barrier()
+
+
+def doubt_together(rank):
+    def fail(*_):
+        raise fairfetch.Error(fairfetch.Status.UNAVAILABLE, "the agent is away")
+
+    for lr in 1, None:
+        model = DistributedDataParallel(zeros(lr=lr))
+        finish = int if lr else fairfetch.torch.SGD(model).step
+        with pytest.MonkeyPatch.context() as patch, pytest.raises(fairfetch.Error) as raised:
+            if rank == 0:
+                patch.setattr(fairfetch._abi.lib, "ff_step_rows", fail)
+            model(torch.arange(ROWS)).sum().backward()
+            finish()
+        assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN
+
+
 def refuse_optimizers_that_differ(rank):
     model = DistributedDataParallel(far := zeros())
     optimizer = fairfetch.torch.SGD(model, lr=1 + rank)
@@ -325,6 +351,8 @@ def refuse_what_is_not_averaged(rank):
         count_steps_while_a_server_restarts,
         keep_tables_of_their_own,
         fail_together,
+        doubt_together,
+        load_through_the_wrapper,
         refuse_optimizers_that_differ,
         refuse_what_is_not_averaged,
     ],

@@ -80,14 +80,15 @@ def test_a_copy_of_a_frozen_model_is_frozen(model, copied):
 
 
 @pytest.mark.parametrize("learns", [False, True])
-def test_a_model_that_release_0_2_saved_is_loaded(model, learns):
+@pytest.mark.parametrize("lr", [None, 1])
+def test_a_model_that_release_0_2_saved_is_loaded(model, learns, lr):
     old = model[0][0]
-    state = vars(old) | {"_parameters": {}, "_learns": learns}
+    state = vars(old) | {"_parameters": {}, "_learns": learns, "lr": lr}
     state["_given"] = pickle.loads(b"cfairfetch._given_copies\nGivenCopies\n)R.")
     model[0][0] = type(old).__new__(type(old))
     model[0][0].__setstate__(state)
     loss_of(model).backward()
-    assert steps_of(model) == learns
+    assert steps_of(model) == (learns and lr == 1)
 
 
 @pytest.mark.parametrize("call", [plainly, checkpointed, reentrant])

@@ -15,7 +15,7 @@ from torch.distributed import checkpoint
 from torch.distributed.checkpoint.state_dict import get_model_state_dict
 
 from fairfetch import _state
-from fairfetch.torch import Embedding, as_array, as_tensor
+from fairfetch.torch import Embedding, EmbeddingBagCollection, as_array, as_tensor
 
 ALL = torch.arange(ROWS)
 
@@ -109,6 +109,13 @@ def test_an_old_state_may_overwrite_the_table_but_not_be_added_to(far):
         "w.set_(w + 1)",
         "torch.empty(0).set_(w).zero_()",
         "w.resize_(1)",
+        "w.untyped_storage().fill_(0)",
+        "w.untyped_storage()[3] = 0",
+        "w.untyped_storage().copy_((w + 1).untyped_storage())",
+        "w.untyped_storage().byteswap(w.dtype)",
+        "w.storage().fill_(0)",
+        "torch.empty(0).set_(w.untyped_storage()).zero_()",
+        "torch.nn.functional.batch_norm(w + 1, *as_tensor(table[:2]), training=True)",
         "w.apply_(abs)",
         "w.numpy()[0] = 1",
         "np.asarray(w)[0] = 1",
@@ -137,7 +144,6 @@ def test_no_pointer_changes_a_state(far):
     assert os.WTERMSIG(os.waitpid(worker, 0)[1]) == signal.SIGSEGV
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its memory is mapped read-only")
 def test_a_write_to_raw_storage_is_stored_or_refused(job):  # noqa: F811
     module = Embedding(store(job, torch.ones(ROWS, WIDTH)))
     if (worker := os.fork()) == 0:
@@ -148,6 +154,33 @@ def test_a_write_to_raw_storage_is_stored_or_refused(job):  # noqa: F811
         finally:
             os._exit(0)
     assert os.waitstatus_to_exitcode(os.waitpid(worker, 0)[1]) == 0
+
+
+def test_raw_storage_can_be_read(far):
+    weight = far.state_dict()["weight"]
+    storage = weight.untyped_storage()
+    assert storage.data_ptr() == weight.data_ptr() and storage.nbytes() == weight.nbytes
+    for each in storage, storage.clone(), copy.deepcopy(storage):
+        assert torch.equal(torch.empty(0, dtype=weight.dtype).set_(each), weight.flatten())
+
+
+@pytest.mark.parametrize("mode", [torch.enable_grad, torch.inference_mode])
+@pytest.mark.parametrize(
+    "normalise",
+    [
+        lambda x, *statistics: torch.nn.functional.batch_norm(x, *statistics, training=True),
+        lambda x, *statistics: torch.nn.functional.instance_norm(x, *statistics),
+        lambda x, *statistics: torch.batch_norm_update_stats(x, *statistics, 0.1),
+    ],
+)
+def test_running_statistics_are_stored(job, normalise, mode):  # noqa: F811
+    plain, batch = torch.ones(2, WIDTH), torch.randn(3, WIDTH, 5)
+    table = store(job, plain)
+    with mode():
+        for rows in plain, Embedding(table).state_dict()["weight"]:
+            normalise(batch, *rows)
+        torch.nn.functional.batch_norm(batch, *as_tensor(table[:]))  # It only reads them.
+    assert np.array_equal(table[:], plain)
 
 
 def test_a_sealed_tables_state_is_not_changed(job):  # noqa: F811
@@ -188,10 +221,10 @@ def test_a_distributed_checkpoint_is_loaded_in_place(far, tmp_path):
     assert torch.equal(rows_of(far), before) and torch.equal(state["weight"], before)
 
 
-@pytest.mark.xfail(strict=True, raises=AttributeError, reason="it needs an attribute `weight`")
 def test_the_helper_of_distributed_checkpoints_gives_a_state(job):  # noqa: F811
     model = torch.nn.Sequential(Embedding(store(job, torch.zeros(ROWS, WIDTH))))
-    assert "0.weight" in get_model_state_dict(model)
+    model.append(EmbeddingBagCollection([model[0].table]))
+    assert list(get_model_state_dict(model)) == ["0.weight", "1.0.weight"]
 
 
 def test_a_collective_does_not_write_a_state(far, tmp_path):

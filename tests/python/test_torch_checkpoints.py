@@ -1,0 +1,113 @@
+"""A checkpoint has all of a table: its header, its present length and its count of steps."""
+
+import io
+import pickle
+
+import numpy as np
+import pytest
+import torch
+from test_torch_optimizers import Pair, job, names, store  # noqa: F401
+from test_torch_recipes import saved_and_loaded
+from torch.distributed import checkpoint
+from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+
+import fairfetch.torch as far
+from fairfetch._membership import Membership
+
+ROWS = torch.arange(60.0).view(15, 4)
+
+
+@pytest.fixture
+def module(job):  # noqa: F811
+    return far.Embedding(store(job, ROWS[:10]))
+
+
+def append_elsewhere(job, module):  # noqa: F811
+    job.table(module.table.region.name).append(ROWS[10:])
+
+
+def test_a_saved_model_has_the_rows_that_others_appended(job, module):  # noqa: F811
+    append_elsewhere(job, module)
+    table = saved_and_loaded(module).table
+    assert np.array_equal(table[:], ROWS) and table.append(ROWS[:1]) == range(15, 16)
+
+
+def test_a_snapshot_of_a_loaded_table_opens_by_name(job, module):  # noqa: F811
+    np.save(file := io.BytesIO(), ROWS)
+    region = job.create(next(names), len(file.getvalue()), kind="shared")
+    region.scatter(0, file.getvalue())
+    for each in module, far.Embedding(job.table(region.name)):
+        job.snapshot({(name := next(names)): saved_and_loaded(each).table})
+        assert np.array_equal(job.table(name)[:], each.table[:])
+
+
+def test_a_state_is_loaded_by_the_present_length(job, module):  # noqa: F811
+    append_elsewhere(job, module)
+    module.load_state_dict({"weight": -ROWS})
+    assert np.array_equal(module.table[:], -ROWS)
+
+
+def test_states_of_two_lengths_change_together(job, module):  # noqa: F811
+    short = module.state_dict()["weight"]
+    append_elsewhere(job, module)
+    long = module.state_dict()["weight"].neg_()
+    short.mul_(2)
+    assert torch.equal(short, -2 * ROWS[:10]) and np.array_equal(long, module.table[:])
+
+
+def test_the_last_row_is_the_present_one(job, module):  # noqa: F811
+    append_elsewhere(job, module)
+    assert far.Embedding(module.table, padding_idx=-1).padding_idx == 14
+
+
+def test_an_average_does_not_leave_appended_rows_out(job, module):  # noqa: F811
+    averaged = torch.optim.swa_utils.AveragedModel(module)
+    append_elsewhere(job, module)
+    with pytest.raises(RuntimeError, match="shapes"):
+        averaged.update_parameters(module)
+
+
+@pytest.mark.parametrize("writable", [False, True])
+def test_a_pickle_of_release_0_2_is_loaded(job, monkeypatch, writable):  # noqa: F811
+    join, arguments = job._handle.__reduce__()
+    monkeypatch.setattr(Membership, "__reduce__", lambda _: (join, (*arguments, 1 << 20)))
+    module = far.Embedding(job.store(next(names), ROWS, writable=writable))
+    for table in saved_and_loaded(module).table, pickle.loads(pickle.dumps(module.table)):
+        assert np.array_equal(table[:], ROWS)
+
+
+def own_states(model, optimizer):
+    return model.state_dict(), optimizer.state_dict()
+
+
+def states_of_release_0_3_0(model, optimizer):
+    states = own_states(model, optimizer)
+    (table,) = states[1]["state"][0]["tables"]
+    table["step"] = int(table["step"])
+    return states
+
+
+def load_own(model, optimizer, model_state_dict, optim_state_dict):
+    model.load_state_dict(model_state_dict)
+    optimizer.load_state_dict(optim_state_dict)
+
+
+@pytest.mark.parametrize(
+    "saved, blank, load",
+    [
+        (own_states, own_states, load_own),
+        (states_of_release_0_3_0, own_states, load_own),
+        (get_state_dict, get_state_dict, set_state_dict),
+    ],
+)
+def test_a_distributed_checkpoint_resumes_exactly(job, tmp_path, saved, blank, load):  # noqa: F811
+    pair, keys = Pair(job, far.Adam), ("model_state_dict", "optim_state_dict")
+    pair.train()
+    states = saved(torch.nn.Sequential(pair.far), pair.optimizer)
+    checkpoint.save(dict(zip(keys, states)), checkpoint_id=tmp_path)
+    pair.far = far.Embedding(store(job, 0 * pair.near.weight))
+    model, pair.optimizer = torch.nn.Sequential(pair.far), far.Adam(pair.far)
+    states = dict(zip(keys, blank(model, pair.optimizer)))
+    checkpoint.load(states, checkpoint_id=tmp_path)
+    load(model, pair.optimizer, **states)
+    pair.train()

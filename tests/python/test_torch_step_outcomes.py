@@ -1,0 +1,101 @@
+"""A step of several writes is one to a snapshot, and its error says whether any was made."""
+
+import sys
+
+import numpy as np
+import pytest
+import torch
+from test_torch_optimizers import job, names  # noqa: F401
+
+import fairfetch
+import fairfetch.torch as far
+from fairfetch._abi import lib
+from fairfetch.table import update
+
+IDS = torch.tensor([0])
+LONG = 2048  # Such rows span blocks.
+
+
+def zeros(job, width):  # noqa: F811
+    return job.store(next(names), np.zeros((4, width), "f4"), writable=True, torn_rows=True)
+
+
+def by_adam(job):  # noqa: F811
+    return [module := far.Embedding(zeros(job, 4))], far.Adam(module).step
+
+
+def with_long_rows(job):  # noqa: F811
+    modules = [far.Embedding(zeros(job, each)) for each in (4, LONG)]
+    return modules, far.SGD(modules).step
+
+
+def by_a_rate(job):  # noqa: F811
+    return [far.Embedding(zeros(job, each), lr=1) for each in (4, LONG)], int
+
+
+def with_common_sums(job):  # noqa: F811
+    sums = zeros(job, 1)
+    return [far.Embedding(zeros(job, 4), lr=1, adagrad=sums) for _ in range(2)], int
+
+
+def step_with_a_pause(modules, step, monkeypatch, pause):
+    """It comes before each add that follows another write."""
+    def paused(*arguments, **keywords):
+        if any(each.table[:].any() for each in modules):
+            pause()
+        update(*arguments, **keywords)
+
+    for name, module in list(sys.modules.items()):
+        if name.startswith("fairfetch._") and vars(module).get("update") is update:
+            monkeypatch.setattr(module, "update", paused)
+    sum(each(IDS).sum() for each in modules).backward()
+    step()
+
+
+def fail():
+    raise fairfetch.Error(fairfetch.Status.UNAVAILABLE, "the agent is away")
+
+
+each_step = pytest.mark.parametrize("make", [by_adam, with_long_rows, by_a_rate, with_common_sums])
+
+
+@each_step
+def test_a_failure_after_a_write_leaves_the_step_in_doubt(job, make, monkeypatch):  # noqa: F811
+    with pytest.raises(fairfetch.Error, match="agent is away") as raised:
+        step_with_a_pause(*make(job), monkeypatch, fail)
+    assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN
+
+
+@each_step
+def test_no_snapshot_comes_between_its_writes(job, make, monkeypatch):  # noqa: F811
+    def try_a_snapshot():
+        tables = {next(names): other.table(each.table.region.name) for each in modules}
+        with pytest.raises(fairfetch.Error) as raised:
+            other.snapshot(tables)
+        refusals.append(raised.value.status)
+
+    (modules, step), refusals = make(job), []
+    with fairfetch.Job(node=1, timeout_ms=3000) as other:
+        step_with_a_pause(modules, step, monkeypatch, try_a_snapshot)
+    assert len(refusals) == 1
+
+
+def test_a_first_write_that_fails_leaves_an_array_as_it_is(job, monkeypatch):  # noqa: F811
+    modules = [far.Embedding(each, lr=1) for each in (np.zeros((4, 4)), zeros(job, 4))]
+    monkeypatch.setattr(lib, "ff_step_rows", lambda *_: fail())
+    with pytest.raises(fairfetch.Error) as raised:
+        sum(each(IDS).sum() for each in modules).backward()
+    assert raised.value.status == fairfetch.Status.UNAVAILABLE and not modules[0].table.any()
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+@pytest.mark.parametrize("width", [4096, 2560, 2049])
+def test_long_rows_of_16_bits_round_once(job, dtype, width):  # noqa: F811
+    torch.manual_seed(1)
+    weights, gradient = torch.randn(2, 20, width).to(dtype)
+    module = far.Embedding(job.store(next(names), weights, writable=True, torn_rows=True))
+    optimizer, ids = far.SGD(module, 0.375), torch.tensor([19, 0, 7, 8])
+    module(ids).backward(gradient[ids])
+    optimizer.step()
+    weights[ids] = (weights.float() - 0.375 * gradient.float()).to(dtype)[ids]
+    assert torch.equal(module(torch.arange(20)), weights)
