@@ -27,7 +27,7 @@ bool is_repeatable(const JobCall& call) {
 bool is_lasting_change(const JobCall& call) {
   if (!call.parts.empty()) return is_lasting_change(call.parts.front());
   return !is_repeatable(call) || call.verb == JobVerb::kPublish || call.verb == JobVerb::kProlong ||
-         call.verb == JobVerb::kGrow;
+         call.verb == JobVerb::kGrow || call.verb == JobVerb::kPublishAll;
 }
 
 // The agent's clock is read first, so that a pause in between can only shorten the call.

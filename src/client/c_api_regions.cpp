@@ -95,33 +95,42 @@ ff::JobCall publication(const ff_region& region) {
   return {.verb = JobVerb::kPublish, .handle = region.handle->number};
 }
 
-std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
-                                       std::vector<ff::JobCall> calls) {
+// It may be sealed by now, so no agent must let it be written.
+void doubt_publication(const ff_region* region) {
+  if (region->handle->kind == RegionKind::kSealed) region->handle->writable = false;
+}
+
+void note_publication(ff::RegionHandle& handle, ff::RegionInfo published) {
+  handle.writable = published.writable;
+  handle.is_owner = false;
+  const ff::ForkGuard guard;
+  handle.describe(std::move(published));
+}
+
+ff::JobReply ask_to_publish(std::span<ff_region* const> regions, const ff::JobCall& call) {
   ff::AgentLink& link = regions.front()->job->client.link();
-  // It may be sealed by now, so no agent must let it be written.
-  const auto doubt = [](const ff_region* region) {
-    if (region->handle->kind == RegionKind::kSealed) region->handle->writable = false;
-  };
   bool was_sealing = false;
   const auto check = [&] {
     for (const ff_region* region : regions) check_publishable(*region);
     was_sealing = true;
   };
-  std::vector<ff::JobReply> replies;
   try {
-    const ff::JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
-    replies = link.call(call, link.call_deadline(), check).parts;
+    return link.call(call, link.call_deadline(), check);
   } catch (const ff::Error& error) {
-    if (was_sealing && error.status() == FF_UNAVAILABLE) std::ranges::for_each(regions, doubt);
+    if (was_sealing && error.status() == FF_UNAVAILABLE)
+      std::ranges::for_each(regions, doubt_publication);
     throw;
   }
+}
+
+std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
+                                       std::vector<ff::JobCall> calls) {
+  std::vector<ff::JobReply> replies =
+      ask_to_publish(regions, {.verb = JobVerb::kEach, .parts = std::move(calls)}).parts;
   for (std::size_t at = 0; at < regions.size(); ++at) {
-    if (replies.at(at).status == FF_UNAVAILABLE) doubt(regions[at]);
-    if (replies[at].status != FF_OK) continue;
-    regions[at]->handle->writable = replies[at].region.writable;
-    regions[at]->handle->is_owner = false;
-    const ff::ForkGuard guard;
-    regions[at]->handle->describe(std::move(replies[at].region));
+    if (replies.at(at).status == FF_UNAVAILABLE) doubt_publication(regions[at]);
+    if (replies[at].status == FF_OK)
+      note_publication(*regions[at]->handle, std::move(replies[at].region));
   }
   return replies;
 }
@@ -171,6 +180,19 @@ ff_status ff::open_each(ff_job* job, std::size_t count, ff_region** regions,
                         const ManyCalls::Make& make) {
   const char* const unnamed = "";
   return open_many(job, &unnamed, count, regions, nullptr, make);
+}
+
+void ff::publish_all(std::span<ff_region* const> regions) {
+  JobCall call{.verb = JobVerb::kPublishAll};
+  std::vector<RegionInfo> infos;  // Nothing may fail once they have their names.
+  for (const ff_region* region : regions) {
+    call.snapshot.targets.push_back(region->handle->number);
+    infos.push_back(region->handle->info());
+  }
+  const Epoch epoch = ask_to_publish(regions, call).region.sealed_epoch;
+  for (std::size_t at = 0; at < regions.size(); ++at) {
+    note_publication(*regions[at]->handle, as_published(std::move(infos[at]), epoch));
+  }
 }
 
 ff_status ff_attach(const ff_job_options* options, ff_job** job) {

@@ -10,4 +10,8 @@ namespace ff {
 ff_status open_each(ff_job* job, std::size_t count, ff_region** regions,
                     const ManyCalls::Make& make);
 
+// Gives hidden regions of one job their names at one moment, however many they are. If it throws
+// FF_UNAVAILABLE, all or none may have them. After any other failure, none has.
+void publish_all(std::span<ff_region* const> regions);
+
 }  // namespace ff

@@ -16,7 +16,8 @@ void erase_entry(Index& index, const typename Index::key_type& key,
 
 }  // namespace
 
-Catalog::Catalog(const Catalog& other) : counters_(other.counters_), agents_(other.agents_) {
+Catalog::Catalog(const Catalog& other)
+    : counters_(other.counters_), agents_(other.agents_), intent_(other.intent_) {
   for (const auto& [id, tenant] : other.tenants_) apply_tenant(id, pack(tenant));
   for (const auto& [id, region] : other.regions_) apply_region(id, pack(region));
   for (const auto& [node, holds] : other.holds_) apply_holds(node, pack(holds));
@@ -36,6 +37,8 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
     apply_holds(static_cast<NodeId>(id()), value);
   } else if (key == kCountersKey) {
     counters_ = value ? unpack<Counters>(*value) : Counters{};
+  } else if (key == kIntentKey) {
+    intent_ = value ? std::optional(unpack<Intent>(*value)) : std::nullopt;
   }
 }
 

@@ -194,6 +194,16 @@ struct HoldRecord {
   FF_FIELDS(node, incarnation, sequence, regions, holders)
 };
 
+// Hidden regions that get their names at one moment, which is when this is committed. Their records
+// may need many commits to follow, and nothing else is decided or answered until they have.
+struct Intent {
+  JobRef job;
+  std::vector<RegionId> regions;
+  Epoch map_epoch = 0;
+
+  FF_FIELDS(job, regions, map_epoch)
+};
+
 // Values for keys. No value erases the key.
 using Edit = std::map<std::string, std::optional<std::string>>;
 
@@ -266,6 +276,11 @@ class Catalog {
   // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
   RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const;
+  // Records the intent, unless any of its regions can't be published. Returns their sealed_epoch.
+  Epoch publish_all(const Intent& intent, Edit& edit) const;
+  [[nodiscard]] bool has_intent() const { return intent_.has_value(); }
+  // While there is one, this is the only operation allowed. It takes the next step.
+  void pursue_intent(Edit& edit) const;
   // The region takes the new name as a publication would, and loses the old as in a deletion.
   // Returns whether that may take a right from a grantee.
   bool rename(const Renaming& renaming, Edit& edit) const;
@@ -352,6 +367,8 @@ class Catalog {
   void unindex(const RegionRecord& region);
   void review_version(RegionId id);
   [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
+  // One that the job has made, or null.
+  [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;
   // Gives shards to a draft that has its size.
   void place(RegionRecord& draft, const ClusterMap& map) const;
   void apply_holds(NodeId node, const std::optional<std::string>& value);
@@ -388,6 +405,7 @@ class Catalog {
   std::map<RegionId, RegionRecord> regions_;
   std::map<NodeId, AgentRecord> agents_;
   std::map<NodeId, HoldRecord> holds_;
+  std::optional<Intent> intent_;
 
   // Derived from the above.
   std::map<std::string, TenantId> tenant_names_;

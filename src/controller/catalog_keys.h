@@ -10,6 +10,7 @@
 namespace ff {
 
 inline constexpr std::string_view kCountersKey = "counters";
+inline constexpr std::string_view kIntentKey = "intent";
 
 inline std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id); }
 inline std::string region_key(RegionId id) { return fmt::format("region/{}", id); }

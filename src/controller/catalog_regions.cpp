@@ -127,12 +127,15 @@ void Catalog::require_quota(TenantId owner_id, std::uint64_t blocks) const {
   }
 }
 
-RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const {
+const RegionRecord* Catalog::made_by(const JobRef& job, RegionId id) const {
   const auto found = regions_.find(id);
-  if (found == regions_.end() || found->second.creator != job) {
-    fail(FF_NOT_FOUND, "the region has been deleted");
-  }
-  RegionRecord region = found->second;
+  return found != regions_.end() && found->second.creator == job ? &found->second : nullptr;
+}
+
+RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const {
+  const RegionRecord* made = made_by(job, id);
+  if (made == nullptr) fail(FF_NOT_FOUND, "the region has been deleted");
+  RegionRecord region = *made;
   if (region.published) return region.info;
   if (region.info.kind == RegionKind::kPrivate) {
     fail(FF_INVALID, "a private region can't be published");
@@ -141,15 +144,41 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
   take_name(region, edit);
   region.spec.owner = {};  // No process owns it any more, and this is most of its record.
   region.published = true;
+  region.info = as_published(region.info, map_epoch);
   if (region.info.kind == RegionKind::kSealed) {
-    region.info.writable = false;
-    region.info.sealed_epoch = std::max<Epoch>(map_epoch, 1);
     Counters counters = counters_;
     region.seal_count = ++counters.seals;
     edit[std::string(kCountersKey)] = pack(counters);
   }
   edit[region_key(id)] = pack(region);
   return region.info;
+}
+
+Epoch Catalog::publish_all(const Intent& intent, Edit& edit) const {
+  std::optional<Epoch> done;  // Some may have been deleted since an earlier copy of the call.
+  for (const RegionId id : intent.regions) {
+    const RegionRecord* region = made_by(intent.job, id);
+    if (region != nullptr && region->published)
+      done = std::max(done.value_or(intent.map_epoch), region->info.sealed_epoch);
+  }
+  if (done) return *done;
+  std::set<std::string_view> names;
+  for (const RegionId id : intent.regions) {
+    Edit trial;
+    publish(intent.job, id, intent.map_epoch, trial);
+    const std::string& name = regions_.at(id).spec.name;
+    if (!names.insert(name).second) fail(FF_INVALID, "two regions are to be named '{}'", name);
+  }
+  edit[std::string(kIntentKey)] = pack(intent);
+  return intent.map_epoch;
+}
+
+void Catalog::pursue_intent(Edit& edit) const {
+  if (!intent_) return;
+  const auto next = std::ranges::partition_point(
+      intent_->regions, [&](RegionId id) { return regions_.at(id).published; });
+  if (next == intent_->regions.end()) return edit[std::string(kIntentKey)].reset();
+  publish(intent_->job, *next, intent_->map_epoch, edit);
 }
 
 RegionInfo Catalog::grow(TenantId tenant_id, const JobRef& job, FullRegionId id,
@@ -173,11 +202,9 @@ RegionInfo Catalog::grow(TenantId tenant_id, const JobRef& job, FullRegionId id,
 }
 
 HiddenRegion Catalog::prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const {
-  const auto found = regions_.find(id);
-  if (found == regions_.end() || found->second.creator != job) {
-    fail(FF_NOT_FOUND, "the region has been deleted");
-  }
-  RegionRecord region = found->second;
+  const RegionRecord* made = made_by(job, id);
+  if (made == nullptr) fail(FF_NOT_FOUND, "the region has been deleted");
+  RegionRecord region = *made;
   if (region.info.kind != RegionKind::kPrivate || lifetime > Lifetime::kJob) {
     fail(FF_INVALID, "only a private region can be prolonged, to the end of its job at most");
   }
@@ -189,11 +216,8 @@ HiddenRegion Catalog::prolong(const JobRef& job, RegionId id, Lifetime lifetime,
 }
 
 void Catalog::discard(const JobRef& job, RegionId id, Edit& edit, Lifetime ended) const {
-  const auto found = regions_.find(id);
-  if (found != regions_.end() && !found->second.published && found->second.creator == job &&
-      found->second.lifetime <= ended) {
-    remove(id, edit);
-  }
+  const RegionRecord* made = made_by(job, id);
+  if (made != nullptr && !made->published && made->lifetime <= ended) remove(id, edit);
 }
 
 void Catalog::remove(RegionId id, Edit& edit) const {

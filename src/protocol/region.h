@@ -88,4 +88,12 @@ struct RegionInfo {
             extents)
 };
 
+// What a hidden region is once it has got its name, under a map of that epoch.
+inline RegionInfo as_published(RegionInfo region, Epoch epoch) {
+  if (region.kind != RegionKind::kSealed) return region;
+  region.writable = false;
+  region.sealed_epoch = std::max<Epoch>(epoch, 1);
+  return region;
+}
+
 }  // namespace ff

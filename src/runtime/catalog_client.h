@@ -99,6 +99,8 @@ class CatalogClient {
   // Gives hidden regions their names. A sealed one gets a sealed_epoch of at least map_epoch.
   virtual RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions,
                                 Epoch map_epoch, Nanos deadline) = 0;
+  // The same at one moment, for all or for none. Returns the sealed_epoch of the sealed ones.
+  virtual Epoch publish_all(const Intent& intent, Nanos deadline) = 0;
   // The answers have no region. If it `unlinks`, sealed versions stay while they are open.
   virtual RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names, bool unlinks,
                                Nanos deadline) = 0;

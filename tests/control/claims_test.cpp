@@ -48,6 +48,7 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(ListPage, list, (TenantId, const ListQuery&), (override));
   MOCK_METHOD(RegionAnswers, publish, (const JobRef&, const std::vector<RegionId>&, Epoch, Nanos),
               (override));
+  MOCK_METHOD(Epoch, publish_all, (const Intent&, Nanos), (override));
   MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, bool, Nanos),
               (override));
   MOCK_METHOD(void, rename, (TenantId, const std::string&, const std::string&, bool, Nanos),

@@ -111,6 +111,8 @@ class JobSession {
         return replies_to({&call, 1}, call).front();
       case JobVerb::kEach:
         return {.parts = replies_to(call.parts, call)};
+      case JobVerb::kPublishAll:
+        return publish_all(call.snapshot.targets, deadline_of(call));
       case JobVerb::kRestore:
         return restore(call.restorations);
       case JobVerb::kReturned:
@@ -403,35 +405,63 @@ class JobSession {
   }
 
   RegionAnswers publish(Calls calls, Nanos deadline) {
-    RegionAnswers all(calls.size());
-    std::vector<RegionId> regions;
-    std::vector<bool> was_writable(calls.size());
-    Epoch epoch = 0;
-    for (const JobCall& call : calls) regions.push_back(handle(call.handle).region);
-    for (std::size_t at = 0; at < calls.size(); ++at) {
+    std::vector<HandleId> ids(calls.size());
+    std::ranges::transform(calls, ids.begin(), &JobCall::handle);
+    const auto is_ready = [](const RegionAnswer& answer) { return answer.status == FF_OK; };
+    return publish_by(ids, [&](RegionAnswers& all, const Intent& intent) {
+      fill_in(all, is_ready, intent.regions, [&](const std::vector<RegionId>& ready) {
+        return node_.catalog.publish(name_, ready, intent.map_epoch, deadline);
+      });
+    });
+  }
+
+  JobReply publish_all(const std::vector<HandleId>& ids, Nanos deadline) {
+    JobReply reply;
+    Epoch& epoch = reply.region.sealed_epoch;
+    const RegionAnswers answers = publish_by(ids, [&](RegionAnswers& all, const Intent& intent) {
+      std::ranges::for_each(all, &RegionAnswer::check);
+      epoch = node_.catalog.publish_all(intent, deadline);
+      for (std::size_t at = 0; at < all.size(); ++at) {
+        all[at].region = job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+          return as_published(state_.regions.at(intent.regions[at]).info, epoch);
+        });
+      }
+    });
+    node_.holds.settle();
+    std::ranges::for_each(answers, &RegionAnswer::check);
+    return reply;
+  }
+
+  // Ends the loading of each. `ask` is given the refusals so far, and gets the other answers.
+  RegionAnswers publish_by(const std::vector<HandleId>& ids,
+                           const std::function<void(RegionAnswers&, const Intent&)>& ask) {
+    RegionAnswers all(ids.size());
+    std::vector<bool> was_writable(ids.size());
+    Intent intent{name_};
+    for (const HandleId id : ids) intent.regions.push_back(handle(id).region);
+    for (std::size_t at = 0; at < ids.size(); ++at) {
       try {
-        const Handle& own = handle(calls[at].handle);
+        const Handle& own = handle(ids[at]);
         if (!own.is_owner && !own.has_published)
           fail(FF_INVALID, "the region is already published");
         job_.threads->locked([&](Agent& agent, Nanos /*now*/) {
           const bool is_writable = state_.regions.at(own.region).info.writable;
-          epoch = agent.end_loading(state_, own.region);
+          intent.map_epoch = agent.end_loading(state_, own.region);
           was_writable[at] = is_writable;
         });
       } catch (const Error& error) {
         all[at] = {error.status(), error.what()};
       }
     }
-    const auto is_ready = [](const RegionAnswer& answer) { return answer.status == FF_OK; };
-    fill_in(all, is_ready, regions, [&](const std::vector<RegionId>& ready) {
-      try {
-        return node_.catalog.publish(name_, ready, epoch, deadline);
-      } catch (const Error& error) {
-        return RegionAnswers(ready.size(), {error.status(), error.what()});
+    try {
+      ask(all, intent);
+    } catch (const Error& error) {
+      for (RegionAnswer& answer : all) {
+        if (answer.status == FF_OK) answer = {error.status(), error.what()};
       }
-    });
-    for (std::size_t at = 0; at < calls.size(); ++at) {
-      note_publication(handle(calls[at].handle), all[at], was_writable[at]);
+    }
+    for (std::size_t at = 0; at < ids.size(); ++at) {
+      note_publication(handle(ids[at]), all[at], was_writable[at]);
     }
     return all;
   }

@@ -112,6 +112,10 @@ class RemoteCatalog final : public CatalogClient {
     return answers;
   }
 
+  Epoch publish_all(const Intent& intent, Nanos deadline) override {
+    return change("/region/publish_all", {{"intent", pack(intent)}}, deadline);
+  }
+
   RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names, bool unlinks,
                        Nanos deadline) override {
     const Json resolved =

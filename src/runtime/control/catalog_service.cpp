@@ -147,6 +147,12 @@ Json publish_region(const Json& request, const State& state, Edit& edit) {
       state.catalog.publish(packed<JobRef>(request, "job"), request.at("id"), epoch, edit), state));
 }
 
+Json publish_all(const Json& request, const State& state, Edit& edit) {
+  auto intent = packed<Intent>(request, "intent");
+  intent.map_epoch = std::max(intent.map_epoch, state.map->epoch);
+  return state.catalog.publish_all(intent, edit);
+}
+
 Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
   const Json& tenant = request.at("tenant");
   return pack(state.catalog.resolve_own(
@@ -349,6 +355,16 @@ struct Audience {
     concerns.ends_handles |= is_repeat || old->info.kind != RegionKind::kSealed;
     if (old != nullptr) concerns.subjects.insert(old->info.id);
   }
+  void add_publication(RegionId id, bool is_repeat, const Catalog& catalog) {
+    const auto found = catalog.regions().find(id);
+    if (found == catalog.regions().end()) {
+      concerns.is_everything = concerns.ends_handles = true;
+      return;
+    }
+    const RegionRecord& region = found->second;
+    add_naming(region.tenant, region.spec.name, region.spec.replace, is_repeat, catalog);
+    concerns.is_everything |= region.renamed_by != 0;
+  }
   void add_removal(const Json& request, const Catalog& catalog) {
     concerns.ends_handles = true;
     if (request.contains("lineage")) {
@@ -364,9 +380,10 @@ struct Audience {
   void add(Call call, const Json& request, const Json& reply, const State& state, bool is_repeat) {
     const Catalog& catalog = state.catalog;
     if (call == publish_region) {
-      const RegionRecord& region = catalog.regions().at(request.at("id"));
-      add_naming(region.tenant, region.spec.name, region.spec.replace, is_repeat, catalog);
-      concerns.is_everything |= region.renamed_by != 0;
+      add_publication(request.at("id"), is_repeat, catalog);
+    } else if (call == publish_all) {
+      const auto intent = packed<Intent>(request, "intent");
+      for (const RegionId id : intent.regions) add_publication(id, is_repeat, catalog);
     } else if (call == rename_region) {
       const auto [from, to, replace, id] = packed<Renaming>(request, "renaming");
       add_name(from.owner, from.name);
@@ -390,12 +407,13 @@ struct Audience {
 
 // The other changes concern only an agent's own records, and it settles those.
 bool does_harm_if_late(Call call) {
-  constexpr std::array kChanges{add_tenant,     set_tenant,    remove_tenant, grant,      drain,
-                                publish_region, remove_region, rename_region, grow_region};
+  constexpr std::array kChanges{add_tenant,    set_tenant,     remove_tenant, grant,
+                                drain,         publish_region, publish_all,   remove_region,
+                                rename_region, grow_region};
   return std::ranges::count(kChanges, call) != 0;
 }
 
-constexpr std::array<std::pair<const char*, Call>, 30> kCalls{{
+constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/agent/confirm", confirm_agent},
     {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
@@ -413,6 +431,7 @@ constexpr std::array<std::pair<const char*, Call>, 30> kCalls{{
     {"/region/page", page_of_regions},
     {"/region/prolong", prolong_region},
     {"/region/publish", publish_region},
+    {"/region/publish_all", publish_all},
     {"/region/remove", remove_region},
     {"/region/rename", rename_region},
     {"/region/reopen", reopen_regions},
@@ -426,7 +445,7 @@ constexpr std::array<std::pair<const char*, Call>, 30> kCalls{{
     {"/tenant/remove", remove_tenant},
     {"/tenant/resolve", resolve_tenant},
     {"/tenant/set", set_tenant},
-}};
+});
 
 // A request with a list "each" stands for one call for each entry, which adds to the other fields.
 std::vector<Json> calls_in(Json request) {
@@ -482,6 +501,7 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
   Json reply = is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
   if (places) enforcer.await_room();
+  if (call == publish_all) ledger.update([](const State&, Edit&) {});  // It carries that out.
   if (call == hold_regions) {
     ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));
     keeper.reflect_catalog();

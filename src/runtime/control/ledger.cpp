@@ -125,6 +125,7 @@ std::size_t Ledger::serve(const Calls& calls) {
       at_stake = &read_problem_;
       const bool is_own = std::exchange(has_announced, false);
       if (!is_own) refresh();  // A commit that succeeds shows the head as well as a read does.
+      pursue_intent(needs_roll_call);
       const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
       note_problem(read_problem_, "");
       Edit edit;
@@ -146,6 +147,23 @@ std::size_t Ledger::serve(const Calls& calls) {
     if (at_stake) note_problem(*at_stake, error.what());
     refuse_all(std::span(calls).subspan(settled), error.what());
     return calls.size();
+  }
+}
+
+// What comes before the roll call concerns no name. Other controllers may take some of the steps.
+void Ledger::pursue_intent(bool needs_roll_call) {
+  constexpr std::size_t kMostSteps = 1024;
+  const Decision decide = [](const State& state, Edit& edit) { state.catalog.pursue_intent(edit); };
+  Nanos deadline = clock_now() + timeout_ns_;
+  while (needs_roll_call && state_.catalog.has_intent()) {
+    if (clock_now() >= deadline) fail(FF_UNAVAILABLE, "can't finish a change of several names");
+    const Sequence before = state_.sequence;
+    Call step{decide};
+    Edit edit;
+    decide_all(Calls(kMostSteps, &step), edit);
+    if (step.error) std::rethrow_exception(step.error);
+    if (!commit(std::move(edit), needs_roll_call)) refresh();
+    if (state_.sequence != before) deadline = clock_now() + timeout_ns_;
   }
 }
 

@@ -6,6 +6,9 @@
 // A commit can be held up on its way, and takes effect whenever it arrives, unless the head has
 // changed. So one whose caller may go on without it is *announced* by an earlier one, and no
 // controller answers from an announcement before the head has changed.
+//
+// A change that may outgrow a commit is recorded as an Intent. Whichever controller finds one
+// carries it out before it decides anything else.
 #pragma once
 
 #include <condition_variable>
@@ -100,6 +103,7 @@ class Ledger {
   void await(std::span<Call> own);
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
+  void pursue_intent(bool needs_roll_call);
   void refresh();
   [[nodiscard]] bool has_announcement() const;
   bool outwait_announcement();

@@ -1,0 +1,72 @@
+// Many regions that get their names at one moment.
+#include "client/c_api_regions.h"
+#include "control/control_fixture.h"
+#include "runtime/catalog_client.h"
+
+namespace ff {
+namespace {
+
+class PublishAllTest : public ControlTest {
+ protected:
+  // Each record has one of etcd's keys to itself, so they need many commits.
+  static constexpr std::size_t kCount = 200;
+
+  static std::string name(std::size_t at) { return fmt::format("{:0700}", at); }
+  // Their size tells their generation.
+  static std::vector<ff_region*> stage(const fairfetch::Job& job, std::uint64_t size_bytes,
+                                       int replace) {
+    std::vector<std::string> names;
+    std::vector<const char*> texts;
+    names.reserve(kCount);
+    while (names.size() < kCount) texts.push_back(names.emplace_back(name(names.size())).c_str());
+    const std::vector<ff_region_options> options(
+        kCount, {.size_bytes = size_bytes, .kind = FF_REGION_SEALED, .replace = replace});
+    std::vector<ff_region*> regions(kCount);
+    EXPECT_EQ(
+        ff_create_many(job.get(), texts.data(), options.data(), kCount, regions.data(), nullptr),
+        FF_OK);
+    return regions;
+  }
+  static std::uint64_t generation(const fairfetch::Job& job, std::size_t at) {
+    return job.open(name(at)).info().size_bytes;
+  }
+};
+
+TEST_F(PublishAllTest, OneNameThatIsTakenLeavesAllHidden) {
+  up();
+  const fairfetch::Job job = attach();
+  const auto regions = stage(job, 1, /*replace=*/0);
+  std::ignore = job.create(name(kCount - 1), {2});
+  EXPECT_THAT([&] { publish_all(regions); }, Fails(FF_EXISTS, "exists"));
+  EXPECT_THAT([&] { generation(job, 0); }, Fails(FF_NOT_FOUND, ""));
+  ASSERT_EQ(ff_delete(job.get(), name(kCount - 1).c_str()), FF_OK);
+  publish_all(regions);
+  EXPECT_EQ(generation(job, 0), 1);
+  EXPECT_EQ(generation(job, kCount - 1), 1);
+  EXPECT_FALSE(regions.back()->handle->writable);
+}
+
+TEST_F(PublishAllTest, NobodySeesTheFirstNameNewAndThenTheLastOld) {
+  constexpr std::uint64_t kGenerations = 4;
+  up(3);
+  const fairfetch::Job job = attach();
+  publish_all(stage(job, 1, /*replace=*/1));
+  const std::jthread reader([&](const std::stop_token& stop) {
+    const auto catalog = make_catalog_client(cluster->config());
+    catalog->prefer(1);
+    const auto size_of = [&](std::size_t at) {
+      return catalog->open(1, {name(at)}).front().region.size_bytes;
+    };
+    while (!stop.stop_requested()) {
+      const std::uint64_t first = size_of(0);
+      ASSERT_GE(size_of(kCount - 1), first);
+    }
+  });
+  for (std::uint64_t next = 2; next <= kGenerations; ++next) {
+    publish_all(stage(job, next, /*replace=*/1));
+    EXPECT_EQ(generation(attach(1), kCount - 1), next);
+  }
+}
+
+}  // namespace
+}  // namespace ff
