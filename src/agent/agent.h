@@ -81,6 +81,9 @@ class Agent final : public Machine {
   void write_sections(Job& job, const Operation& operation, Bytes batch, Nanos now);
   // For a call whose last write said that more might follow.
   void end_call(Job& job, const Operation& operation, Nanos now);
+  [[nodiscard]] bool has_open_call(const Job& job) const { return node_.calls.has_open(job.id); }
+  // Before the agent stops. Snapshots would wait for calls whose end no server had heard of.
+  void report_ended_calls(Nanos now) { writes_.report_ended(now); }
 
   // Takes accesses marked kHit or kMiss, and completes their outcome and region_blocks, which stays
   // zero for one outside the job's regions. Then they are ready for the job's Planner.

@@ -8,8 +8,9 @@ constexpr Nanos kReviewsPerLease = 4;
 }  // namespace
 
 bool Calls::Call::touches_any(std::span<const RegionId> regions) const {
-  return std::ranges::any_of(
-      touches, [&](const Touch& each) { return std::ranges::binary_search(regions, each.region); });
+  return !is_forbidden && std::ranges::any_of(touches, [&](const Touch& each) {
+    return std::ranges::binary_search(regions, each.region);
+  });
 }
 
 // A claim is longer than a timeout, since the agent knows only to a lease when it was last heard.
@@ -30,7 +31,7 @@ Calls::Entry::Entry(Calls& calls, Job& job, const Operation& operation, Nanos no
     call.claim_seconds = static_cast<std::uint16_t>(std::min<Nanos>(seconds, INT16_MAX));
   }
   if (call.touches.empty()) call.claimed_until = now + call.claim_seconds * kSecond;
-  has_lapsed_ = now >= call.claimed_until;
+  has_lapsed_ = call.is_forbidden || now >= call.claimed_until;
   operation_.deadline = std::min(operation.deadline, call.claimed_until);
   ++call.pending;
   call.has_more = operation.has_more;
@@ -90,6 +91,14 @@ Calls::Open::iterator Calls::close(Open::iterator open) {
 void Calls::on_detached(JobId job) {
   auto open = open_.lower_bound({job, 0});
   while (open != open_.end() && open->first.first == job) open = close(open);
+}
+
+void Calls::on_forbidden(JobId job, RegionId region) {
+  for (auto open = open_.lower_bound({job, 0}); open != open_.end() && open->first.first == job;
+       ++open) {
+    Call& call = calls_.at(open->second);
+    call.is_forbidden |= call.touches_any({&region, 1});
+  }
 }
 
 std::uint64_t Calls::ended_below(std::span<const RegionId> regions) const {

@@ -45,6 +45,8 @@ class Calls {
   void end_write(const WriteId& write, const RegionInfo& region, bool has_succeeded,
                  const ClusterMap& map);
   void on_detached(JobId job);
+  // The job may write the region no more. Its open calls that have done so fail, and claim nothing.
+  void on_forbidden(JobId job, RegionId region);
 
   [[nodiscard]] std::uint64_t last_id() const { return last_id_; }
   // Every call that made a write with a lower id has ended.
@@ -56,6 +58,9 @@ class Calls {
   [[nodiscard]] std::vector<Caller> callers_of(std::span<const RegionId> regions) const;
   // Whether the caller's next operation belongs to a call that has begun.
   [[nodiscard]] bool is_open(const Caller& caller) const { return open_.contains(caller); }
+  [[nodiscard]] bool has_open(JobId job) const {
+    return open_.lower_bound({job, 0}) != open_.upper_bound({job, UINT64_MAX});
+  }
   [[nodiscard]] std::uint64_t ended_calls() const { return ended_calls_; }
 
   void advance(const ServerLinks& servers, const ClusterMap& map, Nanos now);
@@ -75,6 +80,7 @@ class Calls {
     std::uint64_t first_id = 0;
     std::uint32_t pending = 0;  // Writes, and the Entry.
     bool has_more = false;
+    bool is_forbidden = false;
     std::uint16_t claim_seconds = 0;
     Nanos claimed_until = 0;
     absl::InlinedVector<Touch, 2> touches;

@@ -348,6 +348,7 @@ void Writes::on_map(const ClusterMap& old) {
 }
 
 void Writes::forbid(Job& job, RegionId region, ff_status status) {
+  node_.calls.on_forbidden(job.id, region);
   for (auto write = pending_.begin(); write != pending_.end();) {
     const Pending& each = write->second;
     const bool matches = each.job == &job && each.operation.key.region == region;

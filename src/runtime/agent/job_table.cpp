@@ -16,6 +16,8 @@ constexpr std::uint64_t kFilesPerPlace = 12;
 constexpr std::uint64_t kLeastBufferBlocks = (std::uint64_t{512} << 20) / kBlockBytes;
 // For reads, which the next agent can make instead, and for writes that nothing holds up.
 constexpr Nanos kQuietingLimit = 500 * kMillisecond;
+// For a step, or a call of several writes. The next agent can finish it, but can't end its claim.
+constexpr Nanos kOpenCallLimit = 5 * kSecond;
 // Within the 90 s that the service's unit gives a stop.
 constexpr Nanos kWindDownLimit = 60 * kSecond;
 
@@ -230,13 +232,27 @@ void JobTable::Member::vacate_channels(std::unique_lock<std::mutex>& lock) const
   }
 }
 
+bool JobTable::quiet(const std::shared_ptr<AttachedJob>& job, bool lets_calls_end) {
+  job->threads->stop_starting(job);
+  const auto is_within_call = [&](Agent& agent, Nanos /*now*/) {
+    return agent.has_open_call(*job->state);
+  };
+  if (!lets_calls_end || !job->threads->locked(is_within_call)) return job->is_idle();
+  job->resume_starting();
+  job->threads->rouse(job);
+  return false;
+}
+
 // A write may have to wait for a server. The jobs that have no such write work on meanwhile.
 bool JobTable::wind_down() {
   const Nanos deadline = clock_now() + kWindDownLimit;
   std::unique_lock lock(mutex_);
   is_winding_down_ = true;
   std::set<Key> held_up;
-  const auto is_writing = [](const auto& each) { return !each.second.job->is_idle(); };
+  const Nanos calls_deadline = clock_now() + kOpenCallLimit;
+  const auto is_writing = [&](const auto& each) {
+    return !quiet(each.second.job, clock_now() < calls_deadline);
+  };
   const auto is_held_up = [&](const auto& each) {
     return held_up.contains(each.first) && is_writing(each);
   };
@@ -250,8 +266,9 @@ bool JobTable::wind_down() {
   while (true) {
     for (auto& [key, entry] : entries_) entry.job->threads->stop_starting(entry.job);
     wait_while(is_writing, clock_now() + kQuietingLimit);
-    if (std::ranges::none_of(entries_, is_writing)) return true;
-    if (clock_now() >= deadline) return false;
+    const bool is_quiet = std::ranges::none_of(entries_, is_writing);
+    runtime_.threads().locked([](Agent& agent, Nanos now) { agent.report_ended_calls(now); });
+    if (is_quiet || clock_now() >= deadline) return is_quiet;
     for (const auto& each : entries_) {
       if (is_writing(each)) held_up.insert(each.first);
       if (!held_up.contains(each.first)) each.second.job->resume_starting();

@@ -81,6 +81,8 @@ class JobTable {
     std::vector<Allowance::Part> places;
   };
 
+  // Stops starting the job's writes, unless a call is to end first. True if none is under way.
+  static bool quiet(const std::shared_ptr<AttachedJob>& job, bool lets_calls_end);
   // These need the lock.
   void drop_ended();
   // The serial numbers of members whose processes have hung up.
