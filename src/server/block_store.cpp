@@ -61,11 +61,8 @@ void BlockStore::offer_sums(BlockKey key, Block& block, BlockState seen, Bytes b
   sums_.unclaim(frame);
 }
 
-bool BlockStore::match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) {
-  if (!block.has_sums() || !sums_.match(block.frame, key, frames_.at(block.frame), sectors))
-    return false;
-  matched_ = {key, block.version(), sectors};
-  return true;
+bool BlockStore::match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) const {
+  return block.has_sums() && sums_.match(block.frame, key, frames_.at(block.frame), sectors);
 }
 
 BlockCopy BlockStore::copy_of(BlockKey key, const Block& block) const {
@@ -128,9 +125,7 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   BlockState state = block.state;
   // A row that is updated is soon read again, which would otherwise check and sum its whole block.
   const bool keeps_sums =
-      state.has_sums != 0 && frame == old && touched &&
-      (std::exchange(matched_, {}) == std::tuple(key, block.version(), *touched) ||
-       sums_.match(old, key, frames_.at(old), *touched));
+      state.has_sums != 0 && frame == old && touched && match_sums(key, block, *touched);
   state.is_changing = 1;
   ++state.changes;
   block.state.store(state, std::memory_order_relaxed);

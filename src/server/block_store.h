@@ -54,8 +54,8 @@ class BlockStore {
   [[nodiscard]] std::optional<BlockCopy> next(ShardId shard, BlockKey from) const;
   [[nodiscard]] std::optional<BlockKey> next_key(ShardId shard, BlockKey from) const;
 
-  // False if it has no sums. A patch that follows at once need not check these sectors again.
-  bool match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors);
+  // False if it has no sums.
+  bool match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) const;
   // Makes the block's next version from intact patches. False only if there is no room for it.
   bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
   // Takes the copy if it is newer. False only if there is no room for it.
@@ -139,7 +139,6 @@ class BlockStore {
   bool awaits_readers_ = false;  // They may still be in the last sweep's extents.
   absl::btree_map<RegionId, absl::InlinedVector<ShardId, 8>> regions_;  // The shards are sorted.
   BlockDebts debts_;
-  std::tuple<BlockKey, Version, SectorSums::Sectors> matched_;
   mutable WriteLog log_;  // It makes its index when it is first asked.
 };
 

@@ -104,6 +104,19 @@ TEST_F(Steps, NoneIsBuiltOnADamagedState) {
   EXPECT_EQ(read_head<float>(bytes_of(kRows)), -1);
 }
 
+// The row's block is new, so the state's sector is the last whose sum the first step checks.
+TEST_F(Steps, NoneIsBuiltOnAStateThatWasDamagedWhileItsPaymentWaited) {
+  write(kStates, 0);
+  read(gather_of(kStates.region, std::array{piece_at(kStates.block, 0, 64)}, /*session=*/0));
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  bytes_of(kStates)[11] ^= std::byte{0x40};
+  confirm();
+  step(2, /*offset=*/8);
+  EXPECT_EQ(read_head<float>(bytes_of(kRows)), -1);
+  EXPECT_EQ(read_head<float>(bytes_of(kRows).subspan(8)), 0);
+}
+
 TEST_F(Steps, NoneReachesPastItsBlockOrItsState) {
   step(2, kBlockBytes - 4);
   step(2, 1024);
