@@ -1,6 +1,7 @@
 """The header of a .npy file, as numpy.lib.format describes it."""
 
 import ast
+import contextlib
 import re
 from typing import Any, Callable, NamedTuple
 
@@ -12,6 +13,7 @@ Reader = Callable[[int], bytes]  # Gives so many bytes from the start of a file,
 
 MAGIC = b"\x93NUMPY"
 _MAX_TEXT_BYTES = 1 << 20  # Python's parser takes a hundred times that in memory.
+_MOST_PARSES = 100
 # The width of the text's length, and its encoding, by version.
 _VERSIONS = {b"\1\0": (2, "latin1"), b"\2\0": (4, "latin1"), b"\3\0": (4, "utf8")}
 # A string, which is kept, or the L that Python 2 wrote after an integer.
@@ -25,6 +27,16 @@ class Header(NamedTuple):
     shape: tuple[int, ...]
     size_bytes: int
     by_column: bool
+
+
+def _evaluate(text: str) -> Any:
+    """Some Pythons count their parser's depth for all threads together. They raise SystemError if
+    a collection lets anything else parse meanwhile, which says nothing of the text.
+    """
+    for _ in range(_MOST_PARSES - 1):
+        with contextlib.suppress(SystemError):
+            return ast.literal_eval(text)
+    return ast.literal_eval(text)
 
 
 def parse(read_start: Reader) -> Header:
@@ -47,9 +59,11 @@ def parse(read_start: Reader) -> Header:
     if len(text) < length:
         raise ValueError("cut short")
     try:
-        fields = ast.literal_eval(_LONG_SUFFIX.sub(r"\1", text.decode(encoding)))
+        fields = _evaluate(_LONG_SUFFIX.sub(r"\1", text.decode(encoding)))
         dtype = _format.descr_to_dtype(fields["descr"])
         shape, by_column = fields["shape"], fields["fortran_order"]
+    except SystemError:
+        raise
     except Exception as error:  # Both parsers raise a dozen kinds.
         raise ValueError("not readable") from error
     has_sizes = type(shape) is tuple and all(type(size) is int and size >= 0 for size in shape)

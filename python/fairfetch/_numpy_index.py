@@ -18,6 +18,10 @@ def _is_basic(part: Any) -> bool:
     return is_integer or part is None or part is ... or isinstance(part, slice)
 
 
+def _is_single(part: Any) -> bool:
+    return _is_basic(part) or (np.ndim(part) == 0 and np.asarray(part).dtype != bool)
+
+
 def _axes(part: Any) -> int:
     """How many of the table's it stands for."""
     if part is None or part is ...:
@@ -59,7 +63,10 @@ def index_as_numpy(table: "Table", index: Index) -> NDArray[Any]:
         if numbers.ndim and not before and all(p is ... or isinstance(p, slice) for p in after):
             return table[numbers][(*[slice(None)] * numbers.ndim, *after)]
         places = 0 if _is_basic(ids) else np.arange(numbers.size).reshape(numbers.shape)
-        result = table[numbers.ravel()][(*before, places, *after)]
+        rows = table[numbers.ravel()]
+        # A single record is a view of these, whichever kind of integer chooses it.
+        rows.flags.writeable = not all(map(_is_single, index))
+        result = rows[(*before, places, *after)]
     if isinstance(result, np.ndarray) and all(map(_is_basic, index)):
         result.flags.writeable = False  # NumPy would give a view.
     return result

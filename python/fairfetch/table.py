@@ -138,6 +138,15 @@ class Table(Rows):
     def __repr__(self) -> str:
         return f"<fairfetch.Table {self.region.name!r}: {self.dtype}{list(self.shape)}>"
 
+    def __eq__(self, other: object) -> bool:
+        """A table is a handle, which equals only itself. A plain False would pass for NumPy's."""
+        is_text = isinstance(other, (str, bytes)) and self.dtype.kind in "SUV"
+        if is_text or isinstance(other, (int, float, complex, list, tuple, range)):
+            raise TypeError("a table doesn't compare its values: compare rows, such as table[:]")
+        return object.__eq__(self, other)
+
+    __hash__ = object.__hash__
+
     def __array__(self, dtype: DTypeLike = None, copy: Optional[bool] = None) -> NDArray[Any]:
         if copy is False:
             raise ValueError("a table's rows must be copied: use map_sealed for a view")

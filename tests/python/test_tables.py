@@ -1,6 +1,9 @@
 """Tables are made empty or from chunks, grow, take NumPy's indexes, and travel between nodes."""
 
+import ast
 import copy
+import gc
+import operator
 import os
 import pickle
 import sys
@@ -223,3 +226,37 @@ def test_a_pickle_works_on_a_host_with_another_agent(job, tmp_path):
         (tmp_path / "0").rename(tmp_path / "far")
         output(sys.executable, "-c", program, *pickles, env=os.environ | {"FAIRFETCH_DIR": host(1)})
     assert_array_equal(job.table("shared")[:], ROWS)
+
+
+def test_a_write_to_one_record_of_a_copy_raises(job):
+    table = job.empty("records", (4, 2), [("field", "i4")])
+    for index in (1, 0), (np.int8(1), 0), (np.array(1), np.array(0)), (1, 0, ...), 1:
+        with pytest.raises((ValueError, RuntimeError), match="read-only|writeable"):
+            table[index]["field"] = 5
+    assert table[[1], 0].flags.writeable
+
+
+def test_a_table_is_not_compared_with_values(job):
+    table, words = job.store("rows", ROWS), job.store("words", np.array(["a"]))
+    for left, right in (table, 10), (1.5, table), (table, [1, 2, 3]), (words, "a"):
+        for compare in operator.eq, operator.ne:
+            with pytest.raises(TypeError, match="compare rows"):
+                compare(left, right)
+    assert (table == ROWS).all() and (table == np.int64(10)).sum() == 1
+    assert table in [None, words, table] and table != words and {table: 1}[table]
+
+
+def test_a_header_is_read_though_something_else_parses_meanwhile(job):
+    def parse_too(phase, _):
+        if sys._getframe(1).f_code is ast.parse.__code__ and next(turns, None):
+            ast.parse("[[[1]]]")
+
+    job.store("rows", ROWS)
+    turns, thresholds = iter([True] * 50), gc.get_threshold()
+    gc.callbacks.append(parse_too)
+    gc.set_threshold(1)
+    try:
+        assert job.table("rows").shape == ROWS.shape
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.callbacks.remove(parse_too)
