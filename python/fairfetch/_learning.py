@@ -9,7 +9,7 @@ import torch
 
 from . import _passes, _ranks, _scaling
 from ._compiling import outside_graphs
-from ._kernels import Ids
+from ._kernels import Ids, Rows
 from ._piles import Pile
 from ._steps import Gradient, Rule, take_steps
 from ._switch_gradients import RowsGradient, pile_in, spent_gradient
@@ -61,10 +61,13 @@ class Learner(_ranks.Learner):
             is_needed = any(map(can_learn, self.tables))
             self.register_parameter("table_switch", switch if is_needed else None)
 
+    def _learning_tables(self) -> list[Rows]:
+        raise NotImplementedError
+
     def _rules(self) -> list[Rule]:
         if self.lr is None and not trainers_of(self.table_switch):
             return []
-        return [Rule(table, self.adagrad, self.lr) for table in self.tables if can_learn(table)]
+        return [Rule(table, self.adagrad, self.lr) for table in self._learning_tables()]
 
     def _is_thawed(self) -> bool:
         return self.table_switch is not None and bool(self.table_switch.requires_grad)
@@ -74,6 +77,8 @@ class Learner(_ranks.Learner):
         if self.lr is not None and self.table_switch is None:  # It was set later.
             for table in self.tables:
                 check_training(table, self.lr, self.adagrad)
+            if not self._learning_tables():
+                raise ValueError(f"{self.tables[0]!r} is sealed: to train it, store its rows anew")
             self._fit_switch()
         # A checkpoint repeats a lookup after its loss was scaled.
         if not _passes.is_running() or "_scalings" not in vars(self):
@@ -120,7 +125,7 @@ class Learn:
             Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)
             for place, ids, values in parts
         ))
-        for trainer in trainers_of(switch):
+        for trainer in trainers_of(learner.table_switch):
             for key in (each.rule.key for each in pile.own):
                 pile.ties[key] = trainer._ties.setdefault(key, WeakSet())
                 pile.ties[key].add(learner)
@@ -132,7 +137,7 @@ class Learn:
 
     def _check(self) -> None:
         learner, table = self._learner, self._tables[0]
-        if learner.lr is None and not trainers_of(self._switch):
+        if learner.lr is None and not trainers_of(learner.table_switch):
             raise RuntimeError(
                 f"nothing trains {table!r}, since PyTorch's optimizers can't: give its module to "
                 "one of fairfetch.torch, give it an `lr`, or freeze it with requires_grad_(False)"
@@ -172,7 +177,7 @@ def _route(
     elif not pile.is_held and any(each.rule.lr is not None for each in pile.own):
         _passes.defer(_take_steps, _take_steps, (switch, pile))
     else:
-        if pile_in(switch) is None:
+        if switch.is_leaf and pile_in(switch) is None:
             switch.grad = None  # A plain one can't take rows.
         return None
     return tuple(torch.zeros_like(switch) if each is found else each for each in gradients)

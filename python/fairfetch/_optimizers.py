@@ -7,7 +7,7 @@ import torch
 from ._compiling import outside_graphs
 from ._joint_steps import Ranks
 from ._kernels import Rows
-from ._learning import Learner, can_learn, check_training
+from ._learning import Learner, check_training
 from ._optimizer_state import State
 from ._optimizer_steps import Plan, carry_out, counts_of
 from ._piles import Pile, why_mixed
@@ -134,7 +134,7 @@ class _Optimizer(Trainer):
         learners = {each.table_switch: each for each in _learners_in(param_group["params"])}
         taken = {identity(table) for each in self._members() for table in each.tables}
         for each in learners.values():
-            for table in filter(can_learn, each.tables):
+            for table in each._learning_tables():
                 if identity(table) in taken:
                     raise ValueError(f"{named(table)} appears in more than one parameter group")
                 self._state_of(table)
@@ -154,7 +154,7 @@ class _Optimizer(Trainer):
         return self._states[key]
 
     def _states_in(self, learner: Learner) -> list[State]:
-        tables = filter(can_learn, learner.tables)
+        tables = learner._learning_tables()
         return [state for table in tables if (state := self._state_of(table)) is not None]
 
     def _members(self) -> Iterator[Learner]:

@@ -73,7 +73,7 @@ class _Lookup(NamedTuple):
         return [
             (place, *self._summed(place, gradient.to_dense()))
             for place, gradient in enumerate(gradients)
-            if gradient is not None and can_learn(self.pooler.tables[place])
+            if gradient is not None and self.pooler.can_learn(place)
         ]
 
     def _summed(self, place: int, gradient: torch.Tensor) -> tuple[Ids, torch.Tensor]:
@@ -119,8 +119,11 @@ def _source(table: Rows, sums: bool) -> tuple[Any, ...]:
 class Pooler:
     """Some tables, as the compiled call takes them. Each method has one input for each table."""
 
-    def __init__(self, tables: Sequence[Rows]) -> None:
+    def __init__(self, tables: Sequence[Rows], sealed: Iterable[int] = ()) -> None:
         self.tables = tuple(map(checked_table, tables))
+        # Their places. From a checkpoint, a sealed table may load as a copy that can be written.
+        kinds = (each.region.kind if isinstance(each, Table) else None for each in self.tables)
+        self._sealed = {*sealed, *(place for place, kind in enumerate(kinds) if kind == "sealed")}
         self.dtypes = [dtype_of(table) for table in self.tables]
         self._to_copy = tuple(_source(table, sums=False) for table in self.tables)
         self._to_sum = tuple(_source(table, sums=True) for table in self.tables)
@@ -130,7 +133,10 @@ class Pooler:
         self._narrows = any(_wide(dtype) != dtype for dtype in self.dtypes)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Pooler, (self.tables,)
+        return Pooler, (self.tables, self._sealed)
+
+    def can_learn(self, place: int) -> bool:
+        return place not in self._sealed and can_learn(self.tables[place])
 
     def hint(self, inputs: Sequence[Any], wanted: Sequence[bool]) -> None:
         chosen = [each for each in zip(wanted, self._to_copy, inputs) if each[0]]

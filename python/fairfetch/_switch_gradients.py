@@ -18,7 +18,7 @@ aten = torch.ops.aten
 
 
 class RowsGradient(torch.Tensor):  # type: ignore[misc]
-    """It has the switch's shape, and no memory."""
+    """It has the switch's shape. Its memory is unused, but `share_memory_` crashes with none."""
 
     __torch_function__ = torch._C._disabled_torch_function_impl
     pile: Pile
@@ -27,7 +27,7 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
     def __new__(cls: Any, pile: Pile, like: torch.Tensor, **changes: Any) -> Any:
         kind = {name: changes.get(name) or getattr(like, name) for name in ("dtype", "device")}
         with torch.inference_mode(False):
-            self = torch.Tensor._make_wrapper_subclass(cls, like.shape, **kind)
+            self = torch.Tensor._make_subclass(cls, torch.zeros(like.shape, **kind))
         self.pile = pile
         return self
 
@@ -43,6 +43,9 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
             return _one_by_one(kind, *arguments, **keywords)
         if kind is aten.add and not isinstance(arguments[0], cls) and not keywords:
             arguments = arguments[::-1]
+        if kind in _HANDLERS and keywords.get("out") is arguments[0]:
+            kind = getattr(aten, f"{kind.__name__}_", None)
+            keywords = {name: each for name, each in keywords.items() if name != "out"}
         if kind in _HANDLERS and isinstance(arguments[0], cls) and "out" not in keywords:
             return _HANDLERS[kind](kind, *arguments, **keywords)
         result = operator.decompose(*arguments, **keywords)  # Inference mode leaves that to us.
@@ -233,6 +236,7 @@ class SpentGradient(torch.Tensor):  # type: ignore[misc]
 
     mul_ = div_ = clamp_ = clip_ = __imul__ = __itruediv__ = _come_too_late
     data = property(lambda self: self, torch.Tensor.data.__set__)
+    __deepcopy__ = RowsGradient.__deepcopy__
 
 
 def spent_gradient(switch: torch.Tensor) -> torch.Tensor:

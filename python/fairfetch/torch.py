@@ -94,6 +94,9 @@ class _Tables(Learner):
     def tables(self) -> list[Rows]:
         return list(self._pooler.tables)
 
+    def _learning_tables(self) -> list[Rows]:
+        return [each for place, each in enumerate(self.tables) if self._pooler.can_learn(place)]
+
     def __setstate__(self, state: dict[str, Any]) -> None:
         state.pop("_given", None)  # These two are of release 0.2.
         learns = state.pop("_learns", True)

@@ -11,6 +11,7 @@ from test_torch_recipes import saved_and_loaded
 from torch.distributed import checkpoint
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 
+import fairfetch
 import fairfetch.torch as far
 from fairfetch._membership import Membership
 
@@ -39,6 +40,18 @@ def test_a_snapshot_of_a_loaded_table_opens_by_name(job, module):  # noqa: F811
     for each in module, far.Embedding(job.table(region.name)):
         job.snapshot({(name := next(names)): saved_and_loaded(each).table})
         assert np.array_equal(job.table(name)[:], each.table[:])
+
+
+def test_a_sealed_table_learns_nothing_though_its_version_has_gone(job, module):  # noqa: F811
+    with fairfetch.Job() as first:
+        tables = first.store(name := next(names), ROWS), module.table[:].copy()
+        torch.save(far.EmbeddingBagCollection(tables), file := io.BytesIO())
+        first.delete(name)
+    bags = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
+    optimizer = far.SGD(bags, lr=1)
+    bags([torch.tensor([[0]])] * 2, concatenate=True).sum().backward()
+    optimizer.step()
+    assert [each[0][0] for each in bags.tables] == [0, -1]
 
 
 def test_a_state_is_loaded_by_the_present_length(job, module):  # noqa: F811

@@ -38,10 +38,11 @@ def run(source, module):
         "p.grad = torch.zeros_like(p)",
         "p.grad = copy.deepcopy(g); g.zero_()",
         "p.grad.data = g.data.clamp(-0.5, 1)",
+        "torch.nan_to_num(g.mul_(3e38), posinf=1, neginf=-1, out=g).clamp_(-1, 1)",
         "g.data.mul_(torch.tensor(0.5))",
         "g.view(-1).sign_(); g.add_(g, alpha=2)",
         "kept = g.clone(); g.fill_(0); g.copy_(-kept)",
-        "module.double().float()",
+        "module.double().float().share_memory()",
         "torch.nn.utils.clip_grad_value_(p, 0.5, foreach=True)",
         "result = torch.nn.utils.clip_grad_norm_(p, 1, foreach=True)",
         "result = [g.norm(), g.data.norm(1), (g**2).sum(), g.abs().max(), g.abs().mean()]",
@@ -85,6 +86,14 @@ def test_a_pass_for_other_inputs_adds_nothing(pair):
         rows = module(IDS)
         rows.sum().backward(inputs=[rows._base if module is pair.far else rows])
     pair.backward()
+    pair.step()
+    pair.check()
+
+
+def test_it_flows_back_through_copies_of_the_parameters(pair):
+    for module, _ in pair:
+        copies = {name: each.clone() for name, each in module.named_parameters()}
+        torch.func.functional_call(module, copies, IDS).sum().backward()
     pair.step()
     pair.check()
 
@@ -154,7 +163,7 @@ def test_a_module_with_a_rate_says_that_clipping_comes_too_late(job):  # noqa: F
         module(IDS).sum().backward()
         with pytest.warns(UserWarning, match="took its step in backward"):
             run(statement, module)
-    assert module.table[1] == -1.5
+    assert module.table[1] == -1.5 and copy.deepcopy(module.table_switch.grad) == 0
 
 
 def test_it_does_not_keep_its_table(job):  # noqa: F811
