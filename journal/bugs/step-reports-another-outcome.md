@@ -8,7 +8,7 @@ And 19 of 100 snapshots had a step of SGD in a table of short rows and not in on
 **Cause.** A step can be several calls: the rows that servers step, those that are added to, the count, each job's part and each rank's. Each call's error was passed on as the step's, and only some were enclosed in one step for snapshots.
 
 **Fix.** `write_as_one` encloses all the writes of a step, and turns any failure after the first into `FF_WRITE_UNKNOWN`. Checks, reads and the ranks' agreement come before it, and arrays change last.
-If a rank's write fails, all ranks raise `FF_WRITE_UNKNOWN`.
+If a rank's write fails, all ranks raise `FF_WRITE_UNKNOWN`. So do the calls that write whole tables in parts: loading a state, changing one in place, and averaging.
 
 **Test.** tests/python/test_torch_step_outcomes.py, and `doubt_together` in test_torch_ranks.py.
 

@@ -11,7 +11,7 @@ import torch
 from torch.optim.swa_utils import AveragedModel
 
 from ._kernels import Rows
-from ._state import parts, restore_rows, saved_rows
+from ._state import parts, restore_rows, saved_rows, writing_in_parts
 from ._tensors import as_array, as_tensor
 
 Pairs = list[tuple[Rows, Rows]]  # Each mean, and the table that it follows.
@@ -58,6 +58,7 @@ def _next_mean(averaged: AveragedModel, mean: torch.Tensor, rows: torch.Tensor) 
     return twin.module[0]
 
 
+@writing_in_parts()
 def _update(averaged: AveragedModel, model: torch.nn.Module, pairs: Pairs) -> None:
     if len(list(averaged.module.parameters())) != len(list(model.parameters())):
         raise RuntimeError("the averaged model doesn't have as many parameters as this model")

@@ -12,7 +12,7 @@ from ._optimizer_state import State
 from ._optimizer_steps import Plan, carry_out, counts_of
 from ._piles import Pile, why_mixed
 from ._row_steps import has_whole_rows, named
-from ._state import identity
+from ._state import identity, writing_in_parts
 from ._step_abi import Method, Terms
 from ._steps import ADAGRAD_EPSILON, summed
 from ._switch_gradients import pile_in
@@ -222,8 +222,9 @@ class _Optimizer(Trainer):
                 raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
             loads += list(zip(states, tables))
         super().load_state_dict({**state_dict, "state": {}})
-        for state, saved in loads:
-            state.load(int(saved["step"]), as_array(saved["rows"]))
+        with writing_in_parts():
+            for state, saved in loads:
+                state.load(int(saved["step"]), as_array(saved["rows"]))
 
 
 class SGD(_Optimizer):

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _npy
-from ._abi import Error
+from ._abi import Error, Status
 from ._kernels import Rows
 from ._layout import Layout
 from .job import Job
@@ -28,6 +28,17 @@ def parts(table: Rows, span: slice = slice(None)) -> Iterator[slice]:
     step = max(STEP_BYTES // max(table.dtype.itemsize * math.prod(table.shape[1:]), 1), 1)
     first, end, _ = span.indices(len(table))
     return (slice(start, min(start + step, end)) for start in range(first, end, step))
+
+
+@contextlib.contextmanager
+def writing_in_parts() -> Iterator[None]:
+    """One part's failure can't say that nothing was written."""
+    try:
+        yield
+    except Error as error:
+        if error.status not in (Status.TIMEOUT, Status.UNAVAILABLE):
+            raise
+        raise Error(Status.WRITE_UNKNOWN, f"some rows may have been written: {error}") from error
 
 
 def is_frozen(table: Rows) -> bool:

@@ -17,7 +17,7 @@ import torch
 from numpy.typing import NDArray
 
 from ._guarded import GuardedTensor
-from ._state import gathered, has_rows, identity, parts
+from ._state import gathered, has_rows, identity, parts, writing_in_parts
 from ._tensors import unguarded_tensor
 from ._weak import WeakSet
 from .table import Table
@@ -98,7 +98,7 @@ class _Copy:
         table, span = self.table, self._span(view)
         if table.region.kind == "sealed":
             raise RuntimeError(f"{table!r} is sealed: change a clone() of its state")
-        with _writing, self._writable():
+        with _writing, self._writable(), writing_in_parts():
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)
             pieces = list(parts(table, slice(0, len(rows))))

@@ -17,7 +17,9 @@ from ._kernels import Rows
 from ._learning import Learner, can_learn, check_training
 from ._optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from ._pooling import Learning, Pooler, Pooling, checked_table
-from ._state import SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows
+from ._state import (
+    SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
+)
 from ._state_tensors import state_tensor
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
@@ -45,6 +47,7 @@ def _checked_mode(mode: str) -> str:
     return mode
 
 
+@writing_in_parts()
 def _restore(table: Rows, saved: torch.Tensor) -> None:
     if tuple(saved.shape) != present_shape(table):
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")

@@ -67,17 +67,35 @@ def test_a_failure_after_a_write_leaves_the_step_in_doubt(job, make, monkeypatch
 
 
 @each_step
-def test_no_snapshot_comes_between_its_writes(job, make, monkeypatch):  # noqa: F811
-    def try_a_snapshot():
-        tables = {next(names): other.table(each.table.region.name) for each in modules}
-        with pytest.raises(fairfetch.Error) as raised:
-            other.snapshot(tables)
-        refusals.append(raised.value.status)
+def test_one_step_for_snapshots_encloses_all_its_writes(job, make, monkeypatch):  # noqa: F811
+    def begin(handle, call=lib.ff_begin_step):
+        began_late.append(any(each.table[:].any() for each in modules))
+        return call(handle)
 
-    (modules, step), refusals = make(job), []
-    with fairfetch.Job(node=1, timeout_ms=3000) as other:
-        step_with_a_pause(modules, step, monkeypatch, try_a_snapshot)
-    assert len(refusals) == 1
+    def end(handle, call=lib.ff_end_step):
+        began_late.pop()
+        return call(handle)
+
+    (modules, step), began_late, outermost = make(job), [], []
+    monkeypatch.setattr(lib, "ff_begin_step", begin)
+    monkeypatch.setattr(lib, "ff_end_step", end)
+    step_with_a_pause(modules, step, monkeypatch, lambda: outermost.extend(began_late[:1]))
+    assert outermost == [False] and not began_late
+
+
+@pytest.mark.parametrize(
+    "statement", ["module.load_state_dict({'weight': weight + 1})", "weight += 1"]
+)
+def test_a_load_that_fails_half_way_is_in_doubt(job, monkeypatch, statement):  # noqa: F811
+    def write_once(table, ids, rows):
+        return fail() if table[:].any() else update([(table, ids, rows)], adds=False)
+
+    module = far.Embedding(zeros(job, 4))
+    monkeypatch.setattr(fairfetch._state, "STEP_BYTES", 32)
+    monkeypatch.setattr(fairfetch.Table, "__setitem__", write_once)
+    with pytest.raises(fairfetch.Error) as raised:
+        exec(statement, {"module": module, **module.state_dict()})
+    assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN
 
 
 def test_a_first_write_that_fails_leaves_an_array_as_it_is(job, monkeypatch):  # noqa: F811
