@@ -13,16 +13,22 @@ struct Entry {
 
 enum class Listed : std::uint8_t { kAllBelow, kByFolder, kFirstPage };
 
+using Page = std::unique_ptr<ff_page, void (*)(ff_page*)>;
+
 // See ff_list_page.
+inline Page list_page(const fairfetch::Job& job, const std::string& prefix, const char* after,
+                      bool by_folder) {
+  ff_page* page = nullptr;
+  fairfetch::check(ff_list_page(job.get(), prefix.c_str(), after, by_folder ? 1 : 0, &page));
+  return {page, ff_free_page};
+}
+
 inline std::vector<Entry> list_names(const fairfetch::Job& job, const std::string& prefix,
                                      Listed listed) {
   std::vector<Entry> entries;
   for (bool has_more = true; has_more;) {
-    ff_page* page = nullptr;
     const char* after = entries.empty() ? nullptr : entries.back().path.c_str();
-    fairfetch::check(
-        ff_list_page(job.get(), prefix.c_str(), after, listed == Listed::kByFolder ? 1 : 0, &page));
-    const std::unique_ptr<ff_page, void (*)(ff_page*)> owner(page, ff_free_page);
+    const Page page = list_page(job, prefix, after, listed == Listed::kByFolder);
     for (const ff_entry& entry : std::span(page->entries, page->count)) {
       entries.push_back({entry.name, entry.size_bytes});
     }

@@ -1,8 +1,8 @@
 #include "mount/draft.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "files/whole_transfers.h"
@@ -12,99 +12,259 @@ namespace {
 
 constexpr std::size_t kCopyBytes = 1 << 20;
 
+[[noreturn]] void fail_locally(int error) {
+  throw std::system_error(error, std::system_category(), "can't keep a file's bytes in $TMPDIR");
+}
+
 template <typename Result>
 Result checked(Result result) {
-  if (result < 0) refuse(errno);
+  if (result < 0) fail_locally(errno);
   return result;
 }
 
 FileDescriptor nameless_file() {
-  const std::filesystem::path folder = std::filesystem::temp_directory_path();
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
+  if (error) fail_locally(error.value());
   return FileDescriptor(checked(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
 }
 
 void read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> out) {
   const ssize_t got = checked(read_fully(file.get(), out, static_cast<off_t>(offset)));
-  if (got != std::ssize(out)) refuse(EIO);
+  if (got != std::ssize(out)) fail_locally(EIO);
+}
+
+ByteSource bytes_of(const FileDescriptor& file) {
+  return std::bind_front(read_at, std::cref(file));
+}
+
+ByteSource bytes_of(const Version& version) {
+  return
+      [&](std::uint64_t offset, std::span<std::byte> out) { read_version(*version, offset, out); };
+}
+
+void append_range(const ByteSource& source, std::uint64_t begin, std::uint64_t end,
+                  const FileDescriptor& file) {
+  std::vector<std::byte> bytes;
+  for (std::uint64_t offset = begin; offset < end; offset += bytes.size()) {
+    bytes.resize(std::min(kCopyBytes, end - offset));
+    source(offset, bytes);
+    checked(write_fully(file.get(), bytes));
+  }
+}
+
+std::uint64_t size_of(const Version& version) { return version ? version->info().size_bytes : 0; }
+std::uint64_t id_of(const Version& version) { return version ? version->id() : 0; }
+
+std::exception_ptr loss_of_name() {
+  return std::make_exception_ptr(std::system_error(
+      ESTALE, std::system_category(), "a file that is being written has lost its name elsewhere"));
 }
 
 }  // namespace
 
-void refuse(int error) { throw std::system_error(error, std::generic_category()); }
-
-Draft::Draft(const Store& store, std::string path, Version base)
+Draft::Draft(Store& store, std::string path, Version base)
     : store_(store),
-      size_bytes_(base ? base->info().size_bytes : 0),
-      state_(base ? State::kPublished : State::kChanged),
+      size_bytes_(size_of(base)),
       path_(std::move(path)),
-      version_id_(base ? base->id() : 0),
-      base_(std::move(base)) {}
+      version_(std::move(base)) {}
 
-bool Draft::is_current() {
+void Draft::check_alive() const {
+  if (cause_of_end_) std::rethrow_exception(cause_of_end_);
+}
+
+void Draft::end(std::exception_ptr cause) {
+  state_ = State::kEnded;
+  cause_of_end_ = std::move(cause);
+  room_ = {};
+}
+
+void Draft::or_end(const std::function<void()>& step) {
+  check_alive();
+  try {
+    step();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::interrupted) end(std::current_exception());
+    throw;
+  } catch (const std::exception&) {
+    end(std::current_exception());
+    throw;
+  }
+}
+
+void Draft::displace() {
   const std::scoped_lock lock(mutex_);
-  if (path_.empty()) return false;
+  end(loss_of_name());
+}
+
+Draft::Share Draft::share_of(const Author& author) {
+  const std::scoped_lock lock(mutex_);
+  const auto found = authors_.find(author.handle);
+  if (found == authors_.end()) return Share::kNothing;
+  if (found->second.empty()) return Share::kUnsignedChanges;
+  return found->second.contains(author.process) ? Share::kOwnWrites : Share::kOthersWrites;
+}
+
+bool Draft::catch_up() {
+  const std::scoped_lock lock(mutex_);
   if (state_ != State::kPublished) return has_changes();
-  const Version latest = store_.open(path_);
-  return latest && latest->id() == version_id_;
+  Version latest = store_.open(path_);
+  if (!is_sealed(latest)) {
+    end(loss_of_name());
+    return false;
+  }
+  if (latest->id() != id_of(version_)) {
+    version_ = std::move(latest);
+    size_bytes_ = size_of(version_);
+    file_ = {};
+  }
+  return true;
+}
+
+void Draft::reserve(std::uint64_t size_bytes) {
+  or_end([&] {
+    if (!path_.empty()) store_.reserve(room_, path_, size_bytes);
+  });
 }
 
 void Draft::take_base(std::uint64_t kept_bytes) {
   if (file_.get() >= 0) return;
   FileDescriptor copy = nameless_file();
-  kept_bytes = std::min(kept_bytes, size_bytes());
-  std::vector<std::byte> bytes(std::min(kCopyBytes, kept_bytes));
-  for (std::uint64_t offset = 0; offset < kept_bytes; offset += bytes.size()) {
-    checked(write_fully(copy.get(), std::span(bytes).first(read_version(*base_, offset, bytes))));
-  }
+  append_range(bytes_of(version_), 0, std::min(kept_bytes, size_bytes()), copy);
   file_ = std::move(copy);
-  base_.reset();
+}
+
+// It leaves no hole, since a mapped page may be written there.
+void Draft::extend_file(std::uint64_t size_bytes) {
+  if (size_bytes <= size_bytes_) return;
+  const auto end = static_cast<off_t>(size_bytes_);
+  if (const int error = posix_fallocate(file_.get(), end, static_cast<off_t>(size_bytes) - end)) {
+    checked(ftruncate(file_.get(), end));
+    fail_locally(error);
+  }
+}
+
+void Draft::note_change(const Author& author, bool is_append) {
+  state_ = State::kChanged;
+  has_only_appends_ = has_only_appends_ && is_append;
+  std::set<std::uint64_t>& processes = authors_[author.handle];
+  if (author.process != 0) processes.insert(author.process);
+}
+
+void Draft::create(const Author& author) {
+  const std::scoped_lock lock(mutex_);
+  if (!version_) reserve(0);  // That checks the name too.
+  claim_id_ = id_of(version_);
+  authors_.try_emplace(author.handle);
+  state_ = State::kCreated;
 }
 
 std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
   const std::scoped_lock lock(mutex_);
-  if (base_) return read_version(*base_, offset, out);
-  out = out.first(std::min(out.size(), size_bytes() - std::min(size_bytes(), offset)));
+  if (offset >= size_bytes()) return 0;
+  if (file_.get() < 0) return read_version(*version_, offset, out);
+  out = out.first(std::min(out.size(), size_bytes() - offset));
   read_at(file_, offset, out);
   return out.size();
 }
 
-std::size_t Draft::write(std::uint64_t offset, Bytes bytes) {
-  const std::scoped_lock lock(mutex_);
+std::size_t Draft::write_at(std::uint64_t offset, Bytes bytes) {
+  reserve(std::max(size_bytes(), offset + bytes.size()));
   take_base(size_bytes());
+  extend_file(offset);
   const std::size_t written =
       checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-  state_ = State::kChanged;
   size_bytes_ = std::max(size_bytes(), offset + written);
   return written;
 }
 
-void Draft::resize(std::uint64_t size_bytes) {
+std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
+  const std::size_t written = write_at(offset.value_or(size_bytes()), bytes);
+  note_change(author, !offset);
+  return written;
+}
+
+void Draft::prepare_for_mapping() {
+  const std::scoped_lock lock(mutex_);
+  reserve(size_bytes());
+  take_base(size_bytes());
+}
+
+// The kernel takes a short write of mapped pages for a whole one.
+void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes) {
+  const std::scoped_lock lock(mutex_);
+  or_end([&] {
+    note_change(author, /*is_append=*/false);
+    for (std::size_t written = 0; written < bytes.size();) {
+      written += write_at(offset + written, bytes.subspan(written));
+    }
+  });
+}
+
+void Draft::resize(const Author& author, std::uint64_t size_bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (state_ == State::kCreated && size_bytes == 0) {
+    authors_.try_emplace(author.handle);
+    return;
+  }
+  reserve(size_bytes);
   take_base(size_bytes);
+  extend_file(size_bytes);
   checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
-  state_ = State::kChanged;
   size_bytes_ = size_bytes;
+  note_change(author, /*is_append=*/false);
+}
+
+// Nobody who appends means to replace what another node has put under the name meanwhile.
+void Draft::append_to_latest() {
+  Version latest = store_.open(path_);
+  if (!is_sealed(latest) || latest->id() == id_of(version_)) return;
+  file_ = patiently([&] {
+    FileDescriptor joined = nameless_file();
+    append_range(bytes_of(latest), 0, size_of(latest), joined);
+    append_range(bytes_of(file_), size_of(version_), size_bytes(), joined);
+    return joined;
+  });
+  size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
+  version_ = std::move(latest);
 }
 
 void Draft::publish() {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kPublished || path_.empty()) return;
-  absl::Cleanup refusal = [&] { state_ = State::kRefused; };
-  version_id_ = store_.publish(path_, /*replaces=*/true, size_bytes(),
-                               std::bind_front(read_at, std::cref(file_)));
-  std::move(refusal).Cancel();
+  or_end([&] {
+    if (state_ == State::kChanged) {
+      if (has_only_appends_) append_to_latest();
+      version_ = store_.publish(room_, path_, size_bytes(), bytes_of(file_));
+    } else if (!version_) {
+      version_ = store_.claim(path_, std::move(room_));
+    }
+  });
+  room_ = {};
+  authors_.clear();
+  has_only_appends_ = true;
   state_ = State::kPublished;
+  claim_id_ = 0;
 }
 
-Version Draft::latest() {
-  const std::scoped_lock lock(mutex_);
-  return path_.empty() ? nullptr : store_.open(path_);
+// Another node may have renamed its version, or replaced it.
+void Draft::sync() {
+  publish();
+  std::unique_lock lock(mutex_);
+  if (path_.empty()) return;
+  const Version own = version_;
+  const Version latest = store_.open(path_);
+  lock.unlock();
+  sync_version(own);
+  if (id_of(latest) != id_of(own)) sync_version(latest);
 }
 
 void Draft::move(std::string path, const std::function<void()>& change) {
   const std::scoped_lock lock(mutex_);
   change();
   path_ = std::move(path);
+  if (path_.empty()) room_ = {};
 }
 
 }  // namespace ff::mount

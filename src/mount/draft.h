@@ -1,9 +1,15 @@
 // A file that is open for writing. Versions are sealed, so its bytes gather in a nameless file in
 // $TMPDIR, and each publication makes a whole new version.
+//
+// Programs ignore what close(2) returns, and can't be told that a mapped page was not written. So
+// each change first takes its room, in the cluster and in $TMPDIR. A draft ends for good if the
+// cluster refuses it or a mapped page is lost: it is never published, and later calls get that
+// error.
 #pragma once
 
 #include <atomic>
-#include <mutex>
+#include <map>
+#include <set>
 
 #include "base/file_descriptor.h"
 #include "base/types.h"
@@ -11,47 +17,84 @@
 
 namespace ff::mount {
 
-// Throws the errno that the kernel is to get.
-[[noreturn]] void refuse(int error);
+// Who makes a change.
+struct Author {
+  const void* handle = nullptr;
+  // The kernel's lock owner. It names none for a creation, a truncation or a mapped page.
+  std::uint64_t process = 0;
+};
 
 // Thread-safe.
 class Draft {
  public:
-  // It starts with the bytes of `base`, which is null for a new file.
-  Draft(const Store& store, std::string path, Version base);
+  // What a handle has done since the last publication, as one process sees it.
+  enum class Share : std::uint8_t { kNothing, kOwnWrites, kOthersWrites, kUnsignedChanges };
+
+  // It starts with the bytes of `base`, which is null if `create` follows.
+  Draft(Store& store, std::string path, Version base);
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
-  // Those that a publication has refused don't count, since their writer has been told so.
-  [[nodiscard]] bool has_changes() const { return state_ == State::kChanged; }
-  // Whether it has changes, or else the bytes of its name's latest version.
-  bool is_current();
+  [[nodiscard]] bool has_changes() const {
+    const State state = state_;
+    return state == State::kCreated || state == State::kChanged;
+  }
+  // Whether that is the empty version which holds the name for O_EXCL until the first publication.
+  [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
+    return has_changes() && claim_id_ == version_id;
+  }
+  Share share_of(const Author& author);
+  // For a new writer. If it has no changes, it takes the bytes of its name's latest version. False
+  // if it has ended, as it does here if the name has lost its file.
+  bool catch_up();
 
+  // Makes it a new, empty file, which replaces nothing unless it is changed.
+  void create(const Author& author);
   std::size_t read(std::uint64_t offset, std::span<std::byte> out);
-  // Returns how many it has taken, which is fewer if $TMPDIR fills up. If it throws, it took none.
-  std::size_t write(std::uint64_t offset, Bytes bytes);
-  void resize(std::uint64_t size_bytes);
-  // Does nothing if it is published or has no name. After a failure it can be tried again.
+  // With no offset it appends. Returns how many bytes it has taken, which is fewer if $TMPDIR fills
+  // up. If it throws, it took none.
+  std::size_t write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes);
+  // Takes the room that writing any mapped page would need, while a failure can still be a SIGBUS.
+  void prepare_for_mapping();
+  void write_mapped(const Author& author, std::uint64_t offset, Bytes bytes);
+  void resize(const Author& author, std::uint64_t size_bytes);
+  // Does nothing if it is published or has no name.
   void publish();
-  // The version that has its name now, or null.
-  Version latest();
+  // Publishes it, and returns once it is on the servers' disks.
+  void sync();
   // Calls `change` while no publication runs, and then takes the path. An empty one is no name.
   void move(std::string path, const std::function<void()>& change);
+  // Another file has been made under its name.
+  void displace();
 
  private:
-  enum class State : std::uint8_t { kPublished, kChanged, kRefused };
+  enum class State : std::uint8_t { kPublished, kCreated, kChanged, kEnded };
 
-  // Copies so much of the base to the file. A draft that is never changed needs neither.
+  void check_alive() const;
+  void end(std::exception_ptr cause);
+  // Ends the draft if `step` fails, unless it was merely interrupted.
+  void or_end(const std::function<void()>& step);
+  void reserve(std::uint64_t size_bytes);
+  // Copies so much of the version to the file. A draft that is never changed needs no file.
   void take_base(std::uint64_t kept_bytes);
+  void extend_file(std::uint64_t size_bytes);
+  std::size_t write_at(std::uint64_t offset, Bytes bytes);
+  void note_change(const Author& author, bool is_append);
+  void append_to_latest();
 
-  const Store& store_;
+  Store& store_;
   std::atomic<std::uint64_t> size_bytes_;
-  std::atomic<State> state_;
+  std::atomic<State> state_ = State::kPublished;
+  std::atomic<std::uint64_t> claim_id_ = 0;
 
-  std::mutex mutex_;
+  PatientMutex mutex_;
   std::string path_;
-  std::uint64_t version_id_;  // Of the base, or of the last publication.
-  Version base_;
+  Version version_;  // The base, or the last publication. It has the bytes while there is no file.
   FileDescriptor file_;
+  Room room_;
+  std::exception_ptr cause_of_end_;
+  // Since the last publication:
+  std::map<const void*, std::set<std::uint64_t>> authors_;  // The processes of each handle.
+  bool has_only_appends_ = true;
 };
 
 }  // namespace ff::mount

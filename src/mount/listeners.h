@@ -13,6 +13,7 @@
 
 #include "base/clock.h"
 #include "base/crowding.h"
+#include "mount/releases.h"
 
 namespace ff::mount {
 
@@ -22,11 +23,11 @@ class Listeners {
   Listeners() { sem_init(&calls_, 0, 0); }
 
   // As read(2), for a device that doesn't block.
-  ssize_t receive(int device, void* buffer, std::size_t size) {
+  ssize_t receive(int device, void* buffer, std::size_t size, Releases& releases) {
     ++count_;
     while (true) {
       if (count_ > kMostPolling || !polls_with_success(device)) rest(device);
-      const ssize_t got = read(device, buffer, size);
+      const ssize_t got = releases.read_request(device, buffer, size);
       if (got < 0 && errno == EAGAIN) continue;
       if (!leaves_others()) sem_post(&calls_);
       return got;

@@ -80,9 +80,9 @@ ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
   return writev(device, parts, count);
 }
 
-ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* /*served*/) {
+ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* served) {
   static Listeners listeners;
-  return listeners.receive(device, buffer, size);
+  return listeners.receive(device, buffer, size, static_cast<Served*>(served)->tree.releases());
 }
 
 // SIGUSR1 is to interrupt a wait, and no more.
@@ -122,6 +122,7 @@ void serve(const Options& options) {
                                      static_cast<off_t>(range.bytes));
   });
   served.pages = &pages;
+  served.session = session;
 
   if (session == nullptr || fuse_session_mount(session, options.folder.c_str()) != 0) {
     fail(FF_UNAVAILABLE, "can't mount on {}: it needs fusermount3, and the right to write there",
@@ -131,6 +132,7 @@ void serve(const Options& options) {
   const std::jthread keeper([&, loop = pthread_self()](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       if (ending.wait_for(kKeepingNs)) {
+        served.is_ending = true;
         pages.stop();
         fuse_session_exit(session);
       }

@@ -1,8 +1,8 @@
 #include "mount/requests.h"
 
-#include <cstdio>
+#include <absl/cleanup/cleanup.h>
 
-#include "base/printable.h"
+#include "mount/callers.h"
 
 namespace ff::mount {
 namespace {
@@ -10,28 +10,12 @@ namespace {
 constexpr std::size_t kMostReadBytes = 1 << 20;  // The kernel cuts longer reads.
 constexpr double kForEverSeconds = 1e9;
 
-struct Handle {
-  OpenFile file;
-  bool writes = false;
-  std::uint32_t stream = 0;
-  std::atomic<bool> has_unflushed_writes = false;
-  std::atomic<bool> has_read = false;
-  std::atomic<bool> has_faulted = false;
-
-  // The kernel asks for several pages at once only on a program's advice. One that calls read(2),
-  // as pyarrow does, would never see them there.
-  bool is_vain_advice(bool is_for_cache, std::size_t size) {
-    if (!is_for_cache) has_read = true;
-    if (is_for_cache && std::cmp_less_equal(size, getpagesize())) has_faulted = true;
-    return is_for_cache && has_read && !has_faulted && file.version;
-  }
-};
 using Listing = std::vector<Entry>;
 
 Served& served(fuse_req_t request) { return *static_cast<Served*>(fuse_req_userdata(request)); }
 Tree& tree(fuse_req_t request) { return served(request).tree; }
 pid_t caller(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
-Handle& handle_of(const fuse_file_info* info) { return *reinterpret_cast<Handle*>(info->fh); }
+OpenFile& file_of(const fuse_file_info* info) { return *reinterpret_cast<OpenFile*>(info->fh); }
 Listing& listing_of(const fuse_file_info* info) { return *reinterpret_cast<Listing*>(info->fh); }
 
 int errno_of(ff_status status) {
@@ -54,23 +38,28 @@ int errno_of(ff_status status) {
   }
 }
 
-// An errno says little, so the cause goes to the mount's own output.
-int report(const std::exception& error, int number) {
-  std::fprintf(stderr, "fairfetch: %s\n", printable(error.what()).c_str());
-  return number;
+// A signal that merely has a handler, as a timer's does, must not make a file seem missing.
+bool is_given_up(fuse_req_t request) {
+  const Served& mount = served(request);
+  if (mount.is_ending || fuse_session_exited(mount.session) != 0) return true;
+  return is_told_to_end(caller(request)).value_or(fuse_req_interrupted(request) != 0);
 }
 
 // Each handler either replies or throws.
 template <auto kHandler, typename... Arguments>
 void guarded(fuse_req_t request, Arguments... arguments) {
   try {
+    const Patience patience([request] { return is_given_up(request); });
     kHandler(request, arguments...);
   } catch (const std::system_error& error) {
+    if (error.code().category() == std::system_category()) report(error.what());
     fuse_reply_err(request, error.code().value());
   } catch (const fairfetch::Error& error) {
-    fuse_reply_err(request, report(error, errno_of(error.status())));
+    report(error.what());
+    fuse_reply_err(request, errno_of(error.status()));
   } catch (const std::exception& error) {
-    fuse_reply_err(request, report(error, EIO));
+    report(error.what());
+    fuse_reply_err(request, EIO);
   }
 }
 
@@ -80,7 +69,7 @@ fuse_entry_param entry_of(const Facts& facts) {
   fuse_entry_param entry{.ino = facts.number};
   entry.attr_timeout = facts.kind == Facts::kSealed ? kForEverSeconds : 0;
   struct stat& status = entry.attr;
-  status.st_ino = facts.number;
+  status.st_ino = facts.shown_number;
   status.st_mode = facts.kind == Facts::kFolder ? S_IFDIR | 0755 : S_IFREG | 0644;
   if (facts.kind == Facts::kShared) status.st_mode &= ~S_IWUSR;
   status.st_nlink = 1;
@@ -99,17 +88,24 @@ void reply_entry(fuse_req_t request, const Facts& facts) {
   if (fuse_reply_entry(request, &entry) != 0) inodes.forget(facts.number, 1);
 }
 
-void attach(OpenFile file, fuse_file_info* info) {
+std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
   static std::atomic<std::uint32_t> streams;
-  const bool writes = opens_to_write(info->flags) || (info->flags & O_CREAT) != 0;
-  info->fh = reinterpret_cast<std::uint64_t>(new Handle{std::move(file), writes, ++streams});
+  auto file = std::make_unique<OpenFile>();
+  file->opener = caller(request);
+  file->stream = ++streams;
+  return file;
+}
+
+void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
+  info->fh = reinterpret_cast<std::uint64_t>(file.release());
   info->direct_io = 1;
-  info->noflush = writes ? 0 : 1;
 }
 
 void on_init(void* /*served*/, fuse_conn_info* connection) {
   connection->max_readahead = 0;
   connection->max_write = kMostReadBytes;
+  // Past this many, the kernel would hold releases back, and later requests would overtake them.
+  connection->max_background = std::numeric_limits<std::uint16_t>::max();
 }
 
 void on_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -130,7 +126,7 @@ void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*info*/) 
 void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int fields,
                 fuse_file_info* info) {
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    info != nullptr ? handle_of(info).file.draft->resize(wanted->st_size)
+    info != nullptr ? file_of(info).draft->resize({&file_of(info)}, wanted->st_size)
                     : tree(request).resize(inode, wanted->st_size);
   }
   on_getattr(request, inode, info);
@@ -158,19 +154,30 @@ void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino
 }
 
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
-  attach(tree(request).open(inode, info->flags, caller(request)), info);
-  if (fuse_reply_open(request, info) != 0) delete &handle_of(info);
+  auto file = new_file(request);
+  tree(request).open(inode, info->flags, *file);
+  attach(std::move(file), info);
+  if (fuse_reply_open(request, info) != 0) delete &file_of(info);
 }
 
 void on_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
                fuse_file_info* info) {
   Tree& inodes = tree(request);
-  auto [facts, file] = inodes.create(parent, name, info->flags);
+  auto file = new_file(request);
+  const Facts facts = inodes.create(parent, name, info->flags, *file);
   attach(std::move(file), info);
   const fuse_entry_param entry = entry_of(facts);
   if (fuse_reply_create(request, &entry, info) == 0) return;
-  delete &handle_of(info);
+  delete &file_of(info);
   inodes.forget(facts.number, 1);
+}
+
+// The kernel asks for several pages at once only on a program's advice. One that calls read(2), as
+// pyarrow does, would never see them there.
+bool is_vain_advice(OpenFile& file, bool is_for_cache, std::size_t size) {
+  if (!is_for_cache) file.has_read = true;
+  if (is_for_cache && std::cmp_less_equal(size, getpagesize())) file.has_faulted = true;
+  return is_for_cache && file.has_read && !file.has_faulted && file.version;
 }
 
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
@@ -178,15 +185,19 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   thread_local std::vector<std::byte> buffer;
   buffer.resize(std::max(buffer.size(), size));
   const std::span out = std::span(buffer).first(size);
-  Handle& handle = handle_of(info);
-  const OpenFile& file = handle.file;
-  ff_set_stream(handle.stream);
+  OpenFile& file = file_of(info);
+  ff_set_stream(file.stream);
   // The kernel names an owner unless it reads for its own cache.
   const bool is_for_cache = info->lock_owner == 0;
-  if (handle.is_vain_advice(is_for_cache, size)) {
+  if (is_vain_advice(file, is_for_cache, size)) {
     hint_version(*file.version, offset, size);
     fuse_reply_err(request, EAGAIN);  // No program sees it: a fault asks for its page again.
     return;
+  }
+  if (is_for_cache && (info->flags & O_ACCMODE) == O_RDWR) file.draft->prepare_for_mapping();
+  // The next such call would get this page again, however old. After EINVAL programs use read(2).
+  if (is_for_cache && file.version && !is_sealed(file.version) && is_splicing(caller(request))) {
+    refuse(EINVAL);
   }
   const std::size_t length =
       file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
@@ -199,37 +210,110 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
 void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::size_t size,
               off_t offset, fuse_file_info* info) {
   const Bytes all = std::as_bytes(std::span(bytes, size));
-  Draft& draft = *handle_of(info).file.draft;
-  std::size_t written = draft.write(offset, all);
-  handle_of(info).has_unflushed_writes = true;
-  // The kernel takes a short write of mapped pages for a whole one.
-  while (info->writepage != 0 && written < size) {
-    written += draft.write(offset + written, all.subspan(written));
+  const OpenFile& file = file_of(info);
+  std::size_t written = size;
+  if (info->writepage != 0) {
+    file.draft->write_mapped({&file}, offset, all);
+  } else {
+    std::optional<std::uint64_t> place;  // The end that the kernel knows may be old.
+    if ((info->flags & O_APPEND) == 0) place = offset;
+    written = file.draft->write({&file, info->lock_owner}, place, all);
+    if ((info->flags & O_DSYNC) != 0) file.draft->sync();
   }
   fuse_reply_write(request, written);
 }
 
-void on_flush(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  Handle& handle = handle_of(info);
-  handle.has_unflushed_writes = false;
-  if (handle.writes) handle.file.draft->publish();
+// The kernel reports the closing of every descriptor, also of one that a child has merely
+// inherited, or that a shell has just duplicated for `command > file`.
+bool ends_changes(const OpenFile& file, InodeNumber inode, std::uint64_t process, pid_t closer) {
+  const Draft::Share share = file.draft->share_of({&file, process});
+  if (share != Draft::Share::kUnsignedChanges) return share == Draft::Share::kOwnWrites;
+  if (file.draft->size_bytes() != 0 && are_of_one_process(closer, file.opener)) return true;
+  return !has_open_for_writing(file.opener, inode);
+}
+
+void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+  const OpenFile& file = file_of(info);
+  absl::Cleanup unlock = [&] {
+    served(request).locks.drop(file.identity.get(),
+                               [&](const Lock& lock) { return lock.owner == info->lock_owner; });
+  };
+  if (file.draft && ends_changes(file, inode, info->lock_owner, caller(request))) {
+    file.draft->publish();
+  }
+  std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
 }
 
 void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_file_info* info) {
-  const auto& [opened, draft] = handle_of(info).file;
-  if (draft) draft->publish();
-  if (const Version version = draft ? draft->latest() : opened) sync_version(*version);
+  const OpenFile& file = file_of(info);
+  file.draft ? file.draft->sync() : sync_version(file.version);
   fuse_reply_err(request, 0);
 }
 
-// A mapping can write after the last close. Other changes are not this handle's to publish: a
+// A mapping can write after the last close. Other handles' changes are not this one's to publish: a
 // release comes late, when the file may have been opened and truncated again.
 void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  const std::unique_ptr<Handle> handle(&handle_of(info));
-  if (handle->has_unflushed_writes && handle->file.draft->has_changes())
-    handle->file.draft->publish();
+  const std::unique_ptr<OpenFile> file(&file_of(info));
+  absl::Cleanup finish = [&] {
+    served(request).locks.drop(file->identity.get(),
+                               [&](const Lock& lock) { return lock.handle == file.get(); });
+    tree(request).releases().finish(file.get());
+  };
+  const auto& draft = file->draft;
+  if (draft && draft->has_changes() && draft->share_of({file.get()}) != Draft::Share::kNothing) {
+    draft->publish();
+  }
+  std::move(finish).Invoke();
   fuse_reply_err(request, 0);
+}
+
+// It waits until the locks of files that have been closed are gone.
+Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock& range) {
+  const OpenFile& file = file_of(info);
+  tree(request).releases().await(
+      [&](const OpenFile* other) { return other->identity == file.identity; });
+  return {.file = file.identity.get(),
+          .handle = &file,
+          .owner = info->lock_owner,
+          .type = range.l_type,
+          .first = range.l_start,
+          .last = range.l_len == 0 ? Lock::kNoEnd : range.l_start + range.l_len - 1,
+          .process = range.l_pid};
+}
+
+void set_lock(fuse_req_t request, const Lock& lock, bool waits) {
+  Locks& locks = served(request).locks;
+  const auto interrupt = [](fuse_req_t id, void* all) { static_cast<Locks*>(all)->interrupt(id); };
+  if (waits) fuse_req_interrupt_func(request, interrupt, &locks);
+  const auto reason_not_to_wait = [=] {
+    if (!waits) return EAGAIN;
+    return fuse_req_interrupted(request) != 0 ? EINTR : 0;
+  };
+  locks.set({lock, request, reason_not_to_wait, std::bind_front(fuse_reply_err, request)});
+}
+
+void on_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, struct flock* range) {
+  const Lock found =
+      served(request).locks.obstacle_to(lock_of(request, info, *range)).value_or(Lock{});
+  range->l_type = static_cast<decltype(range->l_type)>(found.type);
+  range->l_start = found.first;
+  range->l_len = found.last == Lock::kNoEnd ? 0 : found.last - found.first + 1;
+  range->l_pid = found.process;
+  fuse_reply_lock(request, range);
+}
+
+void on_setlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, struct flock* range,
+              int waits) {
+  set_lock(request, lock_of(request, info, *range), waits != 0);
+}
+
+void on_flock(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, int operation) {
+  Lock lock = lock_of(request, info, {.l_type = F_UNLCK});
+  lock.is_flock = true;
+  if ((operation & LOCK_SH) != 0) lock.type = F_RDLCK;
+  if ((operation & LOCK_EX) != 0) lock.type = F_WRLCK;
+  set_lock(request, lock, (operation & LOCK_NB) == 0);
 }
 
 void on_opendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
@@ -265,6 +349,12 @@ void on_releasedir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* inf
   fuse_reply_err(request, 0);
 }
 
+void on_fsyncdir(fuse_req_t request, fuse_ino_t inode, int /*data_only*/,
+                 fuse_file_info* /*info*/) {
+  tree(request).sync_folder(inode);
+  fuse_reply_err(request, 0);
+}
+
 }  // namespace
 
 fuse_lowlevel_ops operations() {
@@ -286,7 +376,11 @@ fuse_lowlevel_ops operations() {
           .opendir = guarded<on_opendir>,
           .readdir = guarded<on_readdir>,
           .releasedir = on_releasedir,
-          .create = guarded<on_create>};
+          .fsyncdir = guarded<on_fsyncdir>,
+          .create = guarded<on_create>,
+          .getlk = guarded<on_getlk>,
+          .setlk = guarded<on_setlk>,
+          .flock = guarded<on_flock>};
 }
 
 }  // namespace ff::mount

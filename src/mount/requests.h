@@ -4,6 +4,7 @@
 #define FUSE_USE_VERSION 312
 #include <fuse_lowlevel.h>
 
+#include "mount/locks.h"
 #include "mount/mapped_pages.h"
 
 namespace ff::mount {
@@ -12,6 +13,9 @@ namespace ff::mount {
 struct Served {
   Tree& tree;
   MappedPages* pages = nullptr;
+  fuse_session* session = nullptr;
+  std::atomic<bool> is_ending = false;  // No request may go on waiting.
+  Locks locks;
 };
 
 fuse_lowlevel_ops operations();

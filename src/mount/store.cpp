@@ -1,10 +1,31 @@
 #include "mount/store.h"
 
+#include <algorithm>
+#include <thread>
+#include <utility>
+
 namespace ff::mount {
 namespace {
 
 // With the '/', no path can mean another tenant's region.
 std::string own(const std::string& path) { return '/' + path; }
+
+// Each growth is a commit, so a file that keeps growing takes more room than it needs yet.
+std::uint64_t with_slack(std::uint64_t size_bytes) {
+  constexpr std::uint64_t kMostDoubledBytes = 1 << 20;
+  return size_bytes + std::max(std::min(size_bytes, kMostDoubledBytes), size_bytes / 8);
+}
+
+// False if the call fails in one of these ways.
+bool succeeds(std::initializer_list<ff_status> failures, const std::function<void()>& call) {
+  try {
+    call();
+    return true;
+  } catch (const fairfetch::Error& error) {
+    if (std::ranges::count(failures, error.status()) == 0) throw;
+    return false;
+  }
+}
 
 }  // namespace
 
@@ -24,9 +45,9 @@ void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::s
   if (offset < size) version.hint({&offset, 1}, std::min(bytes, size - offset));
 }
 
-void sync_version(const fairfetch::Region& version) {
-  if (version.info().kind != FF_REGION_SEALED) return;
-  const ff_status status = ff_sync_region(version.get());
+void sync_version(const Version& version) {
+  if (!is_sealed(version)) return;
+  const ff_status status = ff_sync_region(version->get());
   if (status != FF_NOT_FOUND) fairfetch::check(status);
 }
 
@@ -34,29 +55,97 @@ Store::Store(const ff_job_options& options)
     : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {}
 
 Version Store::open(const std::string& path) const {
-  ff_region* region = nullptr;
-  const ff_status status = ff_open_cached(reads_.get(), own(path).c_str(), &region);
-  if (status == FF_NOT_FOUND) return nullptr;
-  fairfetch::check(status);
-  return std::make_shared<fairfetch::Region>(nullptr, region);
+  return patiently([&]() -> Version {
+    ff_region* region = nullptr;
+    const ff_status status = ff_open_cached(reads_.get(), own(path).c_str(), &region);
+    if (status == FF_NOT_FOUND) return nullptr;
+    fairfetch::check(status);
+    return std::make_shared<fairfetch::Region>(nullptr, region);
+  });
+}
+
+// A listing takes no handle, but always asks a controller.
+std::optional<Found> Store::find(const std::string& path) const {
+  if (Version version; succeeds({FF_LIMIT}, [&] { version = open(path); })) {
+    if (!version) return std::nullopt;
+    return Found{version->id(), version->info().size_bytes, is_sealed(version), version};
+  }
+  const Page page = patiently([&] { return list_page(reads_, path, nullptr, true); });
+  if (page->count == 0 || page->entries->name != path) return std::nullopt;
+  const ff_entry& entry = *page->entries;
+  return Found{entry.id, entry.size_bytes, entry.kind == FF_REGION_SEALED};
 }
 
 std::string Store::any_within(const std::string& folder) const {
-  const std::vector<Entry> first = list_names(reads_, folder, Listed::kFirstPage);
+  const auto first = patiently([&] { return list_names(reads_, folder, Listed::kFirstPage); });
   return first.empty() ? "" : first.front().path;
 }
 
 std::vector<Entry> Store::list(const std::string& folder) const {
-  return list_names(reads_, folder, Listed::kByFolder);
+  return patiently([&] { return list_names(reads_, folder, Listed::kByFolder); });
 }
 
-std::uint64_t Store::publish(const std::string& path, bool replaces, std::uint64_t size_bytes,
-                             const ByteSource& source) const {
-  const fairfetch::Region region = changes_.create(
-      own(path), {.size_bytes = size_bytes, .kind = FF_REGION_SEALED, .replace = replaces ? 1 : 0});
-  load_region(region, source);
-  region.seal();
-  return region.id();
+void Store::sync(const std::string& folder) const {
+  if (succeeds({FF_DATA_LOST}, [&] { fairfetch::check(ff_sync(changes_.get())); })) return;
+  for (const Entry& entry : list(folder)) {  // The loss may be another folder's.
+    if (!entry.is_folder()) sync_version(open(entry.path));
+  }
+}
+
+// Another job could take the room between the two regions, so the old one goes last if it can.
+void Store::exchange(Room& room, const std::string& path, std::uint64_t size_bytes, bool replaces) {
+  const ff_region_options options{
+      .size_bytes = size_bytes, .kind = FF_REGION_SEALED, .replace = replaces ? 1 : 0};
+  const auto create = [&] {
+    auto region = patiently([&] { return changes_.create(own(path), options); });
+    room = {std::make_shared<fairfetch::Region>(std::move(region)), path};
+  };
+  const std::scoped_lock lock(taking_room_);
+  if (room.region && succeeds({FF_FULL, FF_LIMIT}, create)) return;
+  room = {};
+  create();
+}
+
+// A hidden region may be deleted while its node is cut off, or by a restore.
+void Store::grow(Room& room, const std::string& path, std::uint64_t size_bytes) {
+  const auto extend = [&] {
+    const std::scoped_lock lock(taking_room_);
+    patiently([&] { room.region->grow(size_bytes); });
+  };
+  if (room.region && succeeds({FF_NOT_FOUND, FF_LIMIT}, extend)) return;
+  exchange(room, path, size_bytes, /*replaces=*/true);
+}
+
+void Store::reserve(Room& room, const std::string& path, std::uint64_t size_bytes) {
+  const std::uint64_t held_bytes = room.region ? room.region->info().size_bytes : 0;
+  if (room.region && size_bytes <= held_bytes) return;
+  const auto grow_ahead = [&] { grow(room, path, with_slack(size_bytes)); };
+  if (held_bytes == 0 || !succeeds({FF_FULL, FF_LIMIT}, grow_ahead)) grow(room, path, size_bytes);
+}
+
+// A load that has failed may have writes in doubt, so the next try is on a new region.
+Version Store::publish(Room& room, const std::string& path, std::uint64_t size_bytes,
+                       const ByteSource& source) {
+  const auto load_and_seal = [&] {
+    load_region(*room.region, source);
+    patiently([&] { room.region->seal(); });
+  };
+  const auto try_once = [&] {
+    const bool fits = room.path == path && room.region->info().size_bytes <= size_bytes;
+    fits ? grow(room, path, size_bytes) : exchange(room, path, size_bytes, /*replaces=*/true);
+    room.path.clear();
+    return succeeds({FF_NOT_FOUND}, load_and_seal);
+  };
+  while (!patiently(try_once)) std::this_thread::sleep_until(Patience::next_check());
+  return std::exchange(room, {}).region;
+}
+
+Version Store::claim(const std::string& path, Room room) {
+  const auto take_name = [&] {
+    exchange(room, path, 0, /*replaces=*/false);
+    patiently([&] { room.region->seal(); });
+  };
+  return succeeds({FF_EXISTS}, take_name) ? room.region : nullptr;
 }
 
 void Store::rename(const std::string& from, const std::string& to, bool replaces) const {

@@ -2,13 +2,20 @@
 // and the root's is empty.
 #pragma once
 
+#include <optional>
+
 #include "files/listing.h"
 #include "files/whole_regions.h"
+#include "mount/patience.h"
 
 namespace ff::mount {
 
 // One version of a file, which stays readable while it is open.
 using Version = std::shared_ptr<const fairfetch::Region>;
+
+inline bool is_sealed(const Version& version) {
+  return version && version->info().kind == FF_REGION_SEALED;
+}
 
 // Fills as much of `out` as the file has, and returns how much.
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
@@ -16,31 +23,58 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
 
 void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes);
 
-// Returns once it is on the servers' disks, unless it is writable or has been deleted.
-void sync_version(const fairfetch::Region& version);
+// Returns once it is on the servers' disks, unless it is null, writable or deleted.
+void sync_version(const Version& version);
 
-// Thread-safe. Failures throw.
+// What a name means at one moment.
+struct Found {
+  std::uint64_t id = 0;
+  std::uint64_t size_bytes = 0;
+  bool is_sealed = false;
+  Version version;  // Null if the mount has all the regions open that it may.
+};
+
+// A hidden region that keeps room for a file's next version, and becomes it if it is not too large.
+struct Room {
+  Version region;
+  std::string path;
+};
+
+// Thread-safe. Failures throw. Calls that are safe to repeat wait out an outage.
 class Store {
  public:
   explicit Store(const ff_job_options& options);
 
   // The latest version. Null if there is none.
   [[nodiscard]] Version open(const std::string& path) const;
+  [[nodiscard]] std::optional<Found> find(const std::string& path) const;
   // The path of anything that keeps the folder in being. Empty if nothing does.
   [[nodiscard]] std::string any_within(const std::string& folder) const;
   // What lies directly in the folder, and the folder itself if it has a name of its own.
   [[nodiscard]] std::vector<Entry> list(const std::string& folder) const;
 
-  // Returns the new version's id.
-  std::uint64_t publish(const std::string& path, bool replaces, std::uint64_t size_bytes = 0,
-                        const ByteSource& source = {}) const;
+  // Returns once the files that lie directly in it are on the servers' disks.
+  void sync(const std::string& folder) const;
+
+  // Makes the room at least this large.
+  void reserve(Room& room, const std::string& path, std::uint64_t size_bytes);
+  // Uses the room up, and returns the new version.
+  Version publish(Room& room, const std::string& path, std::uint64_t size_bytes,
+                  const ByteSource& source);
+  // Publishes an empty version. Null if the name is taken.
+  Version claim(const std::string& path, Room room = {});
   void rename(const std::string& from, const std::string& to, bool replaces) const;
   void remove(const std::string& path) const;
 
  private:
+  // Makes a hidden region in place of the room's.
+  void exchange(Room& room, const std::string& path, std::uint64_t size_bytes, bool replaces);
+  void grow(Room& room, const std::string& path, std::uint64_t size_bytes);
+
   // Two ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;
   fairfetch::Job changes_;
+  PatientMutex taking_room_;  // So that no file takes the room that another is exchanging.
 };
 
 }  // namespace ff::mount

@@ -3,56 +3,97 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <random>
+
+#include "mount/callers.h"
 
 namespace ff::mount {
 namespace {
 
-// Calls `change` while none of the drafts is being published, and gives them their new path.
-void move_drafts(std::span<const std::shared_ptr<Draft>> drafts, const std::string& path,
-                 const std::function<void()>& change) {
-  if (drafts.empty()) return change();
-  drafts.front()->move(path, [&] { move_drafts(drafts.subspan(1), path, change); });
+// Twice as many are kept at most, which leaves most of a process's 4,096 handles to open files.
+constexpr std::size_t kMostNewlyKept = 256;
+// For an open that was sent back to come again.
+constexpr Nanos kMostReturningNs = 60 * kSecond;
+
+// Calls `change` while the draft, if there is one, is not being published, and gives it its new
+// path.
+void move_draft(const std::shared_ptr<Draft>& draft, const std::string& path,
+                const std::function<void()>& change) {
+  draft ? draft->move(path, change) : change();
+}
+
+template <typename Value>
+void move_key(std::map<std::string, Value>& values, const std::string& from,
+              const std::string& to) {
+  values.erase(to);
+  if (auto moved = values.extract(from)) values.emplace(to, std::move(moved.mapped()));
+}
+
+// Readers follow the writers of a file that has no version before.
+bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest) {
+  return draft && (latest ? draft->is_claimed_by(latest->id) : draft->has_changes());
 }
 
 }  // namespace
 
 bool opens_to_write(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
 
-Tree::Tree(const ff_job_options& options) : store_(options) { refer("", {}); }
+// Numbers begin at random, so that one tells a descriptor from those of other filesystems.
+Tree::Tree(const ff_job_options& options) : store_(options) {
+  refer_to_folder("");
+  std::random_device random;
+  last_number_ = std::uniform_int_distribution<InodeNumber>(1U << 30, 1U << 31)(random);
+}
 
 Tree::Inode Tree::find(InodeNumber number) {
   const std::scoped_lock lock(mutex_);
   return inodes_.at(number).second;
 }
 
-Facts Tree::refer(const std::string& path, const OpenFile& file) {
-  Identity identity = path;
-  Facts facts;
-  if (file.draft) {
-    identity = file.draft.get();
-    facts = {.kind = Facts::kDraft, .size_bytes = file.draft->size_bytes()};
-  } else if (file.version) {
-    identity = file.version->id();
-    const ff_region_info info = file.version->info();
-    facts = {.kind = info.kind == FF_REGION_SEALED ? Facts::kSealed : Facts::kShared,
-             .size_bytes = info.size_bytes};
-  }
+Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts,
+                  const Content& content, bool may_be_twin) {
+  Kept old;  // They are closed after the lock is released.
   const std::scoped_lock lock(mutex_);
-  InodeNumber& number = numbers_[identity];
-  if (number == 0 || inodes_.at(number).second.draft.lock() != file.draft) {
+  if (kept_[0].size() >= kMostNewlyKept) old = std::exchange(kept_[1], std::exchange(kept_[0], {}));
+  const bool is_twin = may_be_twin && rewritten_.contains(path);
+  InodeNumber unlisted = 0;
+  InodeNumber& number = is_twin ? unlisted : numbers_[identity];
+  if (number == 0 || inodes_.at(number).second.draft.lock() != content.draft) {
     number = ++last_number_;
-    inodes_[number].first = identity;
+    inodes_[number] = {identity, {.facts = {.number = number, .shown_number = number}}};
     clock_gettime(CLOCK_REALTIME, &inodes_[number].second.facts.first_seen);
   }
   Inode& inode = inodes_[number].second;
-  inode.facts = {number, facts.kind, facts.size_bytes, inode.facts.first_seen};
+  inode.facts.kind = facts.kind;
+  inode.facts.size_bytes = facts.size_bytes;
   inode.path = path;
   ++inode.references;
+  if (const auto* id = std::get_if<std::uint64_t>(&identity)) inode.version_id = *id;
+  if (is_twin) {
+    Rewritten& first = rewritten_.at(path);
+    if (first.version_id != inode.version_id) first = {first.at, inode.version_id, inode.facts};
+    inode.facts = first.facts;
+    inode.facts.number = number;
+    inode.is_twin = true;
+  }
   const Version known = inode.version.lock();
-  const OpenFile& kept = kept_[0][number] = {known ? known : file.version, file.draft};
+  const Content& kept = kept_[0][number] = {known ? known : content.version, content.draft};
   inode.version = kept.version;
   inode.draft = kept.draft;
   return inode.facts;
+}
+
+Facts Tree::refer_to_folder(const std::string& path) { return refer(path, path, {}, {}); }
+
+Facts Tree::refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft) {
+  return refer(draft.get(), path, {.kind = Facts::kDraft, .size_bytes = draft->size_bytes()},
+               {.draft = draft});
+}
+
+Facts Tree::refer_to_version(const std::string& path, const Found& found, pid_t caller) {
+  const Facts facts{.kind = found.is_sealed ? Facts::kSealed : Facts::kShared,
+                    .size_bytes = found.size_bytes};
+  return refer(found.id, path, facts, {found.version}, caller == kUnknownCaller);
 }
 
 void Tree::forget(InodeNumber number, std::uint64_t references) {
@@ -66,10 +107,15 @@ void Tree::forget(InodeNumber number, std::uint64_t references) {
 }
 
 void Tree::let_go() {
-  std::map<InodeNumber, OpenFile> old;  // They are closed after the lock is released.
+  Kept old;  // They are closed after the lock is released.
   const std::scoped_lock lock(mutex_);
   old = std::exchange(kept_[1], std::exchange(kept_[0], {}));
-  std::erase_if(drafts_, [](const auto& each) { return each.second.expired(); });
+  const auto has_expired = [](const auto& each) { return each.second.expired(); };
+  std::erase_if(drafts_, has_expired);
+  std::erase_if(identities_, has_expired);
+  std::erase_if(rewritten_, [now = clock_now()](const auto& each) {
+    return now - each.second.at > kMostReturningNs;
+  });
 }
 
 bool Tree::is_folder(const std::string& path) {
@@ -82,7 +128,7 @@ bool Tree::is_folder(const std::string& path) {
     return next == nullptr ? inhabitant : std::exchange(inhabitant, *next);
   };
   const std::string last = exchange_inhabitant(nullptr);
-  if (!last.empty() && store_.open(last)) return true;
+  if (!last.empty() && store_.find(last)) return true;
   const std::string found = store_.any_within(path);
   exchange_inhabitant(&found);
   return !found.empty();
@@ -98,88 +144,136 @@ Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   lock.unlock();
 
   if (writer) {
-    const Facts facts = refer(path, {.draft = draft_for(path, /*creates=*/false)});
+    const Facts facts = refer_to_draft(path, draft_for(path));
     lock.lock();
     coming_writers_.insert(std::move(writer));  // A changed name is looked up twice.
     return facts;
   }
-  if (was_folder && is_folder(folder)) return refer(folder, {});
-  if (const Version version = store_.open(path)) return refer(path, {version});
-  for (const auto& draft : drafts_of(path)) {
-    if (draft->has_changes()) return refer(path, {.draft = draft});
-  }
+  if (was_folder && is_folder(folder)) return refer_to_folder(folder);
+  const auto draft = draft_of(path);
+  const bool had_changes = draft && draft->has_changes();
+  if (had_changes) releases_.await([&](const OpenFile* file) { return file->draft == draft; });
+  auto latest = store_.find(path);
+  if (is_followed(draft, latest)) return refer_to_draft(path, draft);
+  if (had_changes) latest = store_.find(path);  // Its first publication may have come in between.
+  if (latest) return refer_to_version(path, *latest, caller);
   if (was_folder || !is_folder(folder)) refuse(ENOENT);
-  return refer(folder, {});
+  return refer_to_folder(folder);
 }
 
 Facts Tree::facts(InodeNumber number) {
   Inode inode = find(number);
   if (const auto draft = inode.draft.lock()) inode.facts.size_bytes = draft->size_bytes();
   if (const auto version = inode.version.lock(); version && inode.facts.kind == Facts::kShared) {
-    fairfetch::check(ff_refresh(version->get()));
+    patiently([&] { version->refresh(); });
     inode.facts.size_bytes = version->info().size_bytes;
   }
   return inode.facts;
 }
 
-std::vector<std::shared_ptr<Draft>> Tree::drafts_of(const std::string& path) {
-  std::vector<std::shared_ptr<Draft>> drafts;
+std::shared_ptr<Draft> Tree::draft_of(const std::string& path) {
   const std::scoped_lock lock(mutex_);
-  for (auto [at, end] = drafts_.equal_range(path); at != end; ++at) {
-    if (auto draft = at->second.lock()) drafts.push_back(std::move(draft));
-  }
-  return drafts;
+  const auto found = drafts_.find(path);
+  return found == drafts_.end() ? nullptr : found->second.lock();
 }
 
-// Writers share a draft, unless all that it has is an old version.
-std::shared_ptr<Draft> Tree::draft_for(const std::string& path, bool creates) {
+std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* creator,
+                                       bool is_exclusive) {
   const std::scoped_lock naming(naming_);
-  for (const auto& known : drafts_of(path)) {
-    if (known->is_current()) return known;
-  }
-  Version base = store_.open(path);
-  if (!base && !creates) refuse(ENOENT);
+  auto known = draft_of(path);
+  if (!is_exclusive && known && known->catch_up()) return known;
+  const Version base = is_exclusive ? store_.claim(path) : store_.open(path);
+  if (!base && is_exclusive) refuse(EEXIST);
+  if (!base && creator == nullptr) refuse(ENOENT);
   // A copy would take the name from under those who write the region itself.
-  if (base && base->info().kind != FF_REGION_SEALED) refuse(EACCES);
-  auto draft = std::make_shared<Draft>(store_, path, std::move(base));
+  if (base && !is_sealed(base)) refuse(EACCES);
+  if (is_exclusive && known) known->displace();
+  auto draft = std::make_shared<Draft>(store_, path, base);
+  if (is_exclusive || !base) draft->create({creator});
   const std::scoped_lock lock(mutex_);
-  drafts_.emplace(path, draft);
+  drafts_[path] = draft;
   return draft;
 }
 
 std::vector<std::string> Tree::drafts_within(const std::string& folder) {
   std::vector<std::string> paths;
+  std::vector<std::shared_ptr<Draft>>
+      seen;  // The end of one closes regions, so not under the lock.
   const std::scoped_lock lock(mutex_);
   for (auto at = drafts_.lower_bound(folder); at != drafts_.end(); ++at) {
     if (!at->first.starts_with(folder)) break;
-    const auto draft = at->second.lock();
+    const auto& draft = seen.emplace_back(at->second.lock());
     if (draft && draft->has_changes()) paths.push_back(at->first);
   }
   return paths;
 }
 
-// After ESTALE the kernel looks the name up once more, and opens what it finds then.
-OpenFile Tree::open(InodeNumber number, int flags, pid_t caller) {
-  const Inode inode = find(number);
-  OpenFile file{inode.version.lock(), inode.draft.lock()};
-  const bool writes = opens_to_write(flags);
-  if (writes && inode.facts.kind == Facts::kShared) refuse(EACCES);
-  if (writes) {
-    const std::scoped_lock lock(mutex_);
-    const bool is_last_try = coming_writers_.erase({caller, inode.path}) != 0;
-    if (!file.draft && !is_last_try) coming_writers_.emplace(caller, inode.path);
-  }
-  if (!file.draft && (writes || !file.version)) refuse(ESTALE);
-  if ((flags & O_TRUNC) != 0) file.draft->resize(0);
-  return file;
+FileIdentity Tree::identity_of(const std::string& path) {
+  const std::scoped_lock lock(mutex_);
+  FileIdentity identity = identities_[path].lock();
+  if (!identity) identities_[path] = identity = std::make_shared<std::monostate>();
+  return identity;
 }
 
-std::pair<Facts, OpenFile> Tree::create(InodeNumber parent, const std::string& name, int flags) {
+// After ESTALE the kernel looks the name up once more, and opens what it finds then. Writers who
+// can map the file must share its pages, and so one inode.
+std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t caller) {
+  if (inode.facts.kind == Facts::kShared) refuse(EACCES);
+  auto draft = inode.draft.lock();
+  const bool takes_twin = caller == kUnknownCaller && (flags & O_ACCMODE) == O_WRONLY;
+  if (!draft && takes_twin && inode.is_twin) {
+    draft = draft_for(inode.path);
+    const std::scoped_lock lock(mutex_);
+    Inode& twin = inodes_.at(inode.facts.number).second;
+    twin.facts.kind = Facts::kDraft;
+    twin.version.reset();
+    twin.draft = draft;
+    return draft;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!takes_twin) {
+    const bool is_last_try = coming_writers_.erase({caller, inode.path}) != 0;
+    if (!draft && !is_last_try) coming_writers_.emplace(caller, inode.path);
+  } else if (!draft) {
+    rewritten_[inode.path] = {clock_now(), inode.version_id, inode.facts};
+  }
+  if (!draft) refuse(ESTALE);
+  return draft;
+}
+
+Content Tree::content_to_read(const Inode& inode, pid_t caller) {
+  if (const auto draft = inode.draft.lock()) {
+    // The lookup may have been taken for a writer's.
+    if (caller == kUnknownCaller && !is_followed(draft, store_.find(inode.path))) refuse(ESTALE);
+    return {.draft = draft};
+  }
+  Version version = inode.version.lock();
+  if (!version) version = store_.open(inode.path);
+  if (!version || version->id() != inode.version_id) refuse(ESTALE);
+  const std::scoped_lock lock(mutex_);
+  Inode& opened = inodes_.at(inode.facts.number).second;
+  opened.version = version;
+  opened.is_twin = false;  // A name in /proc could lead a writer to it.
+  return {version};
+}
+
+void Tree::open(InodeNumber number, int flags, OpenFile& file) {
+  const Inode inode = find(number);
+  if (opens_to_write(flags)) {
+    file.draft = draft_to_write(inode, flags, file.opener);
+  } else {
+    static_cast<Content&>(file) = content_to_read(inode, file.opener);
+  }
+  if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
+  file.identity = identity_of(inode.path);
+}
+
+Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
   const std::string path = find(parent).path + name;
-  if ((flags & O_EXCL) != 0) store_.publish(path, /*replaces=*/false);
-  const OpenFile file{.draft = draft_for(path, /*creates=*/true)};
-  if ((flags & O_TRUNC) != 0) file.draft->resize(0);
-  return {refer(path, file), file};
+  file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
+  if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
+  file.identity = identity_of(path);
+  return refer_to_draft(path, file.draft);
 }
 
 // By name, it is published at once, since no close may follow.
@@ -188,12 +282,11 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
   auto draft = inode.draft.lock();
   if (!draft) {
     // A name in /proc can lead to a version that no longer has its path.
-    const Version meant = inode.version.lock();
-    const Version latest = store_.open(inode.path);
-    if (!meant || !latest || meant->id() != latest->id()) refuse(ESTALE);
-    draft = draft_for(inode.path, /*creates=*/false);
+    const auto latest = store_.find(inode.path);
+    if (!latest || latest->id != inode.version_id) refuse(ESTALE);
+    draft = draft_for(inode.path);
   }
-  draft->resize(size_bytes);
+  draft->resize({}, size_bytes);
   draft->publish();
 }
 
@@ -203,7 +296,8 @@ std::vector<Entry> Tree::list(InodeNumber folder) {
   const auto add = [&](const std::string& whole) {
     const std::string rest = whole.substr(path.size());
     const std::string name = rest.substr(0, rest.find('/'));
-    if (!name.empty()) by_name.try_emplace(name, Entry{rest.substr(0, name.size() + 1)});
+    if (name.empty() || name == "." || name == "..") return;
+    by_name.try_emplace(name, Entry{rest.substr(0, name.size() + 1)});
   };
   for (const std::string& draft : drafts_within(path)) add(draft);
   for (const Entry& entry : store_.list(path)) add(entry.path);
@@ -213,17 +307,22 @@ std::vector<Entry> Tree::list(InodeNumber folder) {
   return entries;
 }
 
+void Tree::sync_folder(InodeNumber folder) {
+  releases_.await([](const OpenFile* file) { return file->draft != nullptr; });
+  store_.sync(find(folder).path);
+}
+
 Facts Tree::make_folder(InodeNumber parent, const std::string& name) {
   const std::string path = find(parent).path + name + '/';
-  store_.publish(path, /*replaces=*/false);
-  return refer(path, {});
+  if (!store_.claim(path)) refuse(EEXIST);
+  return refer_to_folder(path);
 }
 
 void Tree::keep_folder(const std::string& path) {
   try {
-    if (!path.empty() && !store_.open(path)) store_.publish(path, /*replaces=*/false);
+    if (!path.empty() && !store_.find(path)) store_.claim(path);
   } catch (const fairfetch::Error& error) {  // A tenant with no room left must be able to delete.
-    if (!std::set{FF_EXISTS, FF_FULL, FF_LIMIT}.contains(error.status())) throw;
+    if (error.status() != FF_FULL && error.status() != FF_LIMIT) throw;
   }
 }
 
@@ -236,6 +335,8 @@ void Tree::remove_folder(InodeNumber parent, const std::string& name) {
   }
   keep_folder(folder);
   store_.remove(path);
+  const std::scoped_lock lock(mutex_);
+  numbers_.erase(path);  // The kernel holds that inode for dead, so a new folder needs another.
 }
 
 void Tree::unlink(InodeNumber parent, const std::string& name) {
@@ -243,12 +344,13 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   const std::string path = folder + name;
   keep_folder(folder);
   const std::scoped_lock naming(naming_);
-  const auto drafts = drafts_of(path);
-  move_drafts(drafts, "", [&] {
-    if (drafts.empty() || store_.open(path)) store_.remove(path);
+  const auto draft = draft_of(path);
+  move_draft(draft, "", [&] {
+    if (!draft || store_.find(path)) store_.remove(path);
   });
   const std::scoped_lock lock(mutex_);
   drafts_.erase(path);
+  identities_.erase(path);
 }
 
 void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
@@ -257,17 +359,15 @@ void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_p
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
-  if (const auto drafts = drafts_of(from); !drafts.empty()) drafts.back()->publish();
-  if (!store_.open(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
+  if (const auto draft = draft_of(from); draft && draft->has_changes()) draft->publish();
+  if (!store_.find(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
   if (parent != new_parent) keep_folder(folder);
   const std::scoped_lock naming(naming_);
-  const auto drafts = drafts_of(from);
-  move_drafts(drafts_of(to), "",
-              [&] { move_drafts(drafts, to, [&] { store_.rename(from, to, replaces); }); });
+  move_draft(draft_of(to), "",
+             [&] { move_draft(draft_of(from), to, [&] { store_.rename(from, to, replaces); }); });
   const std::scoped_lock lock(mutex_);
-  drafts_.erase(from);
-  drafts_.erase(to);
-  for (const auto& draft : drafts) drafts_.emplace(to, draft);
+  move_key(drafts_, from, to);
+  move_key(identities_, from, to);
 }
 
 }  // namespace ff::mount

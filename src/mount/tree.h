@@ -3,6 +3,11 @@
 // The kernel keeps one size and one set of pages for each inode. So each version of a file is an
 // inode of its own, and so is each draft: what the kernel has of a version is then never old. Only
 // names change, and it is told to look each one up every time.
+//
+// A lookup doesn't say whether its caller will write. So an open for writing that arrives on a
+// version is sent back, and that thread's next lookup gets the draft. Callers outside the mount's
+// PID namespace can't be told apart. Each of their lookups then gets a twin of the version's inode,
+// which nobody else has, and which can therefore become the draft's when it is opened.
 #pragma once
 
 #include <array>
@@ -10,7 +15,8 @@
 #include <set>
 #include <variant>
 
-#include "mount/draft.h"
+#include "base/clock.h"
+#include "mount/releases.h"
 
 namespace ff::mount {
 
@@ -24,12 +30,7 @@ struct Facts {
   Kind kind = kFolder;
   std::uint64_t size_bytes = 0;
   timespec first_seen{};
-};
-
-// It has one of the two.
-struct OpenFile {
-  Version version;
-  std::shared_ptr<Draft> draft;
+  InodeNumber shown_number = 0;  // What programs see. The twins of an inode share it.
 };
 
 bool opens_to_write(int flags);
@@ -42,14 +43,16 @@ class Tree {
   // Each of these gives the kernel one more reference, which it returns through `forget`.
   Facts look_up(InodeNumber parent, const std::string& name, pid_t caller);
   Facts make_folder(InodeNumber parent, const std::string& name);
-  std::pair<Facts, OpenFile> create(InodeNumber parent, const std::string& name, int flags);
+  Facts create(InodeNumber parent, const std::string& name, int flags, OpenFile& file);
   void forget(InodeNumber number, std::uint64_t references);
 
   Facts facts(InodeNumber number);
-  OpenFile open(InodeNumber number, int flags, pid_t caller);
+  // `file` comes with its opener, as it does to `create`.
+  void open(InodeNumber number, int flags, OpenFile& file);
   void resize(InodeNumber number, std::uint64_t size_bytes);
   // With paths that are relative to it.
   std::vector<Entry> list(InodeNumber folder);
+  void sync_folder(InodeNumber folder);
   void unlink(InodeNumber parent, const std::string& name);
   void remove_folder(InodeNumber parent, const std::string& name);
   void rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
@@ -59,40 +62,62 @@ class Tree {
   // than the call before, since a version that is kept takes room.
   void let_go();
 
+  Releases& releases() { return releases_; }
+
  private:
   struct Inode {
     Facts facts;
     std::string path;
     std::uint64_t references = 0;
+    std::uint64_t version_id = 0;
+    bool is_twin = false;
     std::weak_ptr<const fairfetch::Region> version;
     std::weak_ptr<Draft> draft;
     std::string inhabitant;  // Of a folder. Opening that costs less than listing.
   };
   // A folder is known by its path, a version by its id, and a draft by its address.
   using Identity = std::variant<std::string, std::uint64_t, const Draft*>;
+  // A path that unknown callers rewrite, and how its last version was shown to them.
+  struct Rewritten {
+    Nanos at = 0;
+    std::uint64_t version_id = 0;
+    Facts facts;
+  };
+  using Kept = std::map<InodeNumber, Content>;
 
   Inode find(InodeNumber number);
-  Facts refer(const std::string& path, const OpenFile& file);
+  Facts refer(const Identity& identity, const std::string& path, Facts facts,
+              const Content& content, bool may_be_twin = false);
+  Facts refer_to_folder(const std::string& path);
+  Facts refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft);
+  Facts refer_to_version(const std::string& path, const Found& found, pid_t caller);
   bool is_folder(const std::string& path);
   // A folder lasts until it is removed, even if it began with its first file.
   void keep_folder(const std::string& path);
-  // The newest is last. There are several if another node has replaced the file under a writer.
-  std::vector<std::shared_ptr<Draft>> drafts_of(const std::string& path);
-  std::shared_ptr<Draft> draft_for(const std::string& path, bool creates);
+  std::shared_ptr<Draft> draft_of(const std::string& path);
+  // Without a creator, the file must exist.
+  std::shared_ptr<Draft> draft_for(const std::string& path, const OpenFile* creator = nullptr,
+                                   bool is_exclusive = false);
+  std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
+  Content content_to_read(const Inode& inode, pid_t caller);
+  FileIdentity identity_of(const std::string& path);
   // The paths of drafts with changes, in this folder or below it.
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;
-  std::mutex naming_;  // Held while a draft gets, changes or loses its path.
+  Releases releases_;
+  PatientMutex naming_;  // Held while a draft gets, changes or loses its path.
 
   std::mutex mutex_;  // Never held through a call to the store or to a draft.
   std::map<InodeNumber, std::pair<Identity, Inode>> inodes_;
   std::map<Identity, InodeNumber> numbers_;
   InodeNumber last_number_ = 0;
-  std::multimap<std::string, std::weak_ptr<Draft>> drafts_;
+  std::map<std::string, std::weak_ptr<Draft>> drafts_;  // All of a name's writers share one.
+  std::map<std::string, FileIdentity::weak_type> identities_;
   // Threads that are opening a path to write it, and so must find its draft.
   std::set<std::pair<pid_t, std::string>> coming_writers_;
-  std::array<std::map<InodeNumber, OpenFile>, 2> kept_;  // Since the last let_go, and before it.
+  std::map<std::string, Rewritten> rewritten_;
+  std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };
 
 }  // namespace ff::mount

@@ -2,9 +2,28 @@ from typing import Iterator
 
 import pytest
 from harness import local_cluster
+from mounts import mounted
 
 
 @pytest.fixture(scope="session", autouse=True)
 def cluster() -> Iterator[None]:
     with local_cluster():
         yield
+
+
+@pytest.fixture(scope="module")
+def roots():
+    with mounted(0) as (first, _), mounted(1) as (second, _):
+        yield first, second
+
+
+@pytest.fixture
+def here(roots, tmp_path):
+    """A new folder on node 0's mount, which is `there` on node 1's."""
+    (roots[0] / tmp_path.name).mkdir()
+    return roots[0] / tmp_path.name
+
+
+@pytest.fixture
+def there(roots, here):
+    return roots[1] / here.name

@@ -9,19 +9,29 @@ from pathlib import Path
 import pytest
 from harness import FAIRFETCH, wait_for
 
+needs_shared_mappings = pytest.mark.skipif(
+    list(map(int, os.uname().release.split(".")[:2])) < [6, 6], reason="it needs Linux 6.6"
+)
+
+
+def error_of(call, *arguments):
+    with pytest.raises(OSError) as caught:
+        call(*arguments)
+    return caught.value.errno
+
 
 def contents(folder):
     return {p.relative_to(folder): p.is_dir() or p.read_bytes() for p in folder.rglob("*")}
 
 
 @contextlib.contextmanager
-def mounted(node=0, local="16M", **environment):
-    """Gives the folder and the process."""
+def mounted(node=0, local="16M", before=(), stderr=None, **environment):
+    """Gives the folder and the process. `before` is a command that runs the mount."""
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("this machine has no /dev/fuse")
     folder = Path(tempfile.mkdtemp())
-    command = [FAIRFETCH, "mount", folder, "--local", local, "--node", str(node)]
-    with subprocess.Popen(command, env={**os.environ, **environment}) as process:
+    command = [*before, FAIRFETCH, "mount", folder, "--local", local, "--node", str(node)]
+    with subprocess.Popen(command, env={**os.environ, **environment}, stderr=stderr) as process:
         try:
             wait_for(lambda: folder.is_mount() or process.poll() is not None)
             assert process.poll() is None

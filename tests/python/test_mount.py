@@ -15,30 +15,7 @@ import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
-from mounts import contents, mounted
-
-
-@pytest.fixture(scope="module")
-def roots():
-    with mounted(0) as (first, _), mounted(1) as (second, _):
-        yield first, second
-
-
-@pytest.fixture
-def here(roots, tmp_path):
-    (roots[0] / tmp_path.name).mkdir()
-    return roots[0] / tmp_path.name
-
-
-@pytest.fixture
-def there(roots, here):
-    return roots[1] / here.name
-
-
-def error_of(call, *arguments):
-    with pytest.raises(OSError) as caught:
-        call(*arguments)
-    return caught.value.errno
+from mounts import contents, error_of, mounted, needs_shared_mappings
 
 
 @pytest.mark.parametrize("size", [0, 1, 4096, 5_000_001])
@@ -226,9 +203,7 @@ def test_advice_changes_no_read_and_no_mapping(here):
             assert view[:] == content
 
 
-@pytest.mark.skipif(
-    list(map(int, os.uname().release.split(".")[:2])) < [6, 6], reason="it needs Linux 6.6"
-)
+@needs_shared_mappings
 def test_shared_mappings(here, there):
     array = np.lib.format.open_memmap(here / "array.npy", "w+", np.int64, (1_000_000,))
     array[:] = np.arange(1_000_000)

@@ -1,0 +1,15 @@
+# A mount in a container showed unpublished bytes
+
+**Found by.** Independent testing of the mount.
+
+**How it showed.** Readers outside its PID namespace got an empty file while a writer rewrote it.
+
+**Cause.** An open for writing is sent back to look its name up again, and is recognised by its thread's id. That is 0 for all such callers, so readers got the writer's inode.
+
+**Fix.** While such callers rewrite a path, each of their lookups gets an inode of its own, which becomes the draft's only if it is opened for writing. Writers with `O_RDWR` may map the file, and must share its pages, so they still share one inode. A reader that lands on it gets `ESTALE`, and never its bytes. That refusal alone, for all writers, was tried first and failed many opens.
+
+**Test.** `test_callers_outside_its_pid_namespace_meet_whole_versions`, in tests/python/test_mount_faults.py.
+
+**Cost.** One more lookup for each such open, and those readers share no mapped pages.
+
+**Left.** While such a caller is opening a file with `O_RDWR`, another's open can give `ESTALE`, and its `stat` the draft's size.

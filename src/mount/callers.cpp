@@ -1,0 +1,93 @@
+#include "mount/callers.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <thread>
+
+#include "base/clock.h"
+
+namespace ff::mount {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The kernel adds SIGKILL to any other signal that is going to kill.
+constexpr std::array kEndingSignals{SIGKILL, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGABRT};
+// For a thread that has sent a request to fall asleep.
+constexpr Nanos kMostSettlingNs = kSecond;
+
+fs::path folder_of(pid_t thread) { return fs::path("/proc") / std::to_string(thread); }
+
+std::optional<std::uint64_t> number_after(std::string_view label, const fs::path& file, int base) {
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(label)) return std::stoull(line.substr(label.size()), nullptr, base);
+  }
+  return std::nullopt;
+}
+
+// Ask only about one that is ending, since that file can't be read while an exec closes
+// descriptors.
+bool was_killed(pid_t thread) {
+  constexpr unsigned kSignaledFlag = 0x400;  // The kernel's PF_SIGNALED.
+  constexpr int kFieldsBeforeFlags = 6;      // After the name.
+  std::string line;
+  std::getline(std::ifstream(folder_of(thread) / "stat"), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int skipped = 0; skipped < kFieldsBeforeFlags; ++skipped) fields >> line;
+  unsigned flags = 0;
+  fields >> flags;
+  return (flags & kSignaledFlag) != 0;
+}
+
+}  // namespace
+
+std::optional<bool> is_told_to_end(pid_t thread) {
+  const fs::path status = folder_of(thread) / "status";
+  const auto own = number_after("SigPnd:", status, 16);
+  const auto shared = number_after("ShdPnd:", status, 16);
+  const auto blocked = number_after("SigBlk:", status, 16);
+  if (!own || !shared || !blocked) return std::nullopt;
+  const bool has_memory = number_after("VmSize:", status, 10).has_value();
+  if (!has_memory && was_killed(thread)) return true;
+  const std::uint64_t waiting = (*own | *shared) & ~*blocked;
+  return std::ranges::any_of(kEndingSignals,
+                             [&](int number) { return (waiting >> (number - 1) & 1) != 0; });
+}
+
+// Following the links in fd/ would ask other filesystems, and may wait for an exec to finish.
+bool has_open_for_writing(pid_t thread, std::uint64_t inode) {
+  std::error_code error;
+  for (fs::directory_iterator each(folder_of(thread) / "fdinfo", error); each != end(each);
+       each.increment(error)) {
+    if (number_after("ino:", *each, 10) != inode) continue;
+    if ((number_after("flags:", *each, 8).value_or(0) & O_ACCMODE) != O_RDONLY) return true;
+  }
+  return false;
+}
+
+bool are_of_one_process(pid_t thread, pid_t other) {
+  return access((folder_of(thread) / "task" / std::to_string(other)).c_str(), F_OK) == 0;
+}
+
+bool is_splicing(pid_t thread) {
+  for (const Nanos end = clock_now() + kMostSettlingNs; clock_now() < end;) {
+    std::string call;
+    std::ifstream(folder_of(thread) / "syscall") >> call;
+    if (call != "running") {
+      return call == std::to_string(SYS_sendfile) || call == std::to_string(SYS_splice);
+    }
+    std::this_thread::yield();
+  }
+  return false;
+}
+
+}  // namespace ff::mount

@@ -1,0 +1,24 @@
+// What a request leaves unsaid about the thread that made it, read from /proc.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+
+namespace ff::mount {
+
+// The kernel gives this id to every thread outside the mount's PID namespace.
+inline constexpr pid_t kUnknownCaller = 0;
+
+// Whether a signal that asks it to end is waiting, or is ending it. Empty if the thread can't be
+// seen.
+std::optional<bool> is_told_to_end(pid_t thread);
+
+// These are false if the thread can't be seen.
+bool has_open_for_writing(pid_t thread, std::uint64_t inode);
+bool are_of_one_process(pid_t thread, pid_t other);
+// Whether it is in sendfile(2) or splice(2). It must be waiting for the mount's reply.
+bool is_splicing(pid_t thread);
+
+}  // namespace ff::mount

@@ -1,0 +1,105 @@
+#include "mount/locks.h"
+
+#include <algorithm>
+#include <cerrno>
+
+namespace ff::mount {
+namespace {
+
+bool overlap(const Lock& one, const Lock& other) {
+  return one.is_flock == other.is_flock && one.first <= other.last && other.first <= one.last;
+}
+
+}  // namespace
+
+const Lock* Locks::find_obstacle(const Lock& wanted) const {
+  const auto file = held_.find(wanted.file);
+  if (file == held_.end() || wanted.type == F_UNLCK) return nullptr;
+  const auto found = std::ranges::find_if(file->second, [&](const Lock& held) {
+    return held.owner != wanted.owner && overlap(held, wanted) &&
+           (held.type == F_WRLCK || wanted.type == F_WRLCK);
+  });
+  return found == file->second.end() ? nullptr : &*found;
+}
+
+bool Locks::would_deadlock(const Lock& wanted) const {
+  const Lock* obstacle = wanted.is_flock ? nullptr : find_obstacle(wanted);
+  for (std::size_t steps = 0; obstacle != nullptr && steps <= waiting_.size(); ++steps) {
+    if (obstacle->owner == wanted.owner) return true;
+    const auto next = std::ranges::find(waiting_, obstacle->owner,
+                                        [](const Request& each) { return each.lock.owner; });
+    obstacle = next == waiting_.end() ? nullptr : find_obstacle(next->lock);
+  }
+  return false;
+}
+
+void Locks::apply(const Lock& change) {
+  std::vector<Lock> kept;
+  for (const Lock& held : held_[change.file]) {
+    if (held.owner != change.owner || !overlap(held, change)) {
+      kept.push_back(held);
+      continue;
+    }
+    if (held.first < change.first) kept.emplace_back(held).last = change.first - 1;
+    if (held.last > change.last) kept.emplace_back(held).first = change.last + 1;
+  }
+  if (change.type != F_UNLCK) kept.push_back(change);
+  held_.erase(change.file);
+  if (!kept.empty()) held_.emplace(change.file, std::move(kept));
+}
+
+// A lock that is admitted may weaken one that its owner had, and so admit an earlier request.
+void Locks::admit_waiting() {
+  for (auto each = waiting_.begin(); each != waiting_.end();) {
+    if (find_obstacle(each->lock) != nullptr) {
+      ++each;
+      continue;
+    }
+    apply(each->lock);
+    each->answer(0);
+    waiting_.erase(each);
+    each = waiting_.begin();
+  }
+}
+
+void Locks::set(Request request) {
+  const std::scoped_lock guard(mutex_);
+  const Lock wanted = request.lock;
+  // flock(2) gives up the old lock first, so that two who both upgrade don't wait for each other.
+  if (wanted.is_flock) apply({.file = wanted.file, .owner = wanted.owner, .is_flock = true});
+  if (find_obstacle(wanted) == nullptr) {
+    apply(wanted);
+    request.answer(0);
+  } else if (const int error = request.reason_not_to_wait()) {
+    request.answer(error);
+  } else if (would_deadlock(wanted)) {
+    request.answer(EDEADLK);
+  } else {
+    waiting_.push_back(std::move(request));
+  }
+  admit_waiting();
+}
+
+void Locks::interrupt(const void* id) {
+  const std::scoped_lock guard(mutex_);
+  const auto found = std::ranges::find(waiting_, id, &Request::id);
+  if (found == waiting_.end()) return;
+  found->answer(EINTR);
+  waiting_.erase(found);
+}
+
+std::optional<Lock> Locks::obstacle_to(const Lock& wanted) {
+  const std::scoped_lock guard(mutex_);
+  const Lock* obstacle = find_obstacle(wanted);
+  return obstacle == nullptr ? std::nullopt : std::optional(*obstacle);
+}
+
+void Locks::drop(const void* file, const std::function<bool(const Lock&)>& has_ended) {
+  const std::scoped_lock guard(mutex_);
+  const auto found = held_.find(file);
+  if (found == held_.end() || std::erase_if(found->second, has_ended) == 0) return;
+  if (found->second.empty()) held_.erase(found);
+  admit_waiting();
+}
+
+}  // namespace ff::mount

@@ -1,0 +1,59 @@
+// The locks of flock(2) and fcntl(2). The kernel would keep them for each inode, and a file has one
+// inode for each version and another for its writers, so they would not exclude one another.
+#pragma once
+
+#include <fcntl.h>
+
+#include <cstdint>
+#include <functional>
+#include <limits>
+#include <list>
+#include <map>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+namespace ff::mount {
+
+struct Lock {
+  static constexpr off_t kNoEnd = std::numeric_limits<off_t>::max();
+
+  const void* file = nullptr;
+  const void* handle = nullptr;
+  std::uint64_t owner = 0;
+  bool is_flock = false;  // The two kinds ignore each other.
+  int type = F_UNLCK;
+  off_t first = 0;
+  off_t last = kNoEnd;
+  pid_t process = 0;
+};
+
+// Thread-safe. A request that waits takes no thread.
+class Locks {
+ public:
+  struct Request {
+    Lock lock;
+    const void* id = nullptr;
+    std::function<int()> reason_not_to_wait;  // An errno, or 0.
+    std::function<void(int)> answer;          // Called once, with an errno or 0.
+  };
+
+  // Locks or unlocks.
+  void set(Request request);
+  // Answers EINTR, if that request is waiting.
+  void interrupt(const void* id);
+  std::optional<Lock> obstacle_to(const Lock& wanted);
+  void drop(const void* file, const std::function<bool(const Lock&)>& has_ended);
+
+ private:
+  [[nodiscard]] const Lock* find_obstacle(const Lock& wanted) const;
+  [[nodiscard]] bool would_deadlock(const Lock& wanted) const;
+  void apply(const Lock& change);
+  void admit_waiting();
+
+  std::mutex mutex_;
+  std::map<const void*, std::vector<Lock>> held_;  // By file.
+  std::list<Request> waiting_;
+};
+
+}  // namespace ff::mount

@@ -1,0 +1,27 @@
+// One opening of a file, which any number of descriptors and mappings may share.
+#pragma once
+
+#include <variant>
+
+#include "mount/draft.h"
+
+namespace ff::mount {
+
+// It has one of the two.
+struct Content {
+  Version version;
+  std::shared_ptr<Draft> draft;
+};
+
+// Its address stands for a file, through all its versions and this mount's renamings.
+using FileIdentity = std::shared_ptr<const std::monostate>;
+
+struct OpenFile : Content {
+  FileIdentity identity;
+  pid_t opener = 0;
+  std::uint32_t stream = 0;
+  std::atomic<bool> has_read = false;
+  std::atomic<bool> has_faulted = false;
+};
+
+}  // namespace ff::mount

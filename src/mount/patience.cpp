@@ -1,0 +1,41 @@
+#include "mount/patience.h"
+
+#include <cstdio>
+#include <thread>
+
+#include "base/printable.h"
+
+namespace ff::mount {
+namespace {
+
+constexpr std::chrono::milliseconds kCheckingPeriod{100};
+
+thread_local std::function<bool()> is_request_given_up;
+
+}  // namespace
+
+void refuse(int error) { throw std::system_error(error, std::generic_category()); }
+
+void report(std::string_view cause) {
+  std::fprintf(stderr, "fairfetch: %s\n", printable(cause).c_str());
+}
+
+Patience::Patience(std::function<bool()> is_given_up) {
+  is_request_given_up = std::move(is_given_up);
+}
+
+Patience::~Patience() { is_request_given_up = nullptr; }
+
+std::chrono::system_clock::time_point Patience::next_check() {
+  if (is_request_given_up && is_request_given_up()) refuse(EINTR);
+  return std::chrono::system_clock::now() + kCheckingPeriod;
+}
+
+void Patience::outwait(const fairfetch::Error& error, bool is_first) {
+  const ff_status status = error.status();
+  if (status != FF_UNAVAILABLE && status != FF_TIMEOUT && status != FF_WRITE_UNKNOWN) throw error;
+  if (is_first) report(fmt::format("a program waits, since {}", error.what()));
+  std::this_thread::sleep_until(next_check());
+}
+
+}  // namespace ff::mount

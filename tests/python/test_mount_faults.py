@@ -1,0 +1,202 @@
+"""The mount with no room, with no cluster, or in a container."""
+
+import concurrent.futures
+import contextlib
+import ctypes
+import errno
+import mmap
+import os
+import resource
+import signal
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+import fairfetch
+import pytest
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
+from mounts import error_of, mounted, needs_shared_mappings
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def cramped(tmp_path):
+    """A mount with room for 4 MiB, and a file on it."""
+    credential = output(FAIRFETCH, "tenant", "add", tmp_path.name, "--quota=4M").split()[-1]
+    with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
+        (folder / "file").write_bytes(b"old")
+        yield folder / "file"
+
+
+def test_a_write_past_the_quota_is_refused_and_ends_its_draft(cramped):
+    first = open(cramped, "ab", 0)
+    first.write(b" refused")
+    assert error_of(first.truncate, 5 * MIB) == error_of(first.write, b"x") == errno.ENOSPC
+    with open(cramped, "ab") as second:
+        second.write(b" confirmed")
+    moved = cramped.rename(cramped.with_name("moved"))
+    assert error_of(first.close) == errno.ENOSPC
+    assert moved.read_bytes() == b"old confirmed"
+
+
+def test_what_has_been_written_keeps_its_room(cramped):
+    with open(cramped, "wb", 0) as first:
+        for _ in range(60):
+            first.write(bytes(MIB // 16))
+        assert error_of(cramped.with_name("other").write_bytes, bytes(MIB)) == errno.ENOSPC
+    assert cramped.stat().st_size == 60 * MIB // 16
+
+
+def test_a_shells_refused_rewrite_leaves_the_old_version(cramped):
+    assert attempt("sh", "-c", 'head -c 8M /dev/zero > "$0"', cramped).returncode != 0
+    assert cramped.read_bytes() == b"old"
+
+
+@pytest.mark.xfail(strict=True, reason="its first close is that of a file which is to be empty")
+def test_a_refused_rewrite_that_begins_as_polars_does_leaves_the_old_version(cramped):
+    open(cramped, "wb").close()
+    assert error_of(cramped.write_bytes, bytes(8 * MIB)) == errno.ENOSPC
+    assert cramped.read_bytes() == b"old"
+
+
+@needs_shared_mappings
+def test_a_file_that_has_lost_a_mapped_page_is_not_published():
+    with mounted() as (folder, process):
+        file = open(folder / "mapped", "w+b", 0)
+        file.truncate(MIB)
+        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (MIB // 2, MIB // 2))
+        with mmap.mmap(file.fileno(), 0) as view:
+            view[-1] = 7
+        assert error_of(file.close) == errno.EFBIG
+        assert not (folder / "mapped").exists()
+
+
+def unshared(*words):
+    if attempt("unshare", words[0], "true").returncode != 0:
+        pytest.skip("it needs the right to make namespaces")
+    return "unshare", *words
+
+
+def test_a_hole_takes_its_room_in_tmpdir(tmp_path):
+    small = unshared("--mount", "sh", "-c", 'mount -t tmpfs -o size=1M none "$0" && echo && cat')
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*small, tmp_path], **pipes) as holder:
+        assert holder.stdout.readline()
+        with mounted(TMPDIR=f"/proc/{holder.pid}/root{tmp_path}") as (folder, _):
+            with open(folder / "sparse", "wb", 0) as file:
+                assert error_of(file.truncate, 2 * MIB) == errno.ENOSPC
+                assert error_of(os.pwrite, file.fileno(), b"x", 2 * MIB) == errno.ENOSPC
+
+
+def test_files_are_found_while_the_mount_has_all_the_regions_open_that_it_may():
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    if most < 5000:
+        pytest.skip("it needs 5,000 descriptors")
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    names = [f"many/{number}" for number in range(4200)]
+    with fairfetch.Job() as job:
+        for half in names[::2], names[1::2]:
+            regions = job.create_many(dict.fromkeys(half, 0))
+            job.publish_many(regions)
+            for region in regions:
+                region.close()
+    with mounted() as (folder, _), contextlib.ExitStack() as files:
+        with pytest.raises(OSError, match="quota"):
+            for name in names:
+                files.enter_context(open(folder / name, "rb", 0))
+        assert (folder / names[-1]).stat().st_size == 0
+        assert error_of(os.stat, folder / "many/none") == errno.ENOENT
+
+
+@pytest.fixture
+def outage(tmp_path):
+    """A mount with no agent, a file that was written before, and a wait for one more waiter."""
+    def await_waiter():
+        wait_for(lambda: log.read_text().count("a program waits") > len(seen))
+        seen.append(None)
+
+    seen, log = [], tmp_path / "log"
+    with local_cluster(), log.open("w") as errors, mounted(stderr=errors) as (folder, process):
+        (folder / "old").write_bytes(b"old")
+        file = open(folder / "new", "wb", 0)
+        file.write(b"new")
+        kill_all("agent")
+        yield folder, process, file, await_waiter
+
+
+def test_lookups_and_closes_wait_out_an_outage(outage):
+    folder, _, file, await_waiter = outage
+    found, access = [], ctypes.CDLL(None).access  # Python's own calls would repeat after EINTR.
+    asker = threading.Thread(target=lambda: found.append(access(bytes(folder / "old"), os.F_OK)))
+    asker.start()
+    await_waiter()
+    signal.signal(signal.SIGURG, lambda *_: None)
+    signal.pthread_kill(asker.ident, signal.SIGURG)
+    closer = threading.Thread(target=file.close)
+    closer.start()
+    await_waiter()
+    for ending in signal.SIGINT, signal.SIGKILL:
+        with subprocess.Popen([sys.executable, "-c", f"open('{folder}/old')"]) as program:
+            await_waiter()
+            program.send_signal(ending)
+        assert program.returncode == -ending
+    wait_for(lambda: attempt(FAIRFETCH, "cluster", "start", "agent", 0).returncode == 0)
+    asker.join()
+    closer.join()
+    assert found == [0] and (folder / "new").read_bytes() == b"new"
+
+
+def test_it_unmounts_while_a_program_waits(outage):
+    folder, process, _, await_waiter = outage
+    with subprocess.Popen(["cat", folder / "old"]) as program:
+        await_waiter()
+        process.terminate()
+    assert (program.returncode, process.wait()) == (1, 0)
+
+
+def test_syncs_fail_while_a_renamed_file_cannot_reach_the_disks():
+    with local_cluster(), mounted() as (folder, _), fairfetch.Job(node=1) as job:
+        for disk in list(Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.sealed")):
+            disk.rename(disk.with_suffix(".gone"))
+            disk.touch()
+        with open(folder / "file", "wb", 0) as file:
+            file.write(b"data")
+            os.close(os.dup(file.fileno()))
+            job.rename("file", "moved")
+            assert error_of(os.fsync, file) == errno.EIO
+        assert "Input/output error" in attempt("sync", folder).stderr
+
+
+def test_sendfile_gives_no_old_bytes_of_a_writable_region(here, tmp_path):
+    if attempt("cat", f"/proc/{os.getpid()}/syscall").returncode != 0:
+        pytest.skip("the mount may not see its callers' system calls")
+    with fairfetch.Job() as job, job.create(f"{here.name}/table", 4096, "shared"):
+        with open(here / "table", "rb") as file, open(tmp_path / "sink", "wb") as sink:
+            assert error_of(os.sendfile, sink.fileno(), file.fileno(), 0, 4096) == errno.EINVAL
+            assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == bytes(4096)
+
+
+def test_callers_outside_its_pid_namespace_meet_whole_versions():
+    def rewrite():
+        for _ in range(60):
+            path.write_bytes(b"whole")
+
+    def read():
+        while not writer.done():
+            assert path.stat().st_size == 5 and path.read_bytes() == b"whole"
+
+    with mounted(before=unshared("--pid", "--fork")) as (folder, process):
+        try:
+            path = folder / "contained"
+            path.write_bytes(b"whole")
+            with concurrent.futures.ThreadPoolExecutor() as threads:
+                writer = threads.submit(rewrite)
+                for each in writer, threads.submit(read), threads.submit(read):
+                    each.result()
+            with open(path, "rb") as file:
+                assert os.fstat(file.fileno()) == path.stat()
+        finally:
+            output("fusermount3", "-uz", folder)
+            process.wait()

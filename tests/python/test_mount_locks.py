@@ -1,0 +1,106 @@
+"""Locks hold among all who have a file open on one mount, whichever version they have."""
+
+import concurrent.futures
+import contextlib
+import errno
+import fcntl
+import os
+import random
+import struct
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import attempt, wait_for
+from mounts import error_of
+
+AT_ONCE = fcntl.LOCK_EX | fcntl.LOCK_NB
+
+
+@contextlib.contextmanager
+def locker(path, call, *calls):
+    """Another process, which has made the first call on the file. It goes on with the others."""
+    lines = ["from fcntl import *", f"file = open('{path}', 'r+')", call, "print(flush=True)"]
+    command = [sys.executable, "-c", "\n".join([*lines, *(calls or ["input()"])])]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        try:
+            assert process.stdout.readline()
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_a_lock_holds_through_versions_and_names_until_its_owner_ends(here, there, lock):
+    (here / "lock").touch()
+    with locker(here / "lock", f"{lock.__name__}(file, LOCK_EX)"):
+        (there / "lock").write_bytes(b"replaced")
+        os.rename(here / "lock", here / "moved")
+        with open(here / "moved", "ab") as writer, open(here / "moved", "rb") as reader:
+            assert error_of(lock, writer, AT_ONCE) == errno.EAGAIN
+            assert error_of(lock, reader, fcntl.LOCK_SH | fcntl.LOCK_NB) == errno.EAGAIN
+    with open(here / "moved", "ab") as writer:
+        lock(writer, AT_ONCE)
+
+
+def test_the_flock_command_excludes_on_a_file_that_it_creates(here):
+    inner = 'echo data > "$0"; flock -n -E 7 "$0" true'
+    assert attempt("flock", here / "lock", "sh", "-c", inner, here / "lock").returncode == 7
+
+
+def test_a_closed_files_lock_is_free_at_once(here):
+    (here / "lock").touch()
+    for _ in range(300):
+        with open(here / "lock", "rb") as file:
+            fcntl.flock(file, AT_ONCE)
+
+
+def test_more_wait_for_a_lock_than_the_mount_has_threads(here):
+    def count(file):
+        with file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            (here / "count").write_text(str(int((here / "count").read_text()) + 1))
+
+    (here / "count").write_text("0")
+    with concurrent.futures.ThreadPoolExecutor(40) as threads:
+        list(threads.map(count, (open(here / "count", "rb") for _ in range(40))))
+    assert (here / "count").read_text() == "40"
+
+
+def test_one_that_waits_can_be_killed(here):
+    with open(here / "lock", "wb") as file:
+        fcntl.flock(file, AT_ONCE)
+        with locker(here / "lock", "pass", "flock(file, LOCK_EX)") as waiter:
+            wait_for(lambda: "sleeping" in Path(f"/proc/{waiter.pid}/status").read_text())
+    with open(here / "lock", "rb") as file:
+        fcntl.flock(file, AT_ONCE)
+
+
+def test_one_of_two_that_wait_for_each_other_is_told(here):
+    with open(here / "lock", "wb") as file:
+        fcntl.lockf(file, AT_ONCE, 1, 0)
+        calls = "lockf(file, LOCK_EX, 1, 1)", "lockf(file, LOCK_EX, 1, 0)"
+        with locker(here / "lock", *calls) as other:
+            try:
+                fcntl.lockf(file, fcntl.LOCK_EX, 1, 1)
+                assert other.wait() == 1
+            except OSError as error:
+                assert error.errno == errno.EDEADLK
+
+
+def test_random_ranges_are_locked_as_on_a_local_disk(here, tmp_path):
+    def outcomes(folder):
+        rng, seen = random.Random(1), []
+        with contextlib.ExitStack() as stack:
+            files = [stack.enter_context(open(folder / "lock", "a+b")) for _ in range(3)]
+            for _ in range(1000):
+                kind = rng.choice([fcntl.F_RDLCK, fcntl.F_WRLCK, fcntl.F_UNLCK])
+                lock = struct.pack("hhqqq", kind, 0, rng.randrange(20), rng.randrange(8), 0)
+                try:
+                    seen.append(fcntl.fcntl(rng.choice(files), fcntl.F_OFD_SETLK, lock))
+                except BlockingIOError:
+                    seen.append(None)
+        return seen
+
+    assert outcomes(here) == outcomes(tmp_path)

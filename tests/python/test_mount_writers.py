@@ -1,0 +1,134 @@
+"""When the mount publishes a file that several processes, descriptors or nodes have open."""
+
+import ctypes
+import errno
+import mmap
+import os
+import subprocess
+import sys
+
+import pytest
+from harness import output
+from mounts import error_of, needs_shared_mappings
+
+
+@pytest.mark.parametrize("buffering", [0, 100])
+def test_a_child_that_only_inherits_a_file_publishes_nothing(here, there, buffering):
+    (here / "file").write_bytes(b"old")
+    with open(here / "file", "wb", buffering) as file:
+        file.write(b"half")
+        subprocess.run(["true"], close_fds=False, check=True)
+        subprocess.run(["true"], stdout=file, check=True)
+        open(here / "file", "ab").close()
+        assert (there / "file").read_bytes() == b"old"
+    assert (there / "file").read_bytes() == b"half"
+
+
+def test_a_shells_redirection_shows_no_empty_file_first(here, there):
+    (here / "file").write_bytes(b"old")
+    command = ["sh", "-c", '{ echo started >&2; cat; } > "$0"', here / "file"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as shell:
+        shell.stderr.readline()
+        assert (there / "file").read_bytes() == b"old"
+        shell.communicate(b"new")
+    assert (there / "file").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("command", [
+    ["sh", "-c", ': > "$0"; cat "$1"'],
+    ["sh", "-c", '/bin/true > "$0"; cat "$1"'],
+    ["sh", "-c", '(exec 3> "$0"); cat "$1"'],
+    [sys.executable, "-c",
+     "import os, sys; file = open(sys.argv[1], 'w'); os.execlp('cat', 'cat', sys.argv[2])"],
+])
+def test_a_file_that_is_meant_to_be_empty_is_so_at_once(here, there, command):
+    (here / "file").write_bytes(b"old")
+    assert output(*command, here / "file", there / "file") == ""
+
+
+@needs_shared_mappings
+def test_a_mapping_that_outlives_its_descriptor_is_read_once_it_ends(here):
+    libc, size = ctypes.CDLL(None), ctypes.c_size_t(100_000)
+    libc.mmap.restype = ctypes.c_void_p
+    for byte in range(1, 6):
+        with open(here / "file", "w+b") as file:
+            file.truncate(size.value)
+            address = libc.mmap(None, size, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
+        ctypes.memset(address, byte, size.value)
+        libc.munmap(ctypes.c_void_p(address), size)
+        assert set((here / "file").read_bytes()) == {byte}
+
+
+@pytest.mark.parametrize("flag", [os.O_SYNC, os.O_DSYNC])
+def test_a_synchronous_write_needs_no_close(here, there, flag):
+    with open(os.open(here / "file", os.O_WRONLY | os.O_CREAT | flag), "wb", 0) as file:
+        file.write(b"kept")
+        assert (there / "file").read_bytes() == b"kept"
+
+
+@pytest.mark.parametrize("mode", ["ab", "wb", "xb"])
+def test_a_mere_creation_replaces_nothing(here, there, mode):
+    with open(here / "file", mode):
+        (there / "file").write_bytes(b"data")
+    assert (there / "file").read_bytes() == b"data"
+
+
+def test_an_append_follows_a_truncation_by_name(here):
+    (here / "file").write_bytes(b"old rows")
+    with open(here / "file", "ab", 0) as file:
+        os.truncate(here / "file", 1)
+        file.write(b"new")
+    assert (here / "file").read_bytes() == b"onew"
+
+
+def test_readers_follow_the_writer_of_an_exclusive_new_file(here):
+    with open(here / "file", "xb", 0) as file, open(here / "file", "rb", 0) as early:
+        file.write(b"new")
+        assert (here / "file").read_bytes() == early.read() == b"new"
+
+
+def test_appenders_keep_each_others_lines_across_a_replacement(here, there):
+    (here / "file").write_bytes(b"old ")
+    with open(here / "file", "ab", 0) as first:
+        (there / "file").write_bytes(b"replaced ")
+        with open(here / "file", "ab") as second:
+            second.write(b"second ")
+        first.write(b"first")
+    assert (there / "file").read_bytes() == b"replaced second first"
+
+
+def test_an_appender_keeps_the_successor_of_a_file_that_was_renamed_elsewhere(here, there):
+    (here / "log").write_bytes(b"old ")
+    with open(here / "log", "ab", 0) as file:
+        file.write(b"early ")
+        os.rename(there / "log", there / "log.1")
+        (there / "log").write_bytes(b"successor ")
+        file.write(b"late")
+    assert (there / "log").read_bytes() == b"successor early late"
+    assert (there / "log.1").read_bytes() == b"old "
+
+
+@pytest.mark.parametrize("mode", ["wb", "xb"])
+def test_a_writer_whose_file_was_renamed_elsewhere_yields_to_a_new_one(here, there, mode):
+    (here / "file").write_bytes(b"old")
+    with open(here / "file", "r+b", 0) as early:
+        os.rename(there / "file", there / "moved")
+        with open(here / "file", mode) as file:
+            file.write(b"new")
+        assert error_of(early.write, b"late") == errno.ESTALE
+    assert (there / "file").read_bytes() == b"new"
+
+
+def test_a_folder_is_made_again_while_one_of_its_old_files_is_open(here, there):
+    (here / "out").mkdir()
+    (here / "out/old").write_bytes(b"old")
+    with open(here / "out/old", "rb"):
+        (here / "out/old").unlink()
+        (here / "out").rmdir()
+        (here / "out").mkdir()
+        (there / "out/new").write_bytes(b"new")
+        assert os.listdir(here / "out") == ["new"]
+
+
+def test_a_bad_name_is_refused_when_it_is_opened(here):
+    assert error_of(os.open, here / "x\u0085y", os.O_WRONLY | os.O_CREAT) == errno.EINVAL
