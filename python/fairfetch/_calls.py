@@ -1,6 +1,8 @@
 """What this thread is in the middle of, where a library has no other way to tell."""
 
+import dis
 import inspect
+from types import FrameType
 from typing import Any, Callable, Iterator, Optional
 
 
@@ -16,3 +18,9 @@ def calls_of(function: Callable[..., Any]) -> Iterator[dict[str, Any]]:
 def arguments_of(function: Callable[..., Any]) -> Optional[dict[str, Any]]:
     """Of the innermost call of this function that is under way, if one is."""
     return next(calls_of(function), None)
+
+
+def is_leaving_failed_block(frame: Optional[FrameType]) -> bool:
+    """Whether it is calling `__exit__` for a `with` block that has raised."""
+    code = None if frame is None else frame.f_code.co_code[frame.f_lasti]
+    return code == dis.opmap["WITH_EXCEPT_START"]

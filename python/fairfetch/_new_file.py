@@ -1,42 +1,84 @@
 """A file that is being written, and becomes a sealed region when it is closed."""
 
 import contextlib
+import inspect
 import io
 import os
+import sys
 import tempfile
-from typing import IO, Any, Callable, Optional, cast
+import warnings
+from typing import IO, Any, Optional, cast
 
-import numpy as np
 from fsspec.compression import compr
 from fsspec.core import OpenFile
+from fsspec.transaction import Transaction
 
-from ._abi import BLOCK_SIZE
-from ._calls import calls_of
-from .job import Job
-from .region import STEP_BYTES
-
-
-def publish(job: Job, name: str, source: IO[bytes], replace: bool) -> None:
-    """Makes a sealed region of a whole file."""
-    with job.create(name, source.seek(0, os.SEEK_END), "sealed", replace=replace) as region:
-        source.seek(0)
-        for first in range(0, region.blocks, STEP_BYTES // BLOCK_SIZE):
-            part = source.read(STEP_BYTES)
-            part += bytes(-len(part) % BLOCK_SIZE)
-            region.write(first + np.arange(len(part) // BLOCK_SIZE), part)
-        region.seal()
+from ._abi import Error, Status
+from ._calls import calls_of, is_leaving_failed_block
+from ._duckdb import begins_compressed_copy
+from ._new_version import NewVersion
 
 
-class NewFile(io.RawIOBase):
+class _Closing:
+    """Decides whether a file is finished or given up, since much else calls `close` than programs.
+
+    Only the clean end of its `with` block, or a `close` that the program asks for, finishes it.
+    """
+
+    _is_in_block = _is_wrapper_dropped = _is_closed = False
+
+    @property
+    def closed(self) -> bool:
+        return self._is_closed
+
+    def finish(self) -> None:
+        raise NotImplementedError
+
+    def discard(self) -> None:
+        raise NotImplementedError
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The wrappers of `io` call this, and then `close`, when they are collected."""
+        self._is_wrapper_dropped = True
+
+    def _ends_failed_block_of_fsspec(self) -> bool:
+        """What `fsspec.open` gives closes its file after an exception too, and doesn't say so."""
+        return any(
+            call["args"][0] is not None and self in call["self"].fobjects
+            for call in calls_of(OpenFile.__exit__)
+            if call["args"]
+        )
+
+    def close(self) -> None:
+        is_unasked, self._is_wrapper_dropped = self._is_wrapper_dropped, False
+        self._is_closed = True
+        if is_unasked or self._is_in_block and sys.exc_info()[0] is not None:
+            return
+        caller = getattr(inspect.currentframe(), "f_back", None)
+        has_failed = is_leaving_failed_block(caller) or self._ends_failed_block_of_fsspec()
+        self.discard() if has_failed else self.finish()
+
+    def __enter__(self) -> Any:
+        self._is_in_block = True
+        return self
+
+    def __exit__(self, kind: object, *exception: object) -> None:
+        self._is_in_block = False
+        self.finish() if kind is None else self.discard()
+
+
+class NewFile(_Closing, io.RawIOBase):
     """Its bytes gather in $TMPDIR. If a write fails, or its `with` block does, it never appears."""
 
     mode = "wb"
+    _process, _is_finished = 0, False
 
-    def __init__(self, name: str, store: Callable[[IO[bytes]], None], autocommit: bool) -> None:
+    def __init__(self, version: NewVersion, autocommit: bool, by_url: bool) -> None:
         """Without `autocommit`, as in fsspec's transactions, it waits for `commit`."""
-        self.name, self._store, self._autocommit = name, store, False
+        self.name, self._version, self._autocommit = version.name, version, autocommit
+        self._may_be_duckdbs, self._is_finished_by_dropping = by_url, False
         self._spool = tempfile.TemporaryFile(buffering=0)
-        self._process, self._autocommit = os.getpid(), autocommit
+        self._process = os.getpid()
 
     def writable(self) -> bool:
         return True
@@ -54,7 +96,12 @@ class NewFile(io.RawIOBase):
         if self.closed or os.getpid() != self._process:
             raise ValueError(f"the file '{self.name}' is closed, or is another process's")
         whole = rest = memoryview(data).cast("B")
+        if self._may_be_duckdbs and not self._is_in_block:
+            self._is_finished_by_dropping = begins_compressed_copy(whole)
+        self._may_be_duckdbs = False
         try:
+            if self._is_finished_by_dropping:  # A finalizer can't raise.
+                self._version.reserve(self.tell() + len(whole))
             while rest:
                 rest = rest[self._spool.write(rest):]
         except BaseException:
@@ -62,35 +109,55 @@ class NewFile(io.RawIOBase):
             raise
         return len(whole)
 
+    def load(self) -> None:
+        """Does all of `commit` that can be refused for lack of room."""
+        if not self._spool.closed:
+            self._version.load(self._spool)
+
     def commit(self) -> None:
-        with self._spool:
-            self._store(self._spool)
+        """Does nothing if it has been committed or discarded."""
+        try:
+            if not self._spool.closed:
+                self._version.publish(self._spool)
+        finally:
+            self.discard()
 
     def discard(self) -> None:
-        super().close()
+        self._is_closed = True
         self._spool.close()
+        self._version.close()
 
-    def _ends_failed_block(self) -> bool:
-        """What `fsspec.open` gives closes its file after an exception too, and doesn't say so."""
-        return any(
-            call["args"][0] is not None and self in call["self"].fobjects
-            for call in calls_of(OpenFile.__exit__)
-            if call["args"]
-        )
-
-    def close(self) -> None:
-        if not self.closed and self._ends_failed_block():
-            self.discard()
-        was_open = not self.closed
-        super().close()
-        if was_open and self._autocommit and os.getpid() == self._process:
+    def finish(self) -> None:
+        self._is_closed = self._is_finished = True
+        if self._autocommit and os.getpid() == self._process:
             self.commit()
 
-    def __exit__(self, kind: object, *exception: object) -> None:
-        self.close() if kind is None else self.discard()
+    def __del__(self) -> None:
+        if os.getpid() != self._process or self._is_finished or self._spool.closed:
+            return
+        if self._is_finished_by_dropping:
+            return self.finish()
+        self.discard()
+        warnings.warn(f"'{self.name}' was never closed, so it is not stored", RuntimeWarning)
 
 
-class NewCompressed(io.BufferedIOBase):
+class NewFiles(Transaction):  # type: ignore[misc]
+    """A transaction that publishes none of its files unless the cluster has taken them all."""
+
+    def complete(self, commit: bool = True) -> None:
+        try:
+            for file in self.files if commit else ():
+                if isinstance(file, NewFile):  # A caching filesystem adds its own.
+                    file.load()
+        except BaseException as error:
+            # Those past the regions that a process may have open are loaded as others close.
+            if not isinstance(error, Error) or error.status != Status.LIMIT:
+                super().complete(commit=False)
+                raise
+        super().complete(commit)
+
+
+class NewCompressed(_Closing, io.BufferedIOBase):
     """A NewFile behind a compressor, which by itself would neither close nor discard it."""
 
     mode = "wb"
@@ -100,7 +167,6 @@ class NewCompressed(io.BufferedIOBase):
         try:
             self._compressor: IO[bytes] = compr[codec](file, mode="w")
         except BaseException:
-            super().close()
             file.discard()
             raise
 
@@ -120,25 +186,30 @@ class NewCompressed(io.BufferedIOBase):
         return self._compressor.tell()
 
     def discard(self) -> None:
-        super().close()
+        self._is_closed = True
         try:
             with contextlib.suppress(OSError, ValueError):  # A write may be what has failed.
                 self._compressor.close()
         finally:
             self._file.discard()
 
-    def close(self) -> None:
-        if not self.closed:
-            super().close()
+    def finish(self) -> None:
+        self._is_closed = True
+        if not self._file.closed:
             with self._file:
                 self._compressor.close()
 
-    def __exit__(self, kind: object, *exception: object) -> None:
-        self.close() if kind is None else self.discard()
+    def __del__(self) -> None:
+        """Leaves it to the file's own finalizer."""
 
 
 class NewText(io.TextIOWrapper):
     """Either of those in text mode."""
 
+    def __enter__(self) -> Any:
+        self.buffer.__enter__()
+        return super().__enter__()
+
     def __exit__(self, kind: object, *exception: object) -> None:
-        self.close() if kind is None else cast(NewFile, self.buffer).discard()
+        with cast(NewFile, self.buffer) as file:
+            self.close() if kind is None else file.discard()

@@ -27,9 +27,14 @@ class File(io.RawIOBase):
     def __init__(self, region: Region) -> None:
         self.region = region
         self.name = region.name
-        self.size = region.size_bytes
         self._position = 0
         _exit_wait.arrange()
+
+    @property
+    def size(self) -> int:
+        if not self.region._is_frozen and not self.closed:
+            self.region.refresh()
+        return self.region.size_bytes
 
     def __reduce__(self) -> tuple[Any, ...]:
         return File, (self.region,), self.tell()
@@ -48,7 +53,9 @@ class File(io.RawIOBase):
         return self._position
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
-        origins = {os.SEEK_SET: 0, os.SEEK_CUR: self.tell(), os.SEEK_END: self.size}
+        origins = {os.SEEK_SET: 0, os.SEEK_CUR: self.tell()}
+        if whence == os.SEEK_END:
+            origins[whence] = self.size
         if whence not in origins:
             raise ValueError(f"whence must be 0, 1 or 2, not {whence!r}")
         position = origins[whence] + operator.index(offset)
@@ -103,8 +110,11 @@ class File(io.RawIOBase):
     def _length_at(self, position: int, size: Optional[int]) -> int:
         self._check_open()
         self._check_position(position)
-        left = max(self.size - operator.index(position), 0)
-        return left if size is None or operator.index(size) < 0 else min(int(size), left)
+        start, wanted = operator.index(position), -1 if size is None else operator.index(size)
+        if 0 <= wanted <= self.region.size_bytes - start:
+            return wanted
+        left = max(self.size - start, 0)
+        return left if wanted < 0 else min(wanted, left)
 
     def _fill(self, position: int, length: int, target: object) -> None:
         if length > 0:

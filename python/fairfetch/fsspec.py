@@ -8,23 +8,30 @@ import contextlib
 import copy
 import datetime
 import errno
+import hashlib
 import io
 import os
 import weakref
-from typing import TYPE_CHECKING, Any, Iterator, Optional, Union
+from glob import has_magic
+from typing import TYPE_CHECKING, Any, Callable, Optional, Union
 
 from fsspec import AbstractFileSystem
 from fsspec.core import get_compression
+from fsspec.implementations.cached import CachingFileSystem
 from fsspec.utils import stringify_path, tokenize
 
 from . import _shared_jobs
-from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
+from ._abi import Error, Handle, JobKeywords, check, lib, text
 from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
-from ._new_file import NewCompressed, NewFile, NewText, publish
+from ._calls import arguments_of
+from ._duckdb import Footers, undoubled
+from ._file_names import ERRNOS, OwnName, as_os_errors, marker_of, region_name
+from ._new_file import NewCompressed, NewFile, NewFiles, NewText
+from ._new_version import NewVersion
 from .file import File
 from .job import Job
-from .region import Region
+from .region import STEP_BYTES, Region
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -32,25 +39,8 @@ if TYPE_CHECKING:
 Details = dict[str, Any]
 
 _URL = "fairfetch://"
-_ERRNOS = {
-    Status.NOT_FOUND: errno.ENOENT,
-    Status.INVALID: errno.EINVAL,
-    Status.DENIED: errno.EACCES,
-    Status.EXISTS: errno.EEXIST,
-    Status.FULL: errno.ENOSPC,
-}
-
-
-@contextlib.contextmanager
-def _as_os_errors(name: str, invalid: int = errno.ENOENT) -> Iterator[None]:
-    """A name that no region can have is merely missing, unless it is to be made."""
-    try:
-        yield
-    except Error as error:
-        if error.status not in _ERRNOS:
-            raise
-        number = invalid if error.status == Status.INVALID else _ERRNOS[error.status]
-        raise OSError(number, str(error), name) from None
+# Of one call. With the cached ones, they stay well within the regions that a process may have open.
+_MOST_FILES_AT_ONCE = 1024
 
 
 def _refusal(number: int, name: str) -> OSError:
@@ -70,20 +60,46 @@ class _Version:
 
 
 class _OpenFile(File):
-    def __init__(self, region: Region, version: _Version, versions: dict[str, int]) -> None:
-        """It fails once `versions` has another for its name."""
+    def __init__(self, region: Region, version: _Version) -> None:
         super().__init__(region)
-        self.version, self._versions = region._id, versions
+        self.version = region._id
         self._open_version: Optional[_Version] = version
 
     def close(self) -> None:
         self._open_version = None
         super().close()
 
+
+class _OpenUrl(_OpenFile):
+    """As DuckDB opens a file. It asks for the size by URL too, so this must stay the name's."""
+
+    def __init__(self, region: Region, version: _Version, files: "FileSystem") -> None:
+        super().__init__(region, version)
+        self._versions, self._footers = files._versions, files._footers
+        self._end_reader: Optional[Callable[[], object]] = None
+        self._read_bytes = 0  # In order from the start, which needs no footer.
+
+    def close(self) -> None:
+        if self._end_reader:
+            self._end_reader()
+        super().close()
+
     def _length_at(self, position: int, size: Optional[int]) -> int:
         if self._versions.get(self.name, self.version) != self.version:
             raise _replaced(self.name)
         return super()._length_at(position, size)
+
+    def read_at(self, position: int, size: Optional[int] = -1) -> bytes:
+        content = super().read_at(position, size)
+        if content.endswith(b"PAR1") and position + len(content) == self.region.size_bytes:
+            self._end_reader = self._end_reader or self._footers.add_reader(self)
+            self._footers.note_read(self.name, self.version)
+        elif position > self._read_bytes and self._footers.is_old(self.name, self.version):
+            advice = "drop the queries that were unfinished at that time"
+            raise OSError(errno.ESTALE, f"it was replaced under a query: {advice}", self.name)
+        if position == self._read_bytes:
+            self._read_bytes += len(content)
+        return content
 
 
 class _SharingJobs(type(AbstractFileSystem)):  # type: ignore[misc]
@@ -95,7 +111,7 @@ class _SharingJobs(type(AbstractFileSystem)):  # type: ignore[misc]
 
 
 class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[misc]
-    """The tenant's regions, in folders. Another tenant's is "TENANT/NAME".
+    """The tenant's regions, in folders. Another tenant's is "TENANT/NAME", and "/NAME" its own.
 
     It reads through `job`, or else through one that takes the other keywords. Filesystems with the
     same keywords, cluster and credential share that. Once a name that it has opened or described
@@ -104,6 +120,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     protocol = "fairfetch"
     cachable = False  # Each reader gets its own versions.
+    transaction_type = NewFiles
+    _listed_by_url = ""  # The last such folder.
 
     def __init__(
         self, job: Optional[Job] = None, shares_job: bool = True, **keywords: "Unpack[JobKeywords]"
@@ -117,7 +135,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Keeps the job and the versions, whatever the environment is where it is loaded."""
-        state = {**vars(self), "_versions": self._versions.copy(), "_open_versions": None}
+        state = dict(vars(self), _open_versions=None, _footers=None)
+        state["_versions"] = self._versions.copy()
         return object.__new__, (type(self),), state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -125,6 +144,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self.job: Job = state["job"]
         self._versions: dict[str, int] = state["_versions"]
         self._open_versions: dict[str, weakref.ref[_Version]] = {}
+        self._footers = Footers()
 
     @property
     def _fs_token(self) -> str:
@@ -136,27 +156,25 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         _shared_jobs.jobs.clear()
 
     def invalidate_cache(self, path: Optional[str] = None) -> None:
-        """Lets one name, or all, mean a newer version. Make datasets and queries again after it.
-
-        It is the caller's word that no unfinished query will go on. DuckDB would apply its old
-        footer to the new version, as it does with a local file, and its calls don't show that.
-        """
-        if name := self._strip_protocol(path or ""):
-            self._versions.pop(name, None)
-        else:
-            self._versions.clear()
+        """Lets the names at or under `path` mean newer versions. Then make queries again."""
+        name = self._strip_protocol(path or "")
+        if self._versions.pop(name, None) is None:
+            folder = f"{name}/".lstrip("/")
+            for below in [known for known in self._versions.copy() if known.startswith(folder)]:
+                self._versions.pop(below, None)
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
         """The base class would also strip "fairfetch::", with which a name may begin."""
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
-        return stringify_path(path).removeprefix(_URL).strip("/")
+        name = region_name(stringify_path(path)).removeprefix(_URL)
+        return OwnName(name.strip("/")) if name.startswith("/") else name.rstrip("/")
 
     def _handle(self, name: str) -> Handle:
         handle = Handle(lib.ff_close, job := self.job._handle)
-        if status := lib.ff_open_cached(job, text(name), handle.out()):
-            with _as_os_errors(name):
+        if status := lib.ff_open_cached(job, text(region_name(name)), handle.out()):
+            with as_os_errors(name):
                 check(status)
         return handle
 
@@ -208,27 +226,25 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         by_url: bool = False,
         **options: object,
     ) -> Union[File, NewFile]:
-        """DuckDB opens by URL, and asks for the size by it, so such a file must stay the name's."""
         if mode != "rb":
-            return self._new_file(self._strip_protocol(path), mode, autocommit)
+            return self._new_file(self._strip_protocol(path), mode, autocommit, by_url)
         region = self._known_version(self._region(path))
         version = self._open_version(region.name) or _Version(region)
-        self._open_versions[region.name] = weakref.ref(version)
-        return _OpenFile(region, version, self._versions if by_url else {})
+        if region.kind == "sealed":  # Another may grow.
+            self._open_versions[region.name] = weakref.ref(version)
+        return _OpenUrl(region, version, self) if by_url else _OpenFile(region, version)
 
-    def _new_file(self, name: str, mode: str, autocommit: bool) -> NewFile:
+    def _new_file(self, name: str, mode: str, autocommit: bool, by_url: bool) -> NewFile:
         if mode.replace("+", "") not in ("wb", "xb"):
             raise io.UnsupportedOperation(f"a file is written whole, not with mode {mode!r}")
         if self.isdir(name):
             raise _refusal(errno.EISDIR, name)
         if "x" in mode and self.exists(name):
             raise _refusal(errno.EEXIST, name)
-        return NewFile(name, lambda source: self._publish(name, source, "w" in mode), autocommit)
+        return NewFile(self._new_version(name, "w" in mode), autocommit, by_url)
 
-    def _publish(self, name: str, source: Any, replace: bool = True) -> None:
-        with _as_os_errors(name, invalid=errno.EINVAL):
-            publish(self.job, f"/{name}", source, replace)
-        self._versions.pop(name, None)
+    def _new_version(self, name: str, replace: bool = True) -> NewVersion:
+        return NewVersion(self.job, name, replace, lambda: self._versions.pop(name, None))
 
     def cat_ranges(
         self,
@@ -239,7 +255,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         on_error: str = "return",
         **options: Any,
     ) -> list[Any]:
-        """Opens all the files in one call, and reads all the ranges in another."""
+        """Opens up to 1,024 files in one call, and reads all their ranges in another."""
         if not isinstance(paths, list):
             raise TypeError(f"paths must be a list, not {type(paths).__name__}")
         starts, ends = (e if hasattr(e, "__len__") else [e] * len(paths) for e in (starts, ends))
@@ -247,14 +263,27 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             raise ValueError("there must be one start and one end for each path")
         names = self._strip_protocol(paths)
         try:
-            opened = map(self._known_version, self.job.open_many(set(names)))
-            regions = {region.name: region for region in opened}
-            return read_ranges([(regions[n], slice(a, b)) for n, a, b in zip(names, starts, ends)])
+            return self._read_ranges(names, [slice(a, b) for a, b in zip(starts, ends)])
         except (Error, OSError) as error:
-            if isinstance(error, Error) and error.status not in _ERRNOS:
+            if isinstance(error, Error) and error.status not in ERRNOS:
                 raise
         # One at a time, so that each gets its own error.
         return list(super().cat_ranges(paths, starts, ends, on_error=on_error, **options))
+
+    def _read_ranges(self, names: list[str], parts: list[slice]) -> list[bytes]:
+        places: dict[str, list[int]] = {}
+        for at, name in enumerate(names):
+            places.setdefault(region_name(name), []).append(at)
+        distinct, contents = list(places), dict[int, bytes]()
+        for first in range(0, len(distinct), _MOST_FILES_AT_ONCE):
+            with contextlib.ExitStack() as opened:
+                ranges = {}
+                for region in self.job.open_many(distinct[first:first + _MOST_FILES_AT_ONCE]):
+                    ranges.update({at: (region, parts[at]) for at in places[region.name]})
+                    region.name = self._strip_protocol(region.name)
+                    self._known_version(opened.enter_context(region))
+                contents.update(zip(ranges, read_ranges(list(ranges.values()))))
+        return [contents[at] for at in range(len(names))]
 
     def cat_file(
         self, path: str, start: Optional[int] = None, end: Optional[int] = None, **options: Any
@@ -279,6 +308,18 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         """Now. Regions keep no times, and any other answer would let callers keep stale copies."""
         return datetime.datetime.now(datetime.timezone.utc)
 
+    def ukey(self, path: str) -> str:
+        """Stays the same while the bytes do. A cache that checks its files asks for the latest."""
+        if arguments_of(CachingFileSystem._check_file) is not None:
+            self._versions.pop(self._strip_protocol(path), None)
+        if self.isdir(path):
+            return str(super().ukey(path))
+        with self.open(self._strip_protocol(path)) as file:
+            key = hashlib.sha256(b"%d" % file.version)
+            while file.region.kind != "sealed" and (part := file.read(STEP_BYTES)):
+                key.update(part)
+        return key.hexdigest()
+
     def info(self, path: str, **options: object) -> Details:
         name = self._strip_protocol(path)
         try:
@@ -296,6 +337,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self, path: str, detail: bool = True, **options: object
     ) -> Union[list[Details], list[str]]:
         prefix = f"{self._strip_protocol(path)}/".lstrip("/")
+        if str(path).startswith(_URL):
+            self._listed_by_url = prefix.rstrip("/")
         entries = list(self.job.entries(prefix, by_folder=True))
         found = [self._details(e.name, e.size_bytes) for e in entries if e.name != prefix]
         if prefix and not entries:
@@ -324,9 +367,18 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         return not self.isfile(path) and self._is_folder(self._strip_protocol(path))
 
     def isfile(self, path: str) -> bool:
+        name = self._strip_protocol(path)
         try:
-            self._handle(self._strip_protocol(path))
+            self._handle(name)
         except FileNotFoundError:
+            meant = str(path).startswith(_URL) and undoubled(name, self._listed_by_url)
+            if meant and self.isfile(meant):
+                advice = "DuckDB's OVERWRITE would keep this file: remove its folder with rm first"
+                raise OSError(errno.ENOTEMPTY, advice, meant) from None
+            return False
+        except PermissionError:
+            # Without a grant, another tenant's name is free for a folder of one's own.
+            self._is_folder(name)  # This raises if the credential is bad.
             return False
         return True
 
@@ -336,7 +388,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return
         if self.isfile(name) or not exist_ok and self._is_folder(name):
             raise _refusal(errno.EEXIST, name)
-        self._publish(f"{name}/", io.BytesIO())
+        self._new_version(marker_of(name)).publish(io.BytesIO())
 
     def mkdir(self, path: str, create_parents: bool = True, **options: object) -> None:
         if not create_parents and not self.isdir(self._parent(path)):
@@ -346,28 +398,43 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     def rmdir(self, path: str) -> None:
         if self.ls(path):
             raise _refusal(errno.ENOTDIR if self.isfile(path) else errno.ENOTEMPTY, path)
-        self._delete([f"{self._strip_protocol(path)}/"])
+        self._unlink(marker_of(self._strip_protocol(path)))
 
-    def _delete(self, names: list[str]) -> None:
-        with _as_os_errors(os.path.commonprefix(names)):
-            self.job.delete_many(f"/{name}" for name in names)
-        for name in names:
-            self._versions.pop(name, None)
+    def _unlink(self, name: str) -> None:
+        with as_os_errors(name):
+            self.job.unlink(region_name(name))
+        self._versions.pop(name, None)
 
     def rm_file(self, path: str) -> None:
-        self._delete([self._strip_protocol(path)])
+        self._unlink(self._strip_protocol(path))
+
+    def _is_literal(self, path: Any) -> bool:
+        """A pattern that is also the name of a file or a folder means that alone."""
+        name = self._strip_protocol(path)
+        return isinstance(name, str) and has_magic(name) and self.exists(name)
+
+    def expand_path(
+        self, path: Any, recursive: bool = False, maxdepth: Optional[int] = None, **options: Any
+    ) -> list[str]:
+        names = self._strip_protocol([path] if isinstance(path, (str, os.PathLike)) else [*path])
+        found = set(filter(self._is_literal, names))
+        others = [name for name in names if name not in found]
+        for name in found.copy() if recursive else ():
+            found.update(self.find(name, maxdepth, withdirs=True))
+        if others or not found:
+            with contextlib.suppress(FileNotFoundError) if found else contextlib.nullcontext():
+                found.update(super().expand_path(others, recursive, maxdepth, **options))
+        return sorted(found)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: Optional[int] = None) -> None:
-        """A pattern that is also a file's name means that file alone."""
-        if isinstance(path, str) and self.isfile(path):
-            return self.rm_file(path)
         names = self._strip_protocol(self.expand_path(path, recursive, maxdepth))
         files = list(filter(self.isfile, names))
         folders = sorted(set(names) - set(files), reverse=True)
         for name in folders:
             if not recursive:
                 raise _refusal(errno.EISDIR if self._is_folder(name) else errno.ENOENT, name)
-        self._delete(files)
+        for name in files:
+            self._unlink(name)
         for name in folders:
             self._remove_if_empty(name)
 
@@ -375,11 +442,48 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if folder and self._is_folder(folder) and not self.ls(folder):
             self.rmdir(folder)
 
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: Optional[int] = None,
+        *arguments: Any,
+        **options: Any,
+    ) -> None:
+        pairs = self._spell_out(path1, path2, recursive, maxdepth, self.isdir)
+        super().copy(*pairs, recursive, maxdepth, *arguments, **options)
+
+    def get(
+        self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any
+    ) -> None:
+        pairs = self._spell_out(rpath, lpath, recursive, options.get("maxdepth"), os.path.isdir)
+        super().get(*pairs, recursive, *arguments, **options)
+
+    def _spell_out(
+        self,
+        source: Any,
+        target: Any,
+        recursive: bool,
+        maxdepth: Optional[int],
+        is_folder: Callable[[str], bool],
+    ) -> tuple[Any, Any]:
+        """The base class would place the copies of a literal name as those of a pattern."""
+        if not isinstance(source, str) or isinstance(target, list) or not self._is_literal(source):
+            return source, target
+        old, new = self._strip_protocol(source), stringify_path(target)
+        if not source.endswith("/") and (new.endswith("/") or is_folder(new)):
+            new = f"{new.rstrip('/')}/{old.rpartition('/')[2]}"
+        names = self.expand_path(old, recursive, maxdepth)
+        if not recursive or maxdepth is not None:
+            names = list(filter(self.isfile, names))
+        return names, [new + name[len(old):] for name in names]
+
     def cp_file(self, path1: str, path2: str, **options: object) -> None:
         if self.isdir(path1):
             return self.makedirs(path2, exist_ok=True)
         with self.open(path1) as source:
-            self._publish(self._strip_protocol(path2), source)
+            self._new_version(self._strip_protocol(path2)).publish(source)
 
     def mv(
         self,
@@ -397,8 +501,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         for old, new in files.items():
             if self.isdir(new):
                 raise _refusal(errno.EISDIR, new)
-            with _as_os_errors(old, invalid=errno.EINVAL):
-                self.job.rename(f"/{old}", f"/{new}", replace=True)
+            with as_os_errors(old, is_new=True):
+                self.job.rename(region_name(old), region_name(new), replace=True)
             for name in old, new:
                 self._versions.pop(name, None)
         for folder in sorted(set(moves) - set(files), reverse=True):

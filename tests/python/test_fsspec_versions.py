@@ -24,6 +24,8 @@ URL = "fairfetch://rows.json"
 @pytest.fixture
 def job():
     with fairfetch.Job() as attached:
+        # Some tests read all of "/", where those of other files may have left theirs.
+        attached.delete_many(f"/{entry.name}" for entry in attached.entries())
         yield attached
 
 
@@ -185,3 +187,74 @@ def test_a_query_that_names_a_file_twice_reads_one_version(job, query):
             database.execute(text).fetchall()
         files.invalidate_cache()
         assert {n for row in database.execute(text).fetchall() for n in row} == {0, 2}
+
+
+@pytest.mark.parametrize("query", [
+    "from read_parquet([{}, {}], union_by_name = true)", "from {} union all from {}"
+])
+@pytest.mark.parametrize("later_query", [
+    "none",
+    "fetchall",
+    pytest.param("fetchone", marks=pytest.mark.xfail(
+        strict=True, reason="DuckDB's calls don't say which of two unfinished queries makes them"
+    )),
+])
+def test_an_unfinished_query_applies_no_old_footer_to_a_new_version(job, query, later_query):
+    first, second = "'fairfetch://first.parquet'", "'fairfetch://rows.parquet'"
+    files = FileSystem(job=job)
+    publish_parquet(job, [0] * 500_000)
+    files.cp("rows.parquet", "first.parquet")
+    with duckdb.connect(config={"threads": 1}) as database, database.cursor() as other:
+        database.register_filesystem(files)
+        database.execute(query.format(first, second)).fetchone()
+        publish_parquet(job, [1] * 1_000_000)
+        files.invalidate_cache()
+        if later_query != "none":
+            assert getattr(other.execute(f"from {second}"), later_query)()[-1] in [1, (1,)]
+        with pytest.raises(duckdb.Error, match="it was replaced"):
+            database.fetchall()
+
+
+def test_invalidating_a_folder_covers_what_is_below_it(job):
+    reader, writer = FileSystem(job=job), FileSystem(job=job)
+    writer.pipe({"sales/a/part": b"old", "sales2": b"old"})
+    reader.cat(["sales/a/part", "sales2"])
+    writer.pipe({"sales/a/part": b"new", "sales2": b"new"})
+    reader.invalidate_cache("sales")
+    assert reader.cat("sales/a/part") == b"new"
+    with pytest.raises(OSError, match="replaced"):
+        reader.cat("sales2")
+
+
+def test_an_open_file_outlasts_its_removal(job):
+    files = FileSystem(job=job)
+    files.pipe("removed", b"kept")
+    with files.open("removed") as file:
+        files.rm("removed")
+        assert not files.exists("removed") and file.read() == b"kept"
+
+
+def test_an_open_file_follows_its_regions_growth(job):
+    files, region = FileSystem(job=job), job.create("growing", 10, "shared")
+    with files.open("growing") as file:
+        for size, measure in enumerate([
+            lambda: len(file.read()), lambda: file.seek(0, io.SEEK_END), lambda: file.size,
+            lambda: len(file.read_at(0, 99)), lambda: files.size("growing"),
+        ], 11):
+            region.grow(size)
+            assert measure() == size
+
+
+def test_a_cache_that_checks_its_files_gives_the_latest_bytes(job, tmp_path):
+    def cached():
+        options = {"check_files": True, "cache_storage": str(tmp_path)}
+        with fsspec.open("filecache::fairfetch://checked", filecache=options) as file:
+            return file.read(3)
+
+    region = job.create("checked", fairfetch.BLOCK_SIZE, "shared")
+    for byte in b"a", b"b":
+        region.write([0], byte * fairfetch.BLOCK_SIZE)
+        assert cached() == 3 * byte
+    for content in b"old", b"new":
+        put(job, content, "checked")
+        assert cached() == content

@@ -1,0 +1,42 @@
+"""How fsspec's paths become regions' names, and their errors those of files."""
+
+import contextlib
+import errno
+from typing import Iterator
+
+from ._abi import Error, Status
+
+ERRNOS = {
+    Status.NOT_FOUND: errno.ENOENT,
+    Status.INVALID: errno.EINVAL,
+    Status.DENIED: errno.EACCES,
+    Status.EXISTS: errno.EEXIST,
+    Status.FULL: errno.ENOSPC,
+}
+
+
+@contextlib.contextmanager
+def as_os_errors(name: str, is_new: bool = False) -> Iterator[None]:
+    """A name that no region can have is merely missing, unless it is to be made."""
+    try:
+        yield
+    except Error as error:
+        if error.status not in ERRNOS:
+            raise
+        is_missing = error.status == Status.INVALID and not is_new
+        number = errno.ENOENT if is_missing else ERRNOS[error.status]
+        raise OSError(number, str(error), name) from None
+
+
+class OwnName(str):
+    """A path that had a leading "/". fsspec compares it with listed ones, which have none."""
+
+
+def region_name(path: str) -> str:
+    """One spelling for reading and for writing, so that both mean the same region."""
+    return f"/{path}" if isinstance(path, OwnName) else path
+
+
+def marker_of(folder: str) -> str:
+    """The path that keeps one of the tenant's folders while it is empty."""
+    return OwnName(f"{folder}/")

@@ -1,0 +1,67 @@
+"""A path means one region to all of fsspec's calls."""
+
+import fsspec
+import pytest
+from harness import FAIRFETCH, output
+
+
+def tenant(name):
+    credential = output(FAIRFETCH, "tenant", "add", name).split()[-1]
+    return fsspec.filesystem("fairfetch", credential=credential, local_bytes=1 << 20)
+
+
+def test_a_full_name_is_written_where_it_is_read():
+    files = tenant("writer")
+    files.pipe({"config": b"old", "other": b"other"})
+    files.pipe("writer/config", b"new")
+    files.mv("writer/config", "writer/moved")
+    files.rm("writer/other")
+    assert files.cat(files.find("")) == {"moved": b"new"}
+
+
+@pytest.mark.parametrize("root", ["", "/", "fairfetch:///"])
+def test_a_folder_may_be_named_as_a_stranger_is(root):
+    stranger = f"sales{len(root)}"
+    tenant(stranger).pipe("part", b"theirs")
+    files, path = tenant(f"own{len(root)}"), f"{root}{stranger}/part"
+    assert not files.exists(path)
+    files.pipe(path, b"own")
+    assert files.cat(path) == b"own"
+
+
+def test_a_leading_slash_never_leads_to_a_granted_region():
+    tenant("giver").pipe("part", b"theirs")
+    files = tenant("taker")
+    output(FAIRFETCH, "region", "grant", "giver/part", "taker")
+    assert files.cat("giver/part") == b"theirs" and not files.exists("/giver/part")
+    for call in files.cat, files.open, files.info:
+        with pytest.raises(FileNotFoundError):
+            call("/giver/part")
+    assert isinstance(files.cat_ranges(["/giver/part"], 0, 1)[0], FileNotFoundError)
+
+
+def test_a_pattern_that_is_a_name_means_that_alone(tmp_path):
+    files = tenant("patterns")
+    names = ["a[1]", "a1", "b[1]", "b1", "d[1]/x", "d1/x", "e[1]/x", "e1/x"]
+    files.pipe({name: name.encode() for name in names})
+    assert files.cat("a[1]") == b"a[1]"
+    files.get("a[1]", str(tmp_path / "got"))
+    assert (tmp_path / "got").read_bytes() == b"a[1]"
+    files.cp("a[1]", "n/copy")
+    files.rm(["a[1]"])
+    files.mv(["b[1]"], "n/")
+    files.rm("d[1]", recursive=True)
+    files.mv("e[1]", "n", recursive=True)
+    moved = {"n/copy": b"a[1]", "n/b[1]": b"b[1]", "n/e[1]/x": b"e[1]/x"}
+    assert files.cat(files.find("")) == {**{name: name.encode() for name in names[1::2]}, **moved}
+
+
+def test_ranges_of_more_files_than_a_process_may_have_open():
+    files, names = tenant("many"), list(map(str, range(4200)))
+    for half in names[::2], names[1::2]:
+        regions = files.job.create_many(dict.fromkeys(half, 0))
+        files.job.publish_many(regions)
+        for region in regions:
+            region.close()
+    files.pipe("last", b"data")
+    assert files.cat_ranges([*names, "last"], 1, 3) == [b""] * len(names) + [b"at"]
