@@ -91,19 +91,24 @@ void delete_region(const OperatorClient& cluster, const CatalogArguments& argume
     return cluster.remove_region(*arguments.region_id);
   }
   if (arguments.region.empty()) fail(FF_INVALID, "name a region, or give its --id");
-  const auto [owner, name] = cluster.locate(kDefaultTenant, arguments.region);
+  const auto [owner, name] = cluster.locate(arguments.region);
   cluster.remove_region(owner, name);
 }
 
+void set_permission(const OperatorClient& cluster, const CatalogArguments& arguments,
+                    Permission permission) {
+  const auto [owner, name] = cluster.locate(arguments.region);
+  if (cluster.grant(owner, name, arguments.tenant, permission)) return;
+  fmt::print(stderr, "no right has changed: tenant '{}' had {} to '{}/{}'\n", arguments.tenant,
+             permission == Permission::kNone ? "no right" : "that right", owner, name);
+}
+
 void grant(const OperatorClient& cluster, const CatalogArguments& arguments) {
-  const auto [owner, name] = cluster.locate(kDefaultTenant, arguments.region);
-  cluster.grant(owner, name, arguments.tenant,
-                arguments.write ? Permission::kWrite : Permission::kRead);
+  set_permission(cluster, arguments, arguments.write ? Permission::kWrite : Permission::kRead);
 }
 
 void revoke(const OperatorClient& cluster, const CatalogArguments& arguments) {
-  const auto [owner, name] = cluster.locate(kDefaultTenant, arguments.region);
-  cluster.grant(owner, name, arguments.tenant, Permission::kNone);
+  set_permission(cluster, arguments, Permission::kNone);
 }
 
 class CatalogCommands {

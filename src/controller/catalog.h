@@ -245,6 +245,9 @@ class Catalog {
   static void remove_tenant(TenantId tenant, Edit& edit);
   void grant(const TenantRecord& owner, const RegionGrant& grant, Edit& edit) const;
 
+  [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
+                                      const std::string& name) const;
+
   // ---- Regions ----
 
   [[nodiscard]] const std::map<RegionId, RegionRecord>& regions() const { return regions_; }
@@ -255,6 +258,8 @@ class Catalog {
   // What a tenant means by a name. "OWNER/NAME" is that tenant's region, unless the asker has a
   // folder OWNER. A leading '/' says that the rest is the asker's own name in any case.
   [[nodiscard]] Path locate(TenantId asker, const std::string& name) const;
+  // What an operator means by "OWNER/NAME", whoever has which folders.
+  [[nodiscard]] Path locate_in_full(const std::string& name) const;
   // The name that a region gets if its owner asks for this one. Throws if none may have it.
   [[nodiscard]] std::string new_name(TenantId owner, const std::string& name) const;
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
@@ -372,12 +377,18 @@ class Catalog {
   // Gives shards to a draft that has its size.
   void place(RegionRecord& draft, const ClusterMap& map) const;
   void apply_holds(NodeId node, const std::optional<std::string>& value);
-  [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
-                                      const std::string& name) const;
   // For a tenant that may read the region.
   [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;
   // `folder` ends with '/'.
-  [[nodiscard]] bool has_folder(TenantId owner, std::string_view folder) const;
+  [[nodiscard]] bool has_folder(TenantId owner, std::string_view folder,
+                                RegionId besides = 0) const;
+  // Each way to read it as "OWNER/NAME", the longest owner first.
+  [[nodiscard]] std::vector<Path> readings(const std::string& name) const;
+  // These throw if a name that somebody can use would come to mean something else, or nothing.
+  void require_hiding_nothing(const RegionRecord& region) const;
+  void require_hiding_nothing(const TenantRecord& added) const;
+  // Throws if one of the grantee's folders stands for the owner's name.
+  void require_in_sight(const TenantRecord& owner, TenantId grantee) const;
   // Those that were replaced under this name.
   [[nodiscard]] std::vector<RegionId> earlier_versions(TenantId owner,
                                                        const std::string& name) const;

@@ -1,5 +1,6 @@
 // The catalog's rules for names: what each means, and how they are listed and changed.
 #include "base/pack.h"
+#include "base/printable.h"
 #include "controller/catalog_keys.h"
 #include "controller/names.h"
 
@@ -27,26 +28,48 @@ const RegionRecord* Catalog::named(TenantId owner, const std::string& name) cons
   return found == region_names_.end() ? nullptr : found->second;
 }
 
-bool Catalog::has_folder(TenantId owner, std::string_view folder) const {
-  const auto first = region_names_.lower_bound({owner, folder});
+bool Catalog::has_folder(TenantId owner, std::string_view folder, RegionId besides) const {
+  auto first = region_names_.lower_bound({owner, folder});
+  if (first != region_names_.end() && first->second->info.id == besides) ++first;
   return first != region_names_.end() && first->first.first == owner &&
          first->first.second.starts_with(folder);
 }
 
 // A tenant's name may have slashes too. Only an operator can add one.
+std::vector<Path> Catalog::readings(const std::string& name) const {
+  std::vector<Path> found;
+  for (std::size_t slash = name.rfind('/', kMaxNameBytes); slash != std::string::npos && slash != 0;
+       slash = name.rfind('/', slash - 1)) {
+    const auto owner = tenant_names_.find(name.substr(0, slash));
+    if (owner != tenant_names_.end() && slash + 1 < name.size())
+      found.push_back({owner->second, name.substr(slash + 1)});
+  }
+  return found;
+}
+
 Path Catalog::locate(TenantId asker, const std::string& name) const {
   const std::size_t first = name.find('/');
   if (first == 0 || first == std::string::npos ||
       has_folder(asker, std::string_view(name).substr(0, first + 1))) {
     return {asker, without_root(name)};
   }
-  for (std::size_t slash = name.rfind('/', kMaxNameBytes); slash != std::string::npos;
-       slash = name.rfind('/', slash - 1)) {
-    const auto owner = tenant_names_.find(name.substr(0, slash));
-    if (owner != tenant_names_.end() && slash + 1 < name.size())
-      return {owner->second, name.substr(slash + 1)};
+  const std::vector<Path> found = readings(name);
+  return found.empty() ? Path{asker, name} : found.front();
+}
+
+Path Catalog::locate_in_full(const std::string& name) const {
+  std::vector<Path> found = readings(name);
+  if (found.empty()) {
+    fail(FF_NOT_FOUND, "'{}' is no tenant's region: spell it OWNER/NAME, as `region list` does",
+         printable(name));
   }
-  return {asker, name};
+  Path longest = found.front();
+  std::erase_if(found, [&](const Path& path) { return named(path.owner, path.name) == nullptr; });
+  if (found.size() > 1) {
+    fail(FF_INVALID, "'{}' names a region of '{}' and one of '{}': have either renamed", name,
+         tenant(found[0].owner).name, tenant(found[1].owner).name);
+  }
+  return found.empty() ? longest : found.front();
 }
 
 std::string Catalog::new_name(TenantId owner, const std::string& name) const {
@@ -149,6 +172,7 @@ bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
   RegionRecord moved = *source;
   moved.spec.name = name;
   moved.renamed_by = renaming.request;
+  require_hiding_nothing(moved);
   if (moved.places() > source->places()) require_places(owner, moved.places() - source->places());
   take_name(moved, edit);
   edit[region_key(moved.info.id)] = pack(moved);

@@ -105,6 +105,7 @@ void Catalog::require_free_name(const RegionRecord& region) const {
   if (!region.spec.replace && region_names_.contains({region.tenant, region.spec.name})) {
     fail(FF_EXISTS, "region '{}' exists", region.spec.name);
   }
+  require_hiding_nothing(region);
 }
 
 void Catalog::require_places(TenantId owner, std::size_t places) const {
@@ -169,6 +170,12 @@ Epoch Catalog::publish_all(const Intent& intent, Edit& edit) const {
     const std::string& name = regions_.at(id).spec.name;
     if (!names.insert(name).second) fail(FF_INVALID, "two regions are to be named '{}'", name);
   }
+  for (const std::string_view name : names) {
+    const std::string folder = std::string(name) + '/';
+    if (const auto below = names.lower_bound(folder);
+        below != names.end() && below->starts_with(folder))
+      fail(FF_INVALID, "'{}' can't be both a region and the folder of '{}'", name, *below);
+  }
   edit[std::string(kIntentKey)] = pack(intent);
   return intent.map_epoch;
 }
@@ -197,6 +204,7 @@ RegionInfo Catalog::grow(TenantId tenant_id, const JobRef& job, FullRegionId id,
   } else {
     fail(FF_INVALID, "an optimizer's state grows only with its table");
   }
+  if (info.kind != RegionKind::kPrivate) require_hiding_nothing(region);
   edit[region_key(info.id)] = pack(region);
   return info;
 }

@@ -47,6 +47,7 @@ void Catalog::add_tenant(TenantRecord tenant, Edit& edit) const {
   if (credentials_.contains(tenant.credential_hash)) return;
   if (tenant_names_.contains(tenant.name)) fail(FF_EXISTS, "tenant '{}' exists", tenant.name);
   check_new_name("tenant", tenant.name);
+  require_hiding_nothing(tenant);
   if (tenants_.size() >= kMaxTenants)
     fail(FF_LIMIT, "a cluster has {} tenants at most", kMaxTenants);
   Counters counters = counters_;
@@ -65,8 +66,13 @@ void Catalog::update_tenant(const TenantRecord& tenant, Edit& edit) {
 void Catalog::remove_tenant(TenantId tenant, Edit& edit) { edit[tenant_key(tenant)].reset(); }
 
 void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& edit) const {
-  if (grant.grantee == owner.id) return;
   const bool revoking = grant.permission == Permission::kNone;
+  if (grant.grantee == owner.id) {
+    if (revoking) fail(FF_INVALID, "tenant '{}' is the owner, and keeps every right", owner.name);
+    return;
+  }
+  if (grant.permission > permission(grant.grantee, owner.id, grant.region))
+    require_in_sight(owner, grant.grantee);
   const auto find = [&](std::string_view name) {
     return std::ranges::find_if(owner.grants, [&](const RegionGrant& old) {
       return old.grantee == grant.grantee && old.region == name;

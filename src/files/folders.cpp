@@ -25,7 +25,7 @@ constexpr std::uint64_t kBatchBytes = 32 << 20;
 
 // A file, or an empty folder.
 struct Item {
-  std::string name;  // With a leading '/'.
+  std::string name;
   fs::path path;
   std::uint64_t size_bytes = 0;
 
@@ -36,6 +36,26 @@ using Items = std::span<const Item>;
 std::string prefix_of(std::string name) {
   if (!name.ends_with('/')) name += '/';
   return name.substr(name.starts_with('/') ? 1 : 0);
+}
+
+bool may_name_a_tenant(const std::string& name) {
+  return !name.starts_with('/') && std::ranges::count(prefix_of(name), '/') > 1;
+}
+
+// As listings spell it. Only the catalog knows whether the name begins with the job's own tenant.
+std::string listed_prefix(const fairfetch::Job& job, const std::string& name) {
+  std::string prefix = prefix_of(name);
+  if (!may_name_a_tenant(name)) return prefix;
+  const std::size_t rest = prefix.find('/') + 1;
+  const auto own = list_names(job, prefix.substr(rest), Listed::kAllBelow);
+  try {
+    if (!own.empty() &&
+        job.open(prefix.substr(0, rest) + own[0].path).id() == job.open('/' + own[0].path).id())
+      return prefix.substr(rest);
+  } catch (const Error& error) {
+    if (error.status() == FF_UNAVAILABLE) throw;
+  }
+  return prefix;
 }
 
 // Each batch gets a way of its own into the job, since each makes one call at a time.
@@ -72,7 +92,9 @@ std::vector<fairfetch::Region> regions_of(Items items, const Call& call) {
 }
 
 // It refuses what can't be copied before anything is.
-std::vector<Item> local_items(const std::string& prefix, const fs::path& folder) {
+std::vector<Item> local_items(const std::string& name, const fs::path& folder) {
+  const std::string prefix = prefix_of(name);
+  const std::string spelled = may_name_a_tenant(name) ? prefix : '/' + prefix;
   std::vector<Item> items;
   const auto add = [&](const fs::path& path, const std::string& rest, std::uint64_t size_bytes) {
     try {
@@ -81,7 +103,7 @@ std::vector<Item> local_items(const std::string& prefix, const fs::path& folder)
     } catch (const Error& error) {
       fail(FF_INVALID, "{}: {}", printable(path.string()), error.what());
     }
-    items.push_back({'/' + prefix + rest, path, size_bytes});
+    items.push_back({spelled + rest, path, size_bytes});
   };
   if (fs::is_empty(folder) && !prefix.empty()) add(folder, "", 0);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
@@ -148,18 +170,18 @@ void get_batch(const fairfetch::Job& job, Items items, ProgressBar& progress) {
 }  // namespace
 
 bool has_folder(const fairfetch::Job& job, const std::string& name) {
-  return !list_names(job, prefix_of(name), Listed::kFirstPage).empty();
+  return !list_names(job, listed_prefix(job, name), Listed::kFirstPage).empty();
 }
 
 void put_folder(const fairfetch::Job& job, const std::string& name, const fs::path& folder,
                 const PutShape& shape) {
   if (name.empty()) fail(FF_INVALID, "a folder needs a name: '/' is the top one");
-  copy_all(job, local_items(prefix_of(name), folder), std::bind_front(put_batch, shape));
+  copy_all(job, local_items(name, folder), std::bind_front(put_batch, shape));
 }
 
 void get_folder(const fairfetch::Job& job, const std::string& name, const fs::path& folder) {
   if (folder == "-") fail(FF_INVALID, "'{}' is a folder, so it can't go to standard output", name);
-  const std::string prefix = prefix_of(name);
+  const std::string prefix = listed_prefix(job, name);
   std::vector<Item> files;
   std::set<fs::path> folders;
   for (const Entry& entry : list_names(job, prefix, Listed::kAllBelow)) {

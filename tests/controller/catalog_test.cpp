@@ -41,6 +41,17 @@ class CatalogTest : public testing::Test {
     sweep();
     return id;
   }
+  // As an earlier release may have.
+  RegionId store_unchecked(const std::string& name, TenantId tenant = kAnn) {
+    RegionRecord region = catalog.regions().at(publish(stage({"unchecked"}, tenant)));
+    region.spec.name = name;
+    catalog.apply(fmt::format("region/{}", region.info.id), pack(region));
+    return region.info.id;
+  }
+  void rename(const std::string& from, const std::string& to) {
+    catalog.rename({catalog.resolve_own(kAnn, from), to, true, ++request}, edit);
+    commit();
+  }
   void grant(const std::string& region, Permission permission) {
     catalog.grant(catalog.tenant(kAnn), {region, kBob, permission}, edit);
     commit();
@@ -431,15 +442,62 @@ TEST_F(CatalogTest, ATenantsOwnFolderWinsOverAnotherTenant) {
   for (const char* name : {"/ann/x/r", "nobody/r"}) {
     EXPECT_THAT([&] { return catalog.open(kBob, name); }, Fails(FF_NOT_FOUND, "no region"));
   }
-  const RegionId folder = publish(stage({"ann/"}, kBob));
+  const RegionId folder = store_unchecked("ann/", kBob);
   EXPECT_THAT([&] { return catalog.open(kBob, "ann/x/r"); }, Fails(FF_NOT_FOUND, "no region"));
   remove(folder);
   EXPECT_EQ(catalog.open(kBob, "ann/x/r").id, hers);
 }
 
+TEST_F(CatalogTest, NoNewNameIsBothARegionAndAFolder) {
+  const RegionId late = stage({"t/part"});
+  const RegionId file = stage({"t", 1});
+  EXPECT_THAT(([&] {
+                catalog.publish_all({kJob, {late, file}}, edit);
+              }),
+              Fails(FF_INVALID, "both"));
+  publish(file);
+  publish(stage({"d/part"}));
+  EXPECT_THAT([&] { publish(late); }, Fails(FF_INVALID, "'t' is a region"));
+  publish(stage({"other", 1}));
+  for (const char* name : {"t/x/y", "t/", "d", "new/", ".."}) {
+    EXPECT_THAT(([&] { stage({name, 1, RegionKind::kSealed, true}); }), Fails(FF_INVALID, ""));
+    EXPECT_THAT([&] { rename("other", name); }, Fails(FF_INVALID, ""));
+  }
+  rename("t", "t/part");
+  rename("d/part", "d");
+  store_unchecked("t");
+  for (const char* name : {"t", "t/part"}) publish(stage({name, 1, RegionKind::kSealed, true}));
+}
+
+TEST_F(CatalogTest, NoFolderComesToHideAGrantInEitherOrder) {
+  const RegionId late = stage({"ann/late"}, kBob);
+  const RegionId folder = publish(stage({"ann/"}, kBob));
+  EXPECT_THAT([&] { grant("*", Permission::kRead); }, Fails(FF_INVALID, "would hide"));
+  remove(folder);
+  grant("*", Permission::kWrite);
+  EXPECT_THAT([&] { publish(late); }, Fails(FF_INVALID, "would hide"));
+  for (const char* name : {"ann/r", "/ann/r"})
+    EXPECT_THAT([&] { stage({name}, kBob); }, Fails(FF_INVALID, "would hide"));
+  publish(stage({"an/r"}, kBob));
+}
+
+TEST_F(CatalogTest, AFullNameMeansOneRegionWhoeverHasWhichFolders) {
+  publish(stage({"/bob/r"}));
+  EXPECT_EQ(catalog.locate_in_full("bob/r").owner, kBob);
+  EXPECT_EQ(catalog.locate_in_full("ann/bob/r").name, "bob/r");
+  EXPECT_THAT([&] { return catalog.locate_in_full("gone/r"); }, Fails(FF_NOT_FOUND, "OWNER/NAME"));
+  EXPECT_THAT([&] { add_tenant({.name = "ann/bob"}); }, Fails(FF_INVALID, "would hide"));
+  add_tenant({.name = "ann/team"});
+  EXPECT_THAT([&] { stage({"team/r"}); }, Fails(FF_INVALID, "tenant 'ann/team'"));
+  store_unchecked("team/r");
+  EXPECT_EQ(catalog.locate_in_full("ann/team/r").owner, kAnn);
+  publish(stage({"r"}, catalog.tenant("ann/team").id));
+  EXPECT_THAT([&] { return catalog.locate_in_full("ann/team/r"); }, Fails(FF_INVALID, "one of"));
+}
+
 TEST_F(CatalogTest, AListingByFolderGivesEachFolderOnceWhateverThePagesSize) {
   for (const char* name : {"a", "a.b", "a/", "a/x", "a/y/1", "a/y/2", "a/y0", "a/z/", "b/x"})
-    publish(stage({name}));
+    store_unchecked(name);
   for (const std::size_t bytes : {30, 1000}) {
     const auto names = [&](ListQuery query) {
       std::string all;

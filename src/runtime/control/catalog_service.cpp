@@ -239,9 +239,15 @@ RegionGrant grant_in(const Json& request, const State& state) {
           request.at("permission")};
 }
 
+// Gives whether the grantee's rights change.
 Json grant(const Json& request, const State& state, Edit& edit) {
-  state.catalog.grant(named_tenant(request, "owner", state), grant_in(request, state), edit);
-  return {};
+  const TenantRecord& owner = named_tenant(request, "owner", state);
+  const RegionGrant given = grant_in(request, state);
+  state.catalog.grant(owner, given, edit);
+  if (given.grantee == owner.id) return false;
+  if (given.region == kEveryRegion && given.permission == Permission::kNone)
+    return std::ranges::count(owner.grants, given.grantee, &RegionGrant::grantee) != 0;
+  return state.catalog.permission(given.grantee, owner.id, given.region) != given.permission;
 }
 
 Json list_tenants(const Json& /*request*/, const State& state, Edit& /*edit*/) {
@@ -265,16 +271,9 @@ Json list_tenants(const Json& /*request*/, const State& state, Edit& /*edit*/) {
   return rows;
 }
 
-// An operator names regions as the default tenant does.
 Json locate_region(const Json& request, const State& state, Edit& /*edit*/) {
-  const auto& tenants = state.catalog.tenants();
-  const auto asker = std::ranges::find_if(tenants, [&](const auto& tenant) {
-    return Json(tenant.second.name) == request.at("tenant");
-  });
-  const Path path =
-      state.catalog.locate(asker == tenants.end() ? 0 : asker->first, request.at("name"));
-  return {{"owner", path.owner == 0 ? request.at("tenant") : Json(tenants.at(path.owner).name)},
-          {"name", path.name}};
+  const Path path = state.catalog.locate_in_full(request.at("name"));
+  return {{"owner", state.catalog.tenant(path.owner).name}, {"name", path.name}};
 }
 
 // A page of them, by id.

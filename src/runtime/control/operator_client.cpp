@@ -94,9 +94,10 @@ Json OperatorClient::regions_after(RegionId id) const {
   return controllers_.call("/region/list", {{"after", id}});
 }
 
-std::pair<std::string, std::string> OperatorClient::locate(const std::string& tenant,
-                                                           const std::string& name) const {
-  const Json path = controllers_.call("/region/locate", {{"tenant", tenant}, {"name", name}});
+std::pair<std::string, std::string> OperatorClient::locate(const std::string& name) const {
+  if (name.starts_with('/')) return {kDefaultTenant, name.substr(1)};
+  if (name.find('/') == std::string::npos) return {kDefaultTenant, name};
+  const Json path = controllers_.call("/region/locate", {{"name", name}});
   return {path.at("owner"), path.at("name")};
 }
 
@@ -110,9 +111,9 @@ void OperatorClient::remove_region(RegionId id) const {
   controllers_.change("/region/remove", {{"id", id}});
 }
 
-void OperatorClient::grant(const std::string& owner, const std::string& region,
+bool OperatorClient::grant(const std::string& owner, const std::string& region,
                            const std::string& grantee, Permission permission) const {
-  controllers_.change(
+  return controllers_.change(
       "/region/grant",
       {{"owner", owner}, {"region", region}, {"grantee", grantee}, {"permission", permission}});
 }

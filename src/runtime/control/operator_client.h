@@ -39,12 +39,13 @@ class OperatorClient {
   [[nodiscard]] Json regions() const;
   // The next few of them, by id.
   [[nodiscard]] Json regions_after(RegionId id) const;
-  // The owner of what that tenant means by `name`, and the name that the owner gives it.
-  [[nodiscard]] std::pair<std::string, std::string> locate(const std::string& tenant,
-                                                           const std::string& name) const;
+  // The owner of "OWNER/NAME", and the name that it gives the region. A name with no slash, or with
+  // a leading one, is the default tenant's.
+  [[nodiscard]] std::pair<std::string, std::string> locate(const std::string& name) const;
   void remove_region(const std::string& owner, const std::string& name) const;
   void remove_region(RegionId id) const;
-  void grant(const std::string& owner, const std::string& region, const std::string& grantee,
+  // False if the grantee had just that right already.
+  bool grant(const std::string& owner, const std::string& region, const std::string& grantee,
              Permission permission) const;
 
   // Starts or cancels the moving of every copy off a server. A restart cancels it too.
