@@ -17,7 +17,11 @@ void erase_entry(Index& index, const typename Index::key_type& key,
 }  // namespace
 
 Catalog::Catalog(const Catalog& other)
-    : counters_(other.counters_), agents_(other.agents_), intent_(other.intent_) {
+    : counters_(other.counters_),
+      agents_(other.agents_),
+      intent_(other.intent_),
+      lost_grants_(other.lost_grants_) {
+  for (const auto& [key, name] : other.granted_names_) apply_granted_name(key, name);
   for (const auto& [id, tenant] : other.tenants_) apply_tenant(id, pack(tenant));
   for (const auto& [id, region] : other.regions_) apply_region(id, pack(region));
   for (const auto& [node, holds] : other.holds_) apply_holds(node, pack(holds));
@@ -37,8 +41,21 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
     apply_holds(static_cast<NodeId>(id()), value);
   } else if (key == kCountersKey) {
     counters_ = value ? unpack<Counters>(*value) : Counters{};
+  } else if (key.starts_with("granted/")) {
+    apply_granted_name({id(), std::stoul(key.substr(key.rfind('/') + 1))}, value);
+  } else if (key == kLostGrantsKey) {
+    lost_grants_ = value ? unpack<TenantCounts>(*value) : TenantCounts{};
   } else if (key == kIntentKey) {
     intent_ = value ? std::optional(unpack<Intent>(*value)) : std::nullopt;
+  }
+}
+
+void Catalog::apply_granted_name(NameKey key, const std::optional<std::string>& value) {
+  if (!value) {
+    granted_names_.erase(key);
+    loose_names_.erase(key);
+  } else if (granted_names_.insert_or_assign(key, *value).second) {
+    loose_names_.insert(key);
   }
 }
 
@@ -46,9 +63,19 @@ void Catalog::apply_tenant(TenantId id, const std::optional<std::string>& value)
   if (const auto old = tenants_.extract(id)) {
     erase_entry(tenant_names_, old.mapped().name, id);
     erase_entry(credentials_, old.mapped().credential_hash, id);
+    for (const RegionGrant& grant : old.mapped().grants) {
+      if (const NameKey key{id, grant.name_number}; granted_names_.contains(key))
+        loose_names_.insert(key);
+    }
   }
   if (!value) return;
-  const TenantRecord& added = tenants_[id] = unpack<TenantRecord>(*value);
+  TenantRecord& added = tenants_[id] = unpack<TenantRecord>(*value);
+  for (RegionGrant& grant : added.grants) {
+    const auto name = granted_names_.find({id, grant.name_number});
+    if (name == granted_names_.end()) continue;
+    grant.region = name->second;
+    loose_names_.erase(name->first);
+  }
   tenant_names_[added.name] = id;
   credentials_[added.credential_hash] = id;
 }
@@ -164,7 +191,7 @@ bool Catalog::are_losses_in(const ClusterMap& map) const {
   const std::size_t removed = counters_.next_tenant - 1 - tenants_.size();
   const std::size_t known = std::max<TenantId>(map.tenant_horizon, 1) - 1 - map.losses.size();
   return removed == known && std::ranges::all_of(tenants_, [&](const auto& tenant) {
-           return map.losses_of(tenant.first) == tenant.second.losses();
+           return map.losses_of(tenant.first) == losses(tenant.first);
          });
 }
 
@@ -176,7 +203,7 @@ void Catalog::reflect_in(ClusterMap& map) const {
   map.weights = weights();
   map.tenant_horizon = counters_.next_tenant;
   map.losses.clear();
-  for (const auto& [id, tenant] : tenants_) map.losses.push_back(tenant.losses());
+  for (const auto& [id, tenant] : tenants_) map.losses.push_back(losses(id));
   map.old_region_horizon = 0;
   map.old_regions.clear();
   map.deletions = counters_.next_region - 1 - regions_.size();  // Ids start at 1.

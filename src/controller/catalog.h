@@ -15,6 +15,7 @@
 #include "controller/lease_book.h"
 #include "controller/restores.h"
 #include "controller/sites.h"
+#include "controller/tenant_counts.h"
 #include "protocol/listing.h"
 
 namespace ff {
@@ -101,8 +102,11 @@ struct RegionGrant {
   std::string region;
   TenantId grantee = 0;
   Permission permission = Permission::kNone;
+  // Nonzero: `region` is stored under a key of its own, with this number. So all of a tenant's
+  // grants fit in one record, and change in one commit, however long their names are.
+  std::uint32_t name_number = 0;
 
-  FF_FIELDS(region, grantee, permission)
+  FF_FIELDS(region, grantee, permission, name_number)
 };
 
 struct TenantRecord {
@@ -113,9 +117,8 @@ struct TenantRecord {
   std::uint64_t quota_bytes = 0;    // 0: no limit.
   std::vector<RegionGrant> grants;  // To others, on this tenant's regions.
   std::uint64_t lost_credentials = 0;
-  std::uint64_t lost_grants = 0;
+  std::uint64_t lost_grants = 0;  // Before format 5. Catalog::losses adds the later ones.
 
-  [[nodiscard]] TenantLosses losses() const { return {id, lost_credentials, lost_grants}; }
   FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants, lost_credentials, lost_grants)
 };
 
@@ -357,8 +360,9 @@ class Catalog {
     std::uint64_t unused = 0;  // As in the map.
     std::uint64_t run = 1;     // See AgentRecord.
     std::uint32_t seals = 0;
+    TenantCounts late_ids;  // How many of the second half of the regions' ids each has taken.
 
-    FF_FIELDS(next_tenant, next_region, unused, run, seals)
+    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids)
   };
   struct Holdings {
     std::uint64_t blocks = 0;
@@ -366,6 +370,9 @@ class Catalog {
     std::set<RegionId> regions;
   };
 
+  using NameKey = std::pair<TenantId, std::uint32_t>;  // An owner, and a grant's name_number.
+
+  void apply_granted_name(NameKey key, const std::optional<std::string>& value);
   void apply_tenant(TenantId id, const std::optional<std::string>& value);
   void apply_region(RegionId id, const std::optional<std::string>& value);
   void index(const RegionRecord& region);
@@ -403,7 +410,10 @@ class Catalog {
   [[nodiscard]] bool hides_a_tenant(const RegionRecord& named) const;
   // For a region that leaves its name for another, or with null for none. True if a grantee loses.
   bool move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const;
-  void count_lost_grant(TenantId grantee, Edit& edit) const;
+  void count_lost_grants(const std::set<TenantId>& grantees, Edit& edit) const;
+  [[nodiscard]] TenantLosses losses(TenantId tenant) const;
+  void store_long_names(TenantRecord& owner, Edit& edit) const;
+  RegionId take_region_id(TenantId owner, Counters& counters) const;
   void require_places(TenantId owner, std::size_t places) const;
   void require_quota(TenantId owner, std::uint64_t blocks) const;
   void require_free_name(const RegionRecord& region) const;
@@ -417,10 +427,13 @@ class Catalog {
   std::map<NodeId, AgentRecord> agents_;
   std::map<NodeId, HoldRecord> holds_;
   std::optional<Intent> intent_;
+  std::map<NameKey, std::string> granted_names_;
+  TenantCounts lost_grants_;  // One record, since one renaming may take a right from every tenant.
 
   // Derived from the above.
   std::map<std::string, TenantId> tenant_names_;
   std::map<std::string, TenantId> credentials_;
+  std::set<NameKey> loose_names_;  // Those that no grant has.
   std::map<std::pair<TenantId, std::string_view>, const RegionRecord*> region_names_;
   std::set<std::tuple<TenantId, std::string_view, RegionId>> versions_;  // The replaced ones.
   std::set<RegionId> loose_versions_;  // Those that no node holds, or whose lineage is deleted.

@@ -167,6 +167,10 @@ void Catalog::sweep_orphans(Edit& edit, const LeaseBook& leases) const {
   for (const auto& [owner, held] : holdings_) {
     if (!tenants_.contains(owner)) sweep(held.regions, next_region());
   }
+  for (auto key = loose_names_.begin(); key != loose_names_.end() && edit.size() < kMaxEdit;
+       ++key) {
+    edit[granted_name_key(key->first, key->second)].reset();
+  }
 }
 
 }  // namespace ff

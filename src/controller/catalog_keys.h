@@ -11,11 +11,16 @@ namespace ff {
 
 inline constexpr std::string_view kCountersKey = "counters";
 inline constexpr std::string_view kIntentKey = "intent";
+inline constexpr std::string_view kLostGrantsKey = "lost-grants";
 
 inline std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id); }
 inline std::string region_key(RegionId id) { return fmt::format("region/{}", id); }
 inline std::string agent_key(NodeId id) { return fmt::format("agent/{}", id); }
 inline std::string holds_key(NodeId id) { return fmt::format("holds/{}", id); }
+// It sorts before its owner's key, so it is applied first.
+inline std::string granted_name_key(TenantId owner, std::uint32_t number) {
+  return fmt::format("granted/{}/{}", owner, number);
+}
 
 // 0 unless it is a region's.
 inline RegionId region_in_key(std::string_view key) {

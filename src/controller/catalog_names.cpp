@@ -208,20 +208,20 @@ bool Catalog::move_grants(const RegionRecord& region, const std::string* name, E
   const std::string& old_name = region.spec.name;
   const std::string new_name = name != nullptr ? *name : std::string(kEveryRegion);
   end_grants(region, edit);
-  bool takes_a_right = false;
-  for (const auto& [granted, grantee, given] : tenant(owner).grants) {
-    if ((granted != new_name && granted != old_name) || !tenants_.contains(grantee) ||
-        permission(grantee, owner, new_name) >= permission(grantee, owner, old_name)) {
-      continue;
+  std::set<TenantId> losers;
+  for (const RegionGrant& grant : tenant(owner).grants) {
+    if ((grant.region == new_name || grant.region == old_name) &&
+        tenants_.contains(grant.grantee) &&
+        permission(grant.grantee, owner, new_name) < permission(grant.grantee, owner, old_name)) {
+      losers.insert(grant.grantee);
     }
-    count_lost_grant(grantee, edit);
-    takes_a_right = true;
   }
+  if (!losers.empty()) count_lost_grants(losers, edit);
   if (edit.size() > kMaxEdit) {
-    fail(FF_LIMIT, "'{}' has too many grants, or open versions, to give up its name in one step",
-         old_name);
+    fail(FF_LIMIT, "'{}' can't give up its name while over {} of its earlier versions are open",
+         old_name, kMaxEdit - 4);
   }
-  return takes_a_right;
+  return !losers.empty();
 }
 
 }  // namespace ff

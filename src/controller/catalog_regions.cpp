@@ -69,19 +69,29 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   if (spec.kind != RegionKind::kPrivate) require_free_name(draft);
 
   Counters counters = counters_;
-  draft.info = {counters.next_region++, spec.size_bytes, spec.kind, true};
+  draft.info = {take_region_id(draft.tenant, counters), spec.size_bytes, spec.kind, true};
   draft.info.key = key_of(draft);
   draft.info.block_bytes = spec.block_bytes;
   draft.info.first_block_bytes = spec.first_block_bytes;
   require_places(draft.tenant, draft.places());
-  if (draft.info.id == std::numeric_limits<RegionId>::max()) {
-    fail(FF_LIMIT, "the cluster has used up its region ids");
-  }
   require_quota(draft.tenant, draft.info.blocks());
   place(draft, map);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);
   return draft.info;
+}
+
+// Ids are never reused. Of their second half, a tenant takes no more than it leaves to the others.
+RegionId Catalog::take_region_id(TenantId owner, Counters& counters) const {
+  const RegionId left = std::numeric_limits<RegionId>::max() - counters.next_region;
+  if (left == 0) fail(FF_LIMIT, "the cluster has used up its region ids");
+  if (counters.late_ids.of(owner) >= left) {
+    fail(FF_LIMIT, "tenant '{}' has used up its share of the cluster's region ids",
+         tenant(owner).name);
+  }
+  counters.late_ids.keep_only(tenants_);
+  if (left < counters.next_region) counters.late_ids.raise(owner);
+  return counters.next_region++;
 }
 
 void Catalog::place(RegionRecord& draft, const ClusterMap& map) const {

@@ -60,7 +60,26 @@ void Catalog::update_tenant(const TenantRecord& tenant, Edit& edit) {
   if (!(tenant.weight >= kMinWeight && tenant.weight <= kMaxWeight)) {
     fail(FF_INVALID, "a weight must be from {} to {}", kMinWeight, kMaxWeight);
   }
-  edit[tenant_key(tenant.id)] = pack(tenant);
+  TenantRecord stored = tenant;
+  for (RegionGrant& grant : stored.grants) {
+    if (grant.name_number != 0) grant.region.clear();
+  }
+  edit[tenant_key(tenant.id)] = pack(stored);
+}
+
+// The newest first. A record of format 4 has all its names within, and sheds a few with each
+// change.
+void Catalog::store_long_names(TenantRecord& owner, Edit& edit) const {
+  constexpr std::size_t kMostBytesWithin = 48;
+  const auto end = granted_names_.upper_bound({owner.id, UINT32_MAX});
+  const bool has_any = end != granted_names_.begin() && std::prev(end)->first.first == owner.id;
+  std::uint32_t number = has_any ? std::prev(end)->first.second : 0;
+  for (auto grant = owner.grants.rbegin(); grant != owner.grants.rend(); ++grant) {
+    if (grant->name_number != 0 || grant->region.size() <= kMostBytesWithin) continue;
+    if (edit.size() + 2 >= kMaxEdit) return;
+    grant->name_number = ++number;
+    edit[granted_name_key(owner.id, number)] = grant->region;
+  }
 }
 
 void Catalog::remove_tenant(TenantId tenant, Edit& edit) { edit[tenant_key(tenant)].reset(); }
@@ -102,14 +121,21 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
          "deleted regions: to drop one, grant that name what '*' grants. Revoking '*' always works",
          kMaxGrantsPerTenant, std::ranges::count_if(changed.grants, has_outlasted));
   }
+  store_long_names(changed, edit);
   update_tenant(changed, edit);
-  if (may_take_a_right(owner, grant)) count_lost_grant(grant.grantee, edit);
+  if (may_take_a_right(owner, grant)) count_lost_grants({grant.grantee}, edit);
 }
 
-void Catalog::count_lost_grant(TenantId grantee, Edit& edit) const {
-  TenantRecord loser = tenant(grantee);
-  ++loser.lost_grants;
-  update_tenant(loser, edit);
+void Catalog::count_lost_grants(const std::set<TenantId>& grantees, Edit& edit) const {
+  TenantCounts counts = lost_grants_;
+  counts.keep_only(tenants_);
+  for (const TenantId grantee : grantees) counts.raise(grantee);
+  edit[std::string(kLostGrantsKey)] = pack(counts);
+}
+
+TenantLosses Catalog::losses(TenantId tenant_id) const {
+  const TenantRecord& loser = tenant(tenant_id);
+  return {loser.id, loser.lost_credentials, loser.lost_grants + lost_grants_.of(loser.id)};
 }
 
 RegionInfo Catalog::as_seen_by(TenantId tenant_id, const RegionRecord& region) const {
@@ -118,7 +144,7 @@ RegionInfo Catalog::as_seen_by(TenantId tenant_id, const RegionRecord& region) c
   const bool may_write =
       permission(tenant_id, region.tenant, region.spec.name) == Permission::kWrite;
   info.writable &= may_write;
-  info.grant = GrantSeen{tenant(tenant_id).lost_grants, may_write};
+  info.grant = GrantSeen{losses(tenant_id).grants, may_write};
   return info;
 }
 

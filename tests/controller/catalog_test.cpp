@@ -400,6 +400,51 @@ TEST_F(CatalogTest, RevocationsOfDeletedRegionsCanBeDroppedOnceTheyFillTheTable)
   EXPECT_THAT(catalog.tenant(kAnn).grants, testing::IsEmpty());
 }
 
+TEST_F(CatalogTest, ANameThatManyTenantsMayReadIsUnlinkedInOneSmallEdit) {
+  publish(stage({"r"}));
+  for (TenantId id = kBob + 1; id < 200; ++id) {
+    add_tenant({.name = std::to_string(id), .credential_hash = std::to_string(id)});
+    catalog.grant(catalog.tenant(kAnn), {"r", id, Permission::kRead}, edit);
+    commit();
+  }
+  ASSERT_TRUE(catalog.unlink(catalog.resolve_own(kAnn, "r"), edit));
+  EXPECT_EQ(edit.size(), 3);
+  commit();
+  catalog.reflect_in(map);
+  EXPECT_EQ(map.losses_of(199).grants, 1);
+}
+
+TEST_F(CatalogTest, GrantsOnLongNamesKeepTheirOwnersRecordSmall) {
+  const auto name = [](std::size_t number) { return fmt::format("{:0800}", number); };
+  TenantRecord of_format_4 = catalog.tenant(kAnn);
+  for (std::size_t number = 0; number < 300; ++number) {
+    publish(stage({name(number)}));
+    if (number < 100) of_format_4.grants.push_back({name(number), kBob, Permission::kRead});
+  }
+  catalog.apply("tenant/1", pack(of_format_4));
+  for (std::size_t number = 100; number < 300; ++number) grant(name(number), Permission::kRead);
+  catalog.grant(catalog.tenant(kAnn), {name(0), kBob, Permission::kNone}, edit);
+  EXPECT_LT(edit.at("tenant/1").value().size(), 300 * 16);
+  commit();
+  catalog = Catalog(catalog);
+  sweep();
+  grant(name(1), Permission::kWrite);
+  for (std::size_t number = 0; number < 300; ++number)
+    ASSERT_EQ(catalog.permission(kBob, kAnn, name(number)) == Permission::kNone, number == 0);
+
+  grant("*", Permission::kNone);
+  std::size_t swept = 0;
+  for (; catalog.sweep_orphans(edit, LeaseBook()), !edit.empty(); commit()) swept += edit.size();
+  EXPECT_EQ(swept, 301);
+}
+
+TEST_F(CatalogTest, NoTenantTakesTheLastRegionIdsFromTheOthers) {
+  catalog.apply("counters", pack(std::tuple(3, std::numeric_limits<RegionId>::max() - 100)));
+  for (int count = 0; count < 50; ++count) remove(stage({"r"}));
+  EXPECT_THAT([&] { stage({"r"}); }, Fails(FF_LIMIT, "its share"));
+  for (int count = 0; count < 25; ++count) remove(stage({"r"}, kBob));
+}
+
 TEST_F(CatalogTest, AVersionIsReopenedOnlyByWhoeverHasItsKey) {
   request = std::uint64_t{7} << 32;
   const RegionId old = new_version();
