@@ -19,6 +19,7 @@ void erase_entry(Index& index, const typename Index::key_type& key,
 Catalog::Catalog(const Catalog& other)
     : counters_(other.counters_),
       agents_(other.agents_),
+      receipts_(other.receipts_),
       intent_(other.intent_),
       lost_grants_(other.lost_grants_) {
   for (const auto& [key, name] : other.granted_names_) apply_granted_name(key, name);
@@ -45,6 +46,8 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
     apply_granted_name({id(), std::stoul(key.substr(key.rfind('/') + 1))}, value);
   } else if (key == kLostGrantsKey) {
     lost_grants_ = value ? unpack<TenantCounts>(*value) : TenantCounts{};
+  } else if (key.starts_with(Receipts::kKeyPrefix)) {
+    receipts_.apply(id(), value);
   } else if (key == kIntentKey) {
     intent_ = value ? std::optional(unpack<Intent>(*value)) : std::nullopt;
   }

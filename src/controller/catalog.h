@@ -1,8 +1,9 @@
 // Tenants, regions and agents, and the rules for changing them. It does no I/O.
 //
 // An operation changes nothing itself. It throws, or adds to an Edit, which takes effect once it
-// has been committed and applied. Every operation may be repeated with no further effect, which
-// lets a client try another controller. A late copy could undo a later operation, so calls expire.
+// has been committed and applied. A client may try another controller: an operation on a region's
+// id may be repeated with no further effect, and any other is committed with one of the Receipts.
+// A late copy could undo a later operation, so calls expire.
 #pragma once
 
 #include <functional>
@@ -13,6 +14,7 @@
 #include <string_view>
 
 #include "controller/lease_book.h"
+#include "controller/receipts.h"
 #include "controller/restores.h"
 #include "controller/sites.h"
 #include "controller/tenant_counts.h"
@@ -145,7 +147,7 @@ struct Renaming {
   Lineage from;
   std::string to;
   bool replace = false;
-  std::uint64_t request = 0;  // Random. Tells a repeat from a new call.
+  std::uint64_t request = 0;  // Random.
 
   FF_FIELDS(from, to, replace, request)
 };
@@ -231,6 +233,8 @@ class Catalog {
   [[nodiscard]] DeletedRegions deleted_regions() const;
   // As in CatalogChange. A new folder of the tenant goes by the name "/".
   static std::uint64_t hash_name(TenantId owner, std::string_view name);
+
+  [[nodiscard]] const Receipts& receipts() const { return receipts_; }
 
   // ---- Tenants ----
 
@@ -426,6 +430,7 @@ class Catalog {
   std::map<RegionId, RegionRecord> regions_;
   std::map<NodeId, AgentRecord> agents_;
   std::map<NodeId, HoldRecord> holds_;
+  Receipts receipts_;
   std::optional<Intent> intent_;
   std::map<NameKey, std::string> granted_names_;
   TenantCounts lost_grants_;  // One record, since one renaming may take a right from every tenant.

@@ -162,8 +162,6 @@ bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
   const TenantId owner = renaming.from.owner;
   const std::string name = new_name(owner, renaming.to);
   const RegionRecord* present = named(owner, name);
-  if (present != nullptr && present->renamed_by == renaming.request)
-    return renaming.from.has_grants || !tenant(owner).grants.empty();
   const RegionRecord* source = latest(renaming.from);
   if (source == nullptr) fail(FF_NOT_FOUND, "there is no region '{}'", renaming.from.name);
   if (source == present) return false;

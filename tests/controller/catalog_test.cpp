@@ -559,22 +559,36 @@ TEST_F(CatalogTest, AListingByFolderGivesEachFolderOnceWhateverThePagesSize) {
   }
 }
 
-TEST_F(CatalogTest, ARenamingTakesHeldVersionsAlongAndItsRepeatChangesNothing) {
+TEST_F(CatalogTest, ARenamingTakesHeldVersionsAlong) {
   const RegionId old = new_version();
   hold({0, 1, 1, {old}});
   const RegionId moved = new_version();
-  const Renaming renaming{catalog.resolve_own(kAnn, "r"), "s", false, 7};
-  catalog.rename(renaming, edit);
-  commit();
+  rename("r", "s");
   const RegionId successor = new_version();
-  catalog.rename(renaming, edit);
-  EXPECT_TRUE(edit.empty());
   sweep();
   EXPECT_EQ(catalog.open(kAnn, "s").id, moved);
   remove(successor);
   EXPECT_EQ(catalog.reopen(kAnn, kJob, old).id, old);
   remove(moved);
   EXPECT_THAT(catalog.regions(), testing::IsEmpty());
+}
+
+TEST_F(CatalogTest, AReceiptThatIsForgottenIsNotTakenForAChangeThatWasNeverMade) {
+  const Receipts& receipts = catalog.receipts();
+  const auto add = [&](bool result) {
+    edit.insert(receipts.add({++request}, result));
+    commit();
+  };
+  const ChangeId first{request + 1, receipts.count()};
+  EXPECT_FALSE(receipts.result_of(first));
+  add(true);
+  while (receipts.count() < Receipts::kPages * Receipts::kInAPage) add(false);
+  EXPECT_EQ(receipts.result_of(first), true);
+  EXPECT_TRUE(receipts.reach_back_to(first));
+  add(false);
+  EXPECT_FALSE(receipts.result_of(first));
+  EXPECT_FALSE(receipts.reach_back_to(first));
+  EXPECT_EQ(receipts.result_of({request}), false);
 }
 
 TEST_F(CatalogTest, OrphansAreSweptAndTheMapFollows) {

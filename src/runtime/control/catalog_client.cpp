@@ -120,19 +120,23 @@ class RemoteCatalog final : public CatalogClient {
                        Nanos deadline) override {
     const Json resolved =
         call("/region/resolve", {{"tenant", tenant}, {"each", each_with("name", names)}});
-    std::vector<Json> lineages = resolved;
-    std::erase_if(lineages, std::mem_fn(&Json::is_object));
-    bool was_repeated = false;
-    const Json found =
-        lineages.empty() ? Json()
-                         : change("/region/remove",
-                                  {{"unlinks", unlinks}, {"each", each_with("lineage", lineages)}},
-                                  deadline, &was_repeated);
+    Json calls = Json::array();
+    std::uint64_t receipts = 0;
+    for (const Json& each : resolved) {
+      if (each.is_object()) continue;
+      calls.push_back(Json::object({{"lineage", each.at(0)}}));
+      receipts = each.at(1);
+    }
+    const Json found = calls.empty()
+                           ? Json()
+                           : change_once("/region/remove", {{"unlinks", unlinks}, {"each", calls}},
+                                         receipts, deadline);
     RegionAnswers answers(names.size());
     for (std::size_t at = 0, next = 0; at < names.size(); ++at) {
-      if (resolved.at(at).is_object()) {
-        answers[at] = answer_in(resolved[at]);
-      } else if (found.at(next++) == false && !was_repeated) {
+      const Json& reply = resolved.at(at).is_object() ? resolved[at] : found.at(next++);
+      if (reply.is_object()) {
+        answers[at] = answer_in(reply);
+      } else if (!reply.get<bool>()) {
         answers[at] = {FF_NOT_FOUND, fmt::format("there is no region '{}'", names[at])};
       }
     }
@@ -141,9 +145,10 @@ class RemoteCatalog final : public CatalogClient {
 
   void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
               Nanos deadline) override {
-    const std::string lineage = call("/region/resolve", {{"tenant", tenant}, {"name", from}});
-    const Renaming renaming{unpack<Lineage>(lineage), to, replace, random_id()};
-    change("/region/rename", {{"renaming", pack(renaming)}}, deadline);
+    const Json resolved = call("/region/resolve", {{"tenant", tenant}, {"name", from}});
+    const Renaming renaming{unpack<Lineage>(resolved.at(0).get<std::string>()), to, replace,
+                            random_id()};
+    change_once("/region/rename", {{"renaming", pack(renaming)}}, resolved.at(1), deadline);
   }
 
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,
@@ -229,6 +234,12 @@ class RemoteCatalog final : public CatalogClient {
               bool* was_repeated = nullptr) const {
     request["incarnation"] = start_.incarnation;
     return controllers_.change(path, addressed(std::move(request)), deadline, was_repeated);
+  }
+
+  Json change_once(const std::string& path, Json request, std::uint64_t receipts,
+                   Nanos deadline) const {
+    request["incarnation"] = start_.incarnation;
+    return controllers_.change_once(path, addressed(std::move(request)), receipts, deadline);
   }
 
   ControllerClient controllers_;

@@ -155,9 +155,14 @@ Json publish_all(const Json& request, const State& state, Edit& edit) {
 
 Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
   const Json& tenant = request.at("tenant");
-  return pack(state.catalog.resolve_own(
+  const Lineage lineage = state.catalog.resolve_own(
       tenant.is_string() ? named_tenant(request, "tenant", state).id : tenant.get<TenantId>(),
-      request.at("name")));
+      request.at("name"));
+  return Json::array({pack(lineage), state.catalog.receipts().count()});
+}
+
+Json count_receipts(const Json& /*request*/, const State& state, Edit& /*edit*/) {
+  return state.catalog.receipts().count();
 }
 
 Json remove_region(const Json& request, const State& state, Edit& edit) {
@@ -354,12 +359,10 @@ struct Audience {
     concerns.ends_handles |= is_repeat || old->info.kind != RegionKind::kSealed;
     if (old != nullptr) concerns.subjects.insert(old->info.id);
   }
+  void add_everyone() { needs_map = concerns.is_everything = concerns.ends_handles = true; }
   void add_publication(RegionId id, bool is_repeat, const Catalog& catalog) {
     const auto found = catalog.regions().find(id);
-    if (found == catalog.regions().end()) {
-      concerns.is_everything = concerns.ends_handles = true;
-      return;
-    }
+    if (found == catalog.regions().end()) return add_everyone();
     const RegionRecord& region = found->second;
     add_naming(region.tenant, region.spec.name, region.spec.replace, is_repeat, catalog);
     concerns.is_everything |= region.renamed_by != 0;
@@ -394,7 +397,7 @@ struct Audience {
       concerns.subjects.insert(static_cast<RegionId>(request.at("id").get<FullRegionId>()));
       concerns.ends_handles = true;
     } else if (call == remove_tenant) {
-      needs_map = concerns.is_everything = concerns.ends_handles = true;
+      add_everyone();
     } else if (call == set_tenant) {
       needs_map |= request.contains("credential_hash");
     } else if (call == grant) {
@@ -403,6 +406,30 @@ struct Audience {
     }
   }
 };
+
+// A call that has an id is decided only once. What its first try took away, the catalog may no
+// longer show, and may not have ended yet.
+Json decide_once(Call call, const Json& request, std::size_t part, const State& state, Edit& edit,
+                 Audience& audience) {
+  const Receipts& receipts = state.catalog.receipts();
+  std::optional<ChangeId> change;
+  if (request.contains("change"))
+    change = {request.at("change").get<std::uint64_t>() + part, request.at("since")};
+  if (const auto result = change ? receipts.result_of(*change) : std::nullopt) {
+    try {
+      audience.add(call, request, *result, state, /*is_repeat=*/true);
+    } catch (const Error&) {
+      audience.add_everyone();
+    }
+    return *result;
+  }
+  if (change && request.contains("is_repeat") && !receipts.reach_back_to(*change))
+    fail(FF_UNAVAILABLE, "too much has changed since the call's first try to tell what that did");
+  Json reply = call(request, state, edit);
+  audience.add(call, request, reply, state, /*is_repeat=*/edit.empty());
+  if (change && !edit.empty()) edit.insert(receipts.add(*change, reply == true));
+  return reply;
+}
 
 // The other changes concern only an agent's own records, and it settles those.
 bool does_harm_if_late(Call call) {
@@ -420,6 +447,7 @@ constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/agent/register", register_agent},
     {"/leases/begin", begin_collection},
     {"/leases/collect", collect_leases},
+    {"/receipts", count_receipts},
     {"/region/create", create_region},
     {"/region/discard", discard_region},
     {"/region/grant", grant},
@@ -480,8 +508,7 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   const auto decide = [&](std::size_t at, const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
-    replies[at] = call(calls[at], state, edit);
-    audience.add(call, calls[at], replies[at], state, edit.empty());
+    replies[at] = decide_once(call, calls[at], at, state, edit, audience);
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {

@@ -65,19 +65,23 @@ bool OperatorClient::has_answer(const Json& status) {
   return status.at("problems") != Json{kNoAnswer};
 }
 
+Json OperatorClient::change(const std::string& path, Json request) const {
+  return controllers_.change_once(path, std::move(request), controllers_.call("/receipts", {}));
+}
+
 std::string OperatorClient::add_tenant(const std::string& name, TenantSettings settings) const {
   if (!settings.credential) settings.credential = random_token();
-  controllers_.change("/tenant/add", tenant_request(name, settings));
+  change("/tenant/add", tenant_request(name, settings));
   return *settings.credential;
 }
 
 void OperatorClient::set_tenant(const std::string& name, const TenantSettings& settings) const {
-  controllers_.change("/tenant/set", tenant_request(name, settings));
+  change("/tenant/set", tenant_request(name, settings));
 }
 
 void OperatorClient::remove_tenant(const std::string& name, bool delete_regions) const {
   const Json id = controllers_.call("/tenant/resolve", {{"name", name}});
-  controllers_.change("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
+  change("/tenant/remove", {{"id", id}, {"delete_regions", delete_regions}});
 }
 
 Json OperatorClient::tenants() const { return controllers_.call("/tenant/list", {}); }
@@ -102,24 +106,22 @@ std::pair<std::string, std::string> OperatorClient::locate(const std::string& na
 }
 
 void OperatorClient::remove_region(const std::string& owner, const std::string& name) const {
-  const Json lineage =
+  const Json resolved =
       controllers_.call("/region/resolve", {{"tenant", owner}, {"name", "/" + name}});
-  controllers_.change("/region/remove", {{"lineage", lineage}});
+  change("/region/remove", {{"lineage", resolved.at(0)}});
 }
 
-void OperatorClient::remove_region(RegionId id) const {
-  controllers_.change("/region/remove", {{"id", id}});
-}
+void OperatorClient::remove_region(RegionId id) const { change("/region/remove", {{"id", id}}); }
 
 bool OperatorClient::grant(const std::string& owner, const std::string& region,
                            const std::string& grantee, Permission permission) const {
-  return controllers_.change(
+  return change(
       "/region/grant",
       {{"owner", owner}, {"region", region}, {"grantee", grantee}, {"permission", permission}});
 }
 
 void OperatorClient::set_draining(ServerId server, bool draining) const {
-  controllers_.change("/server/drain", {{"server", server}, {"draining", draining}});
+  change("/server/drain", {{"server", server}, {"draining", draining}});
 }
 
 void OperatorClient::sync() const {

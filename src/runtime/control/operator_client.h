@@ -54,6 +54,8 @@ class OperatorClient {
   void sync() const;
 
  private:
+  Json change(const std::string& path, Json request) const;
+
   const ClusterConfig& config_;
   ControllerClient controllers_;
 };

@@ -47,6 +47,7 @@ struct Attempt {
   Nanos deadline = kNever;
   // The catalog's calls do. The rest must also serve to stop a cluster of the release before.
   bool needs_same_version = false;
+  bool is_repeat = false;
   bool is_sent = false;
   Nanos unanswered_until = 0;  // Until then the daemon may still take it up.
 
@@ -73,7 +74,13 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   nonce += fmt::format("{}{}", kPatienceMark, patience_ns - patience_ns / kDriftMarginDivisor);
   // The proof is not enough: another listener may have passed it on.
   std::string body;
-  Json::to_msgpack(request, body);
+  if (is_repeat && request.contains("change")) {
+    Json repeat = request;
+    repeat["is_repeat"] = true;
+    Json::to_msgpack(repeat, body);
+  } else {
+    Json::to_msgpack(request, body);
+  }
   body = encrypt(secret, request_context(address, path, nonce), body);
   if (body.size() > kMaxRequestBytes) fail(FF_LIMIT, "the request is too large");
   const auto note_sending = [&] {
@@ -157,16 +164,24 @@ Json ControllerClient::change(const std::string& path, const Json& request, Nano
   try {
     reply = go_round(path, request, kTimeoutsInACall * timeout_ns_, deadline, attempts);
   } catch (const Error& error) {
-    if (error.status() == FF_NOT_FOUND && attempts.is_any_sent)
+    if (error.status() == FF_NOT_FOUND && attempts.is_any_sent && !request.contains("change"))
       throw Error(FF_UNAVAILABLE, doubt_after_repeat(error.what()));
     if (error.status() == FF_UNAVAILABLE && attempts.is_any_sent) {
       is_in_doubt_ = true;
       if (attempts.causes.size() < controllers_.size()) settle();
+      if (!std::string_view(error.what()).starts_with(kChangeIsMade))
+        fail(FF_UNAVAILABLE, "{}; the change may have taken effect, or may yet", error.what());
     }
     throw;
   }
   if (was_repeated != nullptr) *was_repeated = attempts.is_any_sent;
   return outwait_silent_nodes(std::move(reply), deadline);
+}
+
+Json ControllerClient::change_once(const std::string& path, Json request, std::uint64_t receipts,
+                                   Nanos deadline) const {
+  request.update({{"change", random_id()}, {"since", receipts}});
+  return change(path, request, deadline);
 }
 
 void ControllerClient::settle() const {
@@ -190,7 +205,9 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
     if (tries != 0) preferred_ = next;  // Otherwise another may have been preferred meanwhile.
   };
   for (;;) {
-    Attempt attempt{.deadline = deadline.value_or(kNever), .needs_same_version = true};
+    Attempt attempt{.deadline = deadline.value_or(kNever),
+                    .needs_same_version = true,
+                    .is_repeat = attempts.is_any_sent};
     try {
       Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
       prefer_this_one();

@@ -62,6 +62,10 @@ class ControllerClient {
   // ended on every node by then. `was_repeated` is told whether an earlier copy may have arrived.
   Json change(const std::string& path, const Json& request, Nanos deadline = kNever,
               bool* was_repeated = nullptr) const;
+  // A change that takes effect once and gives its true result, however often it is sent. The
+  // catalog has said that it had so many `receipts`. See controller/receipts.h.
+  Json change_once(const std::string& path, Json request, std::uint64_t receipts,
+                   Nanos deadline = kNever) const;
   // A change that has failed may have been decided on, and its commit held up. Any other commit
   // voids that one, so this asks for an empty one. Does nothing if no change is in doubt.
   void settle() const;

@@ -1,0 +1,74 @@
+// Changes that are sent again, after others have changed the same names.
+#include "base/pack.h"
+#include "control/control_fixture.h"
+#include "runtime/catalog_client.h"
+#include "runtime/control/operator_client.h"
+
+namespace ff {
+namespace {
+
+class RepeatsTest : public ControlTest {
+ protected:
+  Json call(std::size_t controller, const std::string& path, const Json& request) {
+    const ControllerClient client(cluster->config());
+    client.prefer(controller);
+    return client.call(path, request, kPatience);
+  }
+  Json change(std::size_t controller, const std::string& path, Json request) {
+    request.update({{"change", 7}, {"since", 0}});
+    const Json reply = call(controller, path, request);
+    return reply.is_object() ? reply.at("reply") : reply;
+  }
+  std::string resolve(const std::string& name) {
+    return call(0, "/region/resolve", {{"tenant", "default"}, {"name", name}}).at(0);
+  }
+};
+
+TEST_F(RepeatsTest, ARenamingThatWasUndoneIsNotMadeAgain) {
+  up(3);
+  store("staging", 100);
+  const Json request{
+      {"renaming", pack(Renaming{unpack<Lineage>(resolve("staging")), "live", true, 1})}};
+  change(0, "/region/rename", request);
+  ASSERT_EQ(ff_rename(attach().get(), "live", "staging", 0), FF_OK);
+  store("live", 200);
+  change(1, "/region/rename", request);
+  expect_stored("live", 200);
+}
+
+TEST_F(RepeatsTest, ADeletionSaysWhetherAnyOfItsTriesFoundTheRegion) {
+  up(3);
+  store("data", 100);
+  const Json missed{{"lineage", resolve("data")}};
+  ASSERT_EQ(ff_rename(attach().get(), "data", "old", 0), FF_OK);
+  EXPECT_EQ(change(1, "/region/remove", missed), false);
+  const Json made{{"lineage", resolve("old")}};
+  for (const std::size_t controller : {0, 1})
+    EXPECT_EQ(change(controller, "/region/remove", made), true);
+}
+
+TEST_F(RepeatsTest, AGrantDoesNotUndoALaterRevocation) {
+  up(3);
+  cluster->add_tenant("guest");
+  const Json request{
+      {"owner", "default"}, {"region", "*"}, {"grantee", "guest"}, {"permission", 1}};
+  change(0, "/region/grant", request);
+  const OperatorClient operators(cluster->config());
+  EXPECT_TRUE(operators.grant("default", "*", "guest", Permission::kNone));
+  change(1, "/region/grant", request);
+  EXPECT_EQ(operators.tenants().at(0).at("grants").size(), 0);
+}
+
+TEST_F(RepeatsTest, AnUnlinkThatTheCatalogRefusesFails) {
+  up();
+  const fairfetch::Job job = attach();
+  std::vector<fairfetch::Region> versions;
+  while (versions.size() <= Catalog::kMaxEdit) {
+    versions.push_back(job.create("model", {1, FF_REGION_SEALED, /*replace=*/1}));
+    versions.back().seal();
+  }
+  EXPECT_EQ(ff_unlink(job.get(), "model"), FF_LIMIT);
+}
+
+}  // namespace
+}  // namespace ff
