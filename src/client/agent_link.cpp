@@ -42,6 +42,17 @@ void check_not_refused(const RegionHandle& handle) {
   fail(handle.refusal, "region '{}' was deleted, or is granted no more", handle.name);
 }
 
+// An agent knows nothing of a handle that could not be restored.
+void check_not_refused(const JobCall& call, const Reattachment::Handles& handles) {
+  const ForkGuard guard;
+  for (const auto& handle : handles) {
+    if (handle->number == call.handle || handle->number == call.target ||
+        std::ranges::count(call.snapshot.sources, handle->number) != 0) {
+      check_not_refused(*handle);
+    }
+  }
+}
+
 // Empty if the time is up, or the agent has gone. Throws its refusal.
 std::optional<JobReply> await_reply(AgentSocket& socket, CallDeadline& deadline) {
   deadline.persist([&](Nanos until) { return socket.await_reply(until) || socket.is_lost(); });
@@ -145,6 +156,7 @@ JobReply AgentLink::exchange(const JobCall& request, CallDeadline& deadline,
   try {
     return repeat_until_answered(request, deadline, check, doubted_until);
   } catch (const std::exception& cause) {
+    if (doubted_until == 0 && status_of(cause) == FF_INVALID) check_not_refused(request, handles_);
     if (doubted_until == 0) throw;
     if (attachment_->is_lost()) outwait_last_agent(doubted_until);
     fail_surely(FF_UNAVAILABLE, [&] {

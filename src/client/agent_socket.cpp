@@ -1,5 +1,7 @@
 #include "client/agent_socket.h"
 
+#include <sys/socket.h>
+
 #include "base/clock.h"
 #include "base/pack.h"
 #include "base/packet.h"
@@ -46,7 +48,7 @@ bool AgentSocket::send(const JobCall& call, Nanos deadline) {
 
 bool AgentSocket::await_reply(Nanos deadline) {
   while (socket_->wait(deadline - clock_now())) {
-    if (owed_ <= 1) return true;
+    if (owed_ <= 1 && !has_early_piece()) return true;
     if (receive().empty()) return false;
   }
   return false;
@@ -60,8 +62,24 @@ std::string_view AgentSocket::receive(std::vector<FileDescriptor>* files) {
     is_lost_ = was_dismissed_ = true;
     return {};
   }
-  if (!bytes.empty()) --owed_;
+  if (bytes.starts_with(kMorePieces) || bytes.starts_with(kLastPiece)) keep_piece(bytes);
+  if (!bytes.empty() && !is_amid_pieces_) --owed_;
   return bytes;
+}
+
+bool AgentSocket::has_early_piece() const {
+  char first = 0;
+  return recv(socket_->fd(), &first, 1, MSG_PEEK | MSG_DONTWAIT) == 1 && first == kMorePieces;
+}
+
+void AgentSocket::keep_piece(std::string_view bytes) noexcept try {
+  if (!std::exchange(is_amid_pieces_, bytes.starts_with(kMorePieces))) {
+    pieces_.clear();
+    has_lost_a_piece_ = false;
+  }
+  pieces_ += bytes.substr(1);
+} catch (const std::exception&) {
+  has_lost_a_piece_ = true;
 }
 
 std::optional<JobReply> AgentSocket::take_reply(std::vector<FileDescriptor>* files) {
@@ -71,7 +89,9 @@ std::optional<JobReply> AgentSocket::take_reply(std::vector<FileDescriptor>* fil
   }
   const std::string_view bytes = receive(files);
   if (bytes.empty()) return std::nullopt;
-  auto reply = unpack<JobReply>(bytes);
+  const bool is_in_pieces = bytes.starts_with(kLastPiece);
+  if (is_in_pieces && has_lost_a_piece_) throw std::bad_alloc();
+  auto reply = unpack<JobReply>(is_in_pieces ? pieces_ : bytes);
   if (reply.status == FF_OK) return reply;
   fail_surely(static_cast<Status>(reply.status), [&] { return reply.message; });
 }

@@ -41,13 +41,19 @@ class AgentSocket {
   [[nodiscard]] bool is_known_lost() const { return is_lost_.load(std::memory_order_relaxed); }
 
  private:
-  // Empty if there is no reply. Without `files` it allocates nothing, so a wait for one can't fail.
+  // Empty if there is no reply. Without `files` it never throws, so a wait for one can't fail.
   std::string_view receive(std::vector<FileDescriptor>* files = nullptr);
+  // Whether the message that has arrived is followed by more of the same reply.
+  [[nodiscard]] bool has_early_piece() const;
+  void keep_piece(std::string_view bytes) noexcept;
 
   std::optional<LocalSocket> socket_;  // Optional, to be closed under a ForkGuard.
   const std::filesystem::path path_;
   const LocalSocket::FileId file_;
   std::array<char, LocalSocket::kMaxMessageBytes> reply_;
+  std::string pieces_;  // Of the latest reply that came so.
+  bool is_amid_pieces_ = false;
+  bool has_lost_a_piece_ = false;  // For want of memory.
   std::size_t owed_ = 0;
   bool was_dismissed_ = false;
   mutable std::atomic<bool> is_lost_ = false;

@@ -94,7 +94,7 @@ enum class JobVerb : std::uint8_t {
 // Names one opening of a region, with the rights that it was given then. The program chooses it.
 using HandleId = std::uint64_t;
 
-// As many fit in a call, and in its reply.
+// As many fit in a call.
 inline constexpr std::size_t kMaxRestorations = 256;
 inline constexpr std::size_t kMaxParts = 128;
 
@@ -183,6 +183,10 @@ struct JobReply {
   FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
             predictor_bytes, listed, restored, parts, snapshot, sync)
 };
+
+// A reply that doesn't fit in one message goes in pieces, each after one of these bytes.
+inline constexpr char kMorePieces = '+';
+inline constexpr char kLastPiece = '=';
 
 // What a stopping agent sends last. It has answered each call that it took up.
 inline constexpr std::string_view kFarewell = "farewell";

@@ -3,6 +3,7 @@
 
 #include "control/control_fixture.h"
 #include "runtime/control/compactor.h"
+#include "runtime/control/provenance.h"
 
 namespace ff {
 namespace {
@@ -93,6 +94,23 @@ TEST_F(EtcdNeighbourTest, ControllersThatRestartOftenLeaveNoLongHistory) {
     const bool is_kept = has_first_revision();
     Compactor(*etcd).on_commit(256, 1, 0, 0);
     return !is_kept;
+  }));
+}
+
+TEST_F(EtcdNeighbourTest, ANewControllerKeepsTheHistoryOfAProgramThatHasNoKeyLeft) {
+  put("/other");
+  call("kv/deleterange", key("/other"));
+  std::string head;
+  ASSERT_TRUE(absl::Base64Unescape(
+      call("kv/range", key("/fairfetch/head"))["kvs"][0]["value"].get<std::string>(), &head));
+  const std::uint64_t sequence = unpack_head(head).sequence;
+  Compactor compactor(*etcd);
+  compactor.on_commit(sequence, 8 << 20, 0, 0);
+  EXPECT_TRUE(has_first_revision());
+  Nanos now = 0;
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    compactor.on_commit(sequence, 8 << 20, 0, now += 7200 * kSecond);
+    return !has_first_revision();
   }));
 }
 

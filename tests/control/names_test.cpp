@@ -1,6 +1,7 @@
 // Paths, listings, renaming, growth and calls on many regions, through the library on two nodes.
 #include <csignal>
 
+#include "base/files.h"
 #include "control/control_fixture.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
@@ -154,6 +155,33 @@ TEST_F(NamesTest, ASealedRegionGrowsOnlyWhileItIsLoaded) {
   region.seal();
   EXPECT_THAT([&] { region.grow(4 * kBlockBytes); }, Fails(FF_READ_ONLY, "sealed"));
   EXPECT_EQ(read(attach(1).open("file"), 2), 12);
+}
+
+TEST_F(NamesTest, ManyRegionsOpenAtOnceHoweverLongTheirDescriptions) {
+  ClusterConfig wide = cluster->config();
+  wide.shards = 1024;
+  cluster->erase();
+  cluster.reset();
+  std::filesystem::create_directories(directory);
+  write_private_file(directory / "cluster.toml", config_text(wide));
+  up();
+  ASSERT_EQ(cluster->config().shards, wide.shards);
+  const fairfetch::Job job = attach();
+  std::ignore = job.create("part", {.size_bytes = 1, .pinned = 1});
+  const std::vector<const char*> names(128, "part");
+  std::vector<ff_region*> regions(names.size());
+  ASSERT_EQ(ff_open_many(job.get(), names.data(), names.size(), regions.data(), nullptr), FF_OK);
+  EXPECT_EQ(ff_region_id(regions.back()), job.open("part").id());
+}
+
+TEST_F(NamesTest, ADeletedRegionIsNotFoundAfterItsAgentHasRestarted) {
+  const fairfetch::Job job = attach();
+  const auto region = job.create("table", {1, FF_REGION_SEALED});
+  region.seal();
+  ASSERT_EQ(ff_delete(job.get(), "table"), FF_OK);
+  cluster->stop(Role::kAgent, 0);
+  restart(Role::kAgent, 0);
+  EXPECT_EQ(ff_sync_region(region.get()), FF_NOT_FOUND);
 }
 
 TEST_F(NamesTest, EachOfManyRegionsHasItsOwnOutcome) {

@@ -198,13 +198,10 @@ class JobSession {
   }
 
   Replies replies_to(Calls calls, const JobCall& whole) {
-    // A refusal may quote a name, and all must fit in one message.
-    const std::size_t most_bytes =
-        std::min(2 * kMaxTextBytes, LocalSocket::kMaxMessageBytes / 2 / (calls.size() + 1));
     Replies replies;
     for (auto& [status, refusal, region, is_replaced] : answer_each(calls, whole)) {
       replies.push_back(status == FF_OK ? describe(std::move(region))
-                                        : JobReply{status, refusal.substr(0, most_bytes)});
+                                        : JobReply{status, refusal.substr(0, 2 * kMaxTextBytes)});
     }
     node_.holds.settle();
     return replies;
@@ -634,6 +631,16 @@ Error as_error(const std::exception& error) {
   return {FF_INTERNAL, error.what()};
 }
 
+bool send_reply(const LocalSocket& socket, std::string_view bytes) {
+  constexpr std::size_t kPieceBytes = LocalSocket::kMaxMessageBytes - 1;
+  if (bytes.size() <= kPieceBytes) return socket.send_patiently(bytes);
+  for (; bytes.size() > kPieceBytes; bytes.remove_prefix(kPieceBytes)) {
+    if (!socket.send_patiently(kMorePieces + std::string(bytes.substr(0, kPieceBytes))))
+      return false;
+  }
+  return socket.send_patiently(kLastPiece + std::string(bytes));
+}
+
 void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
   const LocalSocket& socket = visit.socket();
   const auto greeting = socket.receive(kGreetingTimeout);
@@ -657,7 +664,7 @@ void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
     } catch (const Error& error) {
       reply = refusal(error);
     }
-    if (!socket.send_patiently(pack(reply))) break;
+    if (!send_reply(socket, pack(reply))) break;
     visit.end_call();
   }
   if (visit.has_left()) session.note_hang_up();

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "runtime/control/provenance.h"
 
 namespace ff {
 namespace {
@@ -23,6 +24,12 @@ std::size_t bytes_in_use(EtcdClient& etcd) {
   return std::strtoull(status.value("dbSizeInUse", "0").c_str(), nullptr, 10);
 }
 
+// How often other programs had written by the oldest revision that etcd has.
+std::int64_t others_before_history(EtcdClient& etcd) {
+  const auto [revision, head] = etcd.read_oldest(kHeadKey);
+  return revision - static_cast<std::int64_t>(head ? unpack_head(*head).sequence : 0);
+}
+
 }  // namespace
 
 void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t keys, Nanos now) {
@@ -37,6 +44,8 @@ void Compactor::on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t
     // Only etcd knows how much the other controllers and earlier ones have written.
     const bool is_bulky = wrote_much || bytes_in_use(etcd_) >= kBytesBetweenCompactions;
     if (!is_bulky && revision <= kRevisionsKept) return;
+    if (!knows_history_ && others > others_before_history(etcd_)) recent_until_ = now + kRecent;
+    knows_history_ = true;
     not_before_ = now + static_cast<Nanos>(keys) * kGapForEachKey;
     bytes_since_compaction_ = 0;
     if (!is_shared(now)) etcd_.compact(is_bulky ? revision : revision - kRevisionsKept);

@@ -24,6 +24,7 @@ class Compactor {
   Nanos recent_until_ = 0;                     // The last of them counts as recent until then.
   std::size_t bytes_since_compaction_ = 0;
   Nanos not_before_ = 0;
+  bool knows_history_ = false;  // Whether others wrote before this controller started.
   bool was_shared_ = false;
 };
 

@@ -138,6 +138,10 @@ std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, co
   return client;
 }
 
+bool is_about_compaction(const Error& error) {
+  return std::string_view(error.what()).ends_with("has been compacted");
+}
+
 }  // namespace
 
 EtcdClient::EtcdClient(const ClusterConfig& config)
@@ -223,8 +227,28 @@ void EtcdClient::compact(std::int64_t revision) {
     call("kv/compaction", {{"revision", revision}});
   } catch (const Error& error) {
     // Another of etcd's users has gone further.
-    if (!std::string_view(error.what()).ends_with("has been compacted")) throw;
+    if (!is_about_compaction(error)) throw;
   }
+}
+
+// etcd tells that revision only together with a hash of all that it has.
+std::pair<std::int64_t, std::optional<std::string>> EtcdClient::read_oldest(
+    const std::string& key) {
+  Json request = keys_in({key});
+  Json found = call("kv/range", request);
+  std::int64_t oldest = revision_;
+  for (std::int64_t gone = 0; gone + 1 < oldest;) {
+    const std::int64_t middle = request["revision"] = (gone + oldest) / 2;
+    try {
+      found = call("kv/range", request);
+      oldest = middle;
+    } catch (const Error& error) {
+      if (!is_about_compaction(error)) throw;
+      gone = middle;
+    }
+  }
+  if (!found.contains("kvs")) return {oldest, std::nullopt};
+  return {oldest, decode(found["kvs"].at(0).value("value", ""))};
 }
 
 Json EtcdClient::keys_in(const Range& range) const {

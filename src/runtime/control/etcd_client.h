@@ -41,6 +41,8 @@ class EtcdClient {
   std::optional<Values> read_unless(const std::optional<Expectation>& expected,
                                     const std::vector<Range>& ranges);
   Values read(const std::vector<Range>& ranges) { return read_unless({}, ranges).value(); }
+  // The oldest revision that etcd still has, and the key's value then.
+  std::pair<std::int64_t, std::optional<std::string>> read_oldest(const std::string& key);
   // If the expectation holds: sets the keys, and erases those with no value, and the range.
   bool commit_if(const Expectation& expected,
                  const std::map<std::string, std::optional<std::string>>& edit,

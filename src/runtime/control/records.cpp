@@ -37,6 +37,10 @@ void put_in(auto& page, const std::string& key, const std::optional<std::string>
 
 std::optional<std::string> Records::find(const std::string& key) const {
   if (const auto apart = apart_.find(key); apart != apart_.end()) return apart->second;
+  return find_in_page(key);
+}
+
+std::optional<std::string> Records::find_in_page(const std::string& key) const {
   const RegionId id = region_in_key(key);
   const auto page = pages_.find(page_key(id));
   if (page == pages_.end()) return std::nullopt;
@@ -69,7 +73,10 @@ void Records::apply(const Edit& edit) {
 std::uint64_t Records::digest_after(const Edit& edit) const {
   std::uint64_t digest = digest_;
   for (const auto& [key, value] : edit) {
-    if (const auto old = find(key)) digest -= digest_of(key, *old);
+    // One that moved while the keys were being loaded may be in both places.
+    if (const auto old = apart_.find(key); old != apart_.end())
+      digest -= digest_of(key, old->second);
+    if (const auto old = find_in_page(key)) digest -= digest_of(key, *old);
     if (value) digest += digest_of(key, *value);
   }
   return digest;

@@ -38,6 +38,8 @@ class Records {
  private:
   using Page = std::vector<std::pair<RegionId, std::string>>;  // Sorted.
 
+  [[nodiscard]] std::optional<std::string> find_in_page(const std::string& key) const;
+
   std::map<std::string, std::string> apart_;
   std::map<std::string, Page> pages_;
   std::uint64_t digest_ = 0;
