@@ -95,8 +95,8 @@ TEST_F(CommandTest, TenantsShareOnlyWhatIsGranted) {
   expect_refusal("fairfetch tenant add bob", "exists");
   expect_refusal(as_bob + "get default/r out", "no grant");
   run("fairfetch region grant default/r bob; " + as_bob + "get default/r out; cmp in out");
-  run("echo two > his; " + as_bob + "put default/r his; fairfetch get r out; cmp in out");
-  run("fairfetch region delete bob/default/r");
+  expect_refusal("echo two > his; " + as_bob + "put default/r his", "would hide");
+  run("fairfetch get r out; cmp in out");
   run("fairfetch region revoke r bob");
   expect_refusal(as_bob + "get default/r out", "no grant");
 

@@ -22,6 +22,7 @@ std::string output_of_drain(const std::string& first, const std::string& last) {
 
   std::atomic<int> looks = 0;
   AdminServer controller({config.controllers[0].admin, secret, "controller"});
+  controller.handle("/receipts", [](const Json& /*request*/) { return Json(0); });
   controller.handle("/server/drain", [](const Json& /*request*/) { return Json(); });
   controller.handle(
       "/status", [&](const Json& /*request*/) { return Json::parse(++looks < 4 ? first : last); });

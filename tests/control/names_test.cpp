@@ -111,7 +111,7 @@ TEST_F(NamesTest, ManyVersionsThatAreReplacedWhileTheAgentIsDeadStayOpen) {
   EXPECT_EQ(read(open[38], 0), 38);
 }
 
-TEST_F(NamesTest, AGranteeLosesARegionThatIsRenamedAndItsOwnFolderWins) {
+TEST_F(NamesTest, AGranteeLosesARegionThatIsRenamedAndCannotHideTheOthers) {
   const fairfetch::Job job = attach();
   const fairfetch::Job guest = attach_as(cluster->add_tenant("guest"));
   for (const char* name : {"a/moved", "a/kept"}) {
@@ -123,8 +123,12 @@ TEST_F(NamesTest, AGranteeLosesARegionThatIsRenamedAndItsOwnFolderWins) {
   job.rename("a/moved", "b");
   EXPECT_EQ(ff_read(moved.get(), 0, Stamped().words.data()), FF_DENIED);
   EXPECT_EQ(read(guest.open("default/a/kept"), 0), 1);
-  seal(guest, "default/a/kept", 2);
-  EXPECT_EQ(read(guest.open("default/a/kept"), 0), 2);
+  EXPECT_THAT([&] { seal(guest, "default/a/kept", 2); }, Fails(FF_INVALID, "would hide"));
+  EXPECT_EQ(read(guest.open("default/a/kept"), 0), 1);
+
+  EXPECT_EQ(read(job.open("default/b"), 0), 1);
+  seal(attach(1), "/default/b", 2);
+  EXPECT_EQ(read(job.open("default/b"), 0), 2) << "a new folder ends what a node remembers";
 }
 
 TEST_F(NamesTest, ARegionGrowsUnderHandlesOnEveryNodeWithinItsQuota) {
@@ -164,6 +168,7 @@ TEST_F(NamesTest, ManyRegionsOpenAtOnceHoweverLongTheirDescriptions) {
   cluster.reset();
   std::filesystem::create_directories(directory);
   write_private_file(directory / "cluster.toml", config_text(wide));
+  write_private_file(directory / "secret", wide.secret);
   up();
   ASSERT_EQ(cluster->config().shards, wide.shards);
   const fairfetch::Job job = attach();
