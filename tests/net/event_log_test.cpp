@@ -89,6 +89,16 @@ TEST_F(EventLogTest, RefusalsAreCountedAndWrittenOnceASecond) {
   EXPECT_EQ(written(kSecond), "refused 500 requests: the server's memory is full\n");
 }
 
+TEST_F(EventLogTest, EachCauseOfAnOutageIsLoggedOnce) {
+  for (const char* cause : {"reset", "refused", "reset", "refused"}) {
+    log.on_unreachable("a:1", cause, 0);
+  }
+  EXPECT_EQ(written(), "can't reach a:1: reset\ncan't reach a:1: refused\n");
+  log.on_linked(1, "a:1", 0);
+  log.on_unreachable("a:1", "refused", 0);
+  EXPECT_EQ(written(), "linked with a:1\ncan't reach a:1: refused\n");
+}
+
 TEST_F(EventLogTest, AStormOfLinesIsCutShortAndCounted) {
   for (int i = 0; i < 100; ++i) log.on_unreachable("a:1", "refused", 0);
   EXPECT_EQ(written(), "can't reach a:1: refused\n");

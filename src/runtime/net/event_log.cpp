@@ -114,7 +114,7 @@ std::set<std::string> EventLog::peers() {
 }
 
 void EventLog::on_unreachable(const std::string& address, std::string_view cause, Nanos now) {
-  if (name_.empty() || !unreachable_.insert(address).second) return;
+  if (name_.empty() || !unreachable_[address].emplace(cause).second) return;
   links_lost_.write(fmt::format("can't reach {}: {}", describe(address), cause), now);
 }
 

@@ -82,7 +82,8 @@ class EventLog {
 
   std::mutex peers_mutex_;  // To change them, or to read them on another thread.
   absl::flat_hash_map<LinkId, std::string> peers_;
-  std::set<std::string> unreachable_;
+  // By address, the causes that were written since its last link.
+  std::map<std::string, std::set<std::string>> unreachable_;
   MapPtr map_;
   Nanos next_refusals_ = 0;
   LogTopic links_made_{spdlog::level::info};
