@@ -148,6 +148,7 @@ bool Agent::pin_some(Job& job, RegionId region, Nanos now) {
 }
 
 void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {
+  take_reports(now);  // A courier reports a read of rows before it answers that read.
   std::vector<BlockKey> keys;
   for (const auto& [region, piece] : blocks) {
     const OpenRegion* open = job.region_of({region, piece.block});
