@@ -57,6 +57,8 @@ inline Attachment& attachment_of(const fairfetch::Job& job) {
 
 class ClusterTest : public testing::Test {
  protected:
+  explicit ClusterTest(const LocalOptions& options = small_cluster()) : cluster(options) {}
+
   static LocalOptions small_cluster() {
     // Tests run side by side, so no thread may keep a core.
     const CpuOptions cpu{.bulk_threads = 1, .planner_threads = 1, .spin = false, .partitions = 3};
@@ -75,7 +77,7 @@ class ClusterTest : public testing::Test {
     return job.create(name, {.size_bytes = blocks * kBlockBytes, .kind = kind});
   }
 
-  LocalCluster cluster{small_cluster()};
+  LocalCluster cluster;
 };
 
 }  // namespace ff

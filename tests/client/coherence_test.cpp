@@ -112,22 +112,6 @@ TEST_F(CoherenceTest, ABatchThatIsPartlyWrittenDoesNotReportATimeout) {
 }
 
 // The test answers for the paused agent, so that later writes start just before earlier ones fail.
-TEST_F(CoherenceTest, AFailedBatchDoesNotWaitOutASecondTimeout) {
-  constexpr Nanos kTimeout = 2 * kSecond;
-  const auto job = attach(0, {.timeout_ms = kTimeout / kMillisecond});
-  const auto region = create(job, "data", 512);
-  cluster.signal(Role::kAgent, 0, SIGSTOP);
-  const Nanos start = clock_now();
-  const std::jthread late_answers([&] {
-    std::this_thread::sleep_for(std::chrono::nanoseconds(kTimeout * 9 / 10));
-    Channel& channel = attachment_of(job).channel(0);
-    // A batch has eight writes in flight, and takes their tickets from the top.
-    for (auto& ticket : std::span(channel.tickets).last(4)) ticket = FF_OK;
-  });
-  EXPECT_THAT([&] { load(region, 1); }, Fails(FF_WRITE_UNKNOWN, "Other blocks"));
-  EXPECT_LT(clock_now() - start, kTimeout * 19 / 10);
-}
-
 TEST_F(CoherenceTest, CallsThatNeverWaitReportAnAgentThatStaysDeadAndFindTheNext) {
   const auto job = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 2000});
   const auto region = create(job, "data", 4, FF_REGION_SEALED);

@@ -18,7 +18,9 @@ class TimeoutsTest : public ClusterTest {
  protected:
   static constexpr Nanos kTimeout = 3 * kSecond;
 
-  TimeoutsTest() { load(create(attach(1), "data", 8), 1000); }
+  explicit TimeoutsTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {
+    load(create(attach(1), "data", 8), 1000);
+  }
 
   static void sleep(Nanos ns) { std::this_thread::sleep_for(std::chrono::nanoseconds(ns)); }
   void pause_agent() { cluster.signal(Role::kAgent, 0, SIGSTOP); }
@@ -31,6 +33,9 @@ class TimeoutsTest : public ClusterTest {
     for (const Parcel& each : attachment_of(reader).desks()[0].parcels)
       bytes += each.head.answer_bytes;
     return bytes;
+  }
+  static auto takes_two_timeouts() {
+    return testing::AllOf(testing::Gt(256 * kBlockBytes), testing::Le(512 * kBlockBytes));
   }
   // Its cache is too large to be what bounds a read.
   fairfetch::Job attach_wide() {
@@ -182,8 +187,7 @@ TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
   pause_agent();
   EXPECT_EQ(ff_gather(sealed.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_TIMEOUT);
-  EXPECT_GT(posted_bytes(wide), 256 * kBlockBytes);
-  EXPECT_LE(posted_bytes(wide), 512 * kBlockBytes);
+  EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
   EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_WRITE_UNKNOWN);
   const auto slots = std::span(channel().tickets).subspan(kFirstSlotTicket);
@@ -198,8 +202,68 @@ TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
   std::vector<Stamped> out(1024);
   pause_agent();
   EXPECT_EQ(ff_read_batch(region.get(), first_blocks(1024).data(), 1024, out.data()), FF_TIMEOUT);
-  EXPECT_GT(posted_bytes(wide), 256 * kBlockBytes);
-  EXPECT_LE(posted_bytes(wide), 512 * kBlockBytes);
+  EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
+}
+
+// The leases outlast the agent's pause by seconds, so reads of a writable region are posted too.
+class LongLeasesTest : public TimeoutsTest {
+ protected:
+  LongLeasesTest() : TimeoutsTest(slowed()) {}
+
+  static LocalOptions slowed() {
+    LocalOptions options = small_cluster();
+    options.slowdown = 20;
+    return options;
+  }
+  void pause_under_leases() {
+    const auto other = create(wide, "other", 8192);
+    const auto leases = std::span(attachment_of(wide).leases().until).first(3);
+    std::uint64_t reads = 0;
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      read(other, reads++ * 67 % 8192);
+      return std::ranges::all_of(leases, [](Nanos end) { return end > clock_now() + 7 * kSecond; });
+    }));
+    pause_agent();
+  }
+
+  fairfetch::Job wide = attach_wide();
+  fairfetch::Region writable = create(wide, "writable", 8192);
+  std::vector<Stamped> out = std::vector<Stamped>(2048);
+};
+
+TEST_F(LongLeasesTest, NoMoreWritableRowsAreUnderWayThanTheirTimeoutsAllow) {
+  pause_under_leases();
+  EXPECT_EQ(ff_gather(writable.get(), row_offsets(8192).data(), 8192, 1024, out.data()),
+            FF_TIMEOUT);
+  EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
+}
+
+TEST_F(LongLeasesTest, NoMoreWritableBlocksAreUnderWayThanTwoTimeoutsAllow) {
+  pause_under_leases();
+  EXPECT_EQ(ff_read_batch(writable.get(), first_blocks(1024).data(), 1024, out.data()), FF_TIMEOUT);
+  EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
+}
+
+TEST_F(TimeoutsTest, AFailedBatchDoesNotWaitOutASecondTimeout) {
+  constexpr Nanos kBatchTimeout = 2 * kSecond;
+  create(job, "batch", 512);
+  const auto timed = [&] {
+    cluster.signal(Role::kAgent, 0, SIGCONT);
+    const auto writer = attach(0, {.timeout_ms = kBatchTimeout / kMillisecond});
+    const auto region = writer.open("batch");
+    pause_agent();
+    const Nanos start = clock_now();
+    const std::jthread late_answers([&] {
+      sleep(kBatchTimeout * 9 / 10);
+      // A batch has eight writes in flight, and takes their tickets from the top.
+      for (auto& ticket : std::span(attachment_of(writer).channel(0).tickets).last(4)) {
+        ticket = FF_OK;
+      }
+    });
+    EXPECT_THAT([&] { load(region, 1); }, Fails(FF_WRITE_UNKNOWN, "Other blocks"));
+    return clock_now() - start;
+  };
+  EXPECT_TRUE(ever_takes_less(kBatchTimeout * 19 / 10, timed));
 }
 
 TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {

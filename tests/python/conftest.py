@@ -1,3 +1,4 @@
+import os
 from typing import Iterator
 
 import pytest
@@ -27,3 +28,10 @@ def here(roots, tmp_path):
 @pytest.fixture
 def there(roots, here):
     return roots[1] / here.name
+
+
+def pytest_runtest_logreport(report):
+    """CTest hides the output of a file that passes, so ./dev test lists the skips at its end."""
+    if report.skipped and not hasattr(report, "wasxfail"):
+        with open(os.environ.get("SKIPPED_TESTS", os.devnull), "a") as file:
+            print(report.nodeid.split("[")[0], report.longrepr[2], file=file)

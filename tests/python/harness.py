@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -56,6 +57,32 @@ def first(role: str) -> int:
     processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
     (process,) = [each for each in processes if (each["role"], each["id"]) == (role, 0)]
     return process["pid"]
+
+
+def pause(pid: int) -> None:
+    """Returns once all of its threads have stopped."""
+    os.kill(pid, signal.SIGSTOP)
+
+    def has_stopped(task):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return "State:\tT" in (task / "status").read_text()
+
+    wait_for(lambda: all(map(has_stopped, Path(f"/proc/{pid}/task").iterdir())))
+
+
+def has_a_block_waiting(pid: int) -> bool:
+    """Whether one of a paused process's TCP sockets holds a block that it has yet to read."""
+    own = {os.readlink(each) for each in Path(f"/proc/{pid}/fd").iterdir()}
+    sockets = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:])
+    return any(f"socket:[{each[9]}]" in own and int(each[4][-8:], 16) >= 4096 for each in sockets)
+
+
+def is_first_agent_stopping() -> bool:
+    """It closes its admin port before it waits for its jobs' writes."""
+    config = Path(os.environ["FAIRFETCH_DIR"], "cluster.toml").read_text()
+    port = re.search(r'\[\[node]]\s*admin = ".*:(\d+)"', config)[1]
+    with socket.socket() as caller:
+        return caller.connect_ex(("127.0.0.1", int(port))) != 0
 
 
 def kill_all(role: str) -> None:

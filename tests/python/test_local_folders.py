@@ -2,9 +2,7 @@
 
 import json
 import os
-import re
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -12,7 +10,8 @@ from pathlib import Path
 from subprocess import PIPE
 
 import pytest
-from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, first, has_a_block_waiting, is_first_agent_stopping
+from harness import local_cluster, output, pause, wait_for
 
 
 @pytest.fixture
@@ -82,24 +81,20 @@ def test_a_new_cluster_gets_its_tenant_though_etcds_folder_exists(tmp_path, in_c
 
 
 def test_up_starts_an_agent_that_was_stopping(folder):
-    port = re.search(r'\[\[node]]\s*admin = ".*:(\d+)"', (folder / "cluster.toml").read_text())[1]
-
-    def has_closed_its_port():
-        with socket.socket() as caller:
-            return caller.connect_ex(("127.0.0.1", int(port))) != 0
-
     write = (
-        "import fairfetch, sys; region = fairfetch.Job().open('word'); print(flush=True)\n"
-        "while True: region.write([0], b'word'.ljust(4096, b'\\0')); print(flush=True)"
+        "import fairfetch, sys; region = fairfetch.Job().open('word')\n"
+        "while True: region.write([0], b'word'.ljust(4096, b'\\0')); print(flush=True); input()"
     )
     agent, server = first("agent"), first("server")
-    with subprocess.Popen([sys.executable, "-c", write], stdout=PIPE) as writer:
+    with subprocess.Popen([sys.executable, "-c", write], 0, stdin=PIPE, stdout=PIPE) as writer:
         try:
-            assert writer.stdout.readline() and writer.stdout.readline()
-            os.kill(server, signal.SIGSTOP)
-            time.sleep(0.5)  # The agent stops only once the write that is held up has ended.
+            assert writer.stdout.readline()
+            pause(server)
+            writer.stdin.write(b"\n")
+            # The agent stops only once the write that is held up has ended.
+            wait_for(lambda: has_a_block_waiting(server))
             os.kill(agent, signal.SIGTERM)
-            wait_for(has_closed_its_port)
+            wait_for(is_first_agent_stopping)
             up = subprocess.Popen([FAIRFETCH, "cluster", "up"])
             time.sleep(2)
         finally:
@@ -116,10 +111,14 @@ def test_a_put_that_a_restore_has_partly_undone_fails(folder, tmp_path):
     output(FAIRFETCH, "cluster", "down")
     output("cp", "-a", folder, tmp_path / "backup")
     output(FAIRFETCH, "cluster", "up", "--link-gbps", 0.02)
+
+    def has_written_some():
+        servers = json.loads(output(FAIRFETCH, "status", "--json"))["servers"]
+        return any(each["used_bytes"] > 65 << 20 for each in servers)
+
     with subprocess.Popen([FAIRFETCH, "put", "large", tmp_path / "b"]) as put:
         try:
-            wait_for(lambda: len(json.loads(output(FAIRFETCH, "region", "list", "--json"))) == 3)
-            time.sleep(1)
+            wait_for(has_written_some)
             put.send_signal(signal.SIGSTOP)
             output(FAIRFETCH, "cluster", "down")
             output("rm", "-r", folder)

@@ -8,7 +8,8 @@ import time
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, first, output
+from harness import FAIRFETCH, first, has_a_block_waiting, is_first_agent_stopping, output
+from harness import pause, wait_for
 
 import fairfetch
 
@@ -55,21 +56,22 @@ def test_an_agent_that_waits_for_a_write_as_it_stops_still_enforces_a_revocation
     job.store("lent", np.ones(9))
     output(FAIRFETCH, "region", "grant", "default/lent", "guest")
     lent = fairfetch.Job(credential=credential).open("default/lent")
-    own = job.store("own", np.ones(9), writable=True)
+    own = job.store("own", np.ones((9, 512)), writable=True)
 
     def write():
         with contextlib.suppress(fairfetch.Error):
             own[0] = 2
 
     agent, server = first("agent"), first("server")
-    os.kill(server, signal.SIGSTOP)  # With one of two, writes wait.
+    own[0] = 1
+    pause(server)  # With one of two, writes wait.
     writer = threading.Thread(target=write)
     try:
         lent.read(0)
         writer.start()
-        time.sleep(1)
+        wait_for(lambda: has_a_block_waiting(server))
         os.kill(agent, signal.SIGTERM)
-        time.sleep(1)
+        wait_for(is_first_agent_stopping)
         output(FAIRFETCH, "region", "revoke", "default/lent", "guest")
         with pytest.raises(fairfetch.Error):
             for _ in range(300):
