@@ -43,6 +43,9 @@ Both cases of `test_a_write_that_runs_out_of_room_leaves_only_what_it_reports` f
 libfuse's `auto_unmount` left the folder dead in three of four kills under queries on two cores, and in none of six on sixteen. The likely cause is that it unmounts only on `ENOTCONN`, and a mount that is still dying gives `ECONNABORTED`.
 A child of our own now takes both for dead, and removed 18 of 18 on two cores.
 
+Once it is removed, a program that goes on writing by path fills the bare local folder, as after any unmounting. Leaving the dead mount in place would stop that, but the manual promises to remove it.
+A read-only folder doesn't stop root, and an immutable one couldn't be removed, so neither was built. The next mount refuses a folder that isn't empty, which shows such files.
+
 ## Speed
 
 The columnar program makes 115,000 requests. On this VM a `getattr`, which only looks in a map and replies, took 22 µs, so waking threads is much of a request's cost. These are single runs on 16 cores, beside other work,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "files/whole_transfers.h"
 
@@ -121,10 +122,12 @@ bool Draft::catch_up() {
   return true;
 }
 
-void Draft::reserve(std::uint64_t size_bytes) {
-  or_end([&] {
-    if (!path_.empty()) store_.reserve(room_, path_, size_bytes);
-  });
+// A refusal drops its author's unfinished changes, but must not take those of others with them.
+void Draft::reserve(const Author& author, std::uint64_t size_bytes) {
+  check_alive();
+  if (path_.empty()) return;
+  const auto take_room = [&] { store_.reserve(room_, path_, size_bytes); };
+  authors_.size() == 1 && authors_.contains(author.handle) ? or_end(take_room) : take_room();
 }
 
 void Draft::take_base(std::uint64_t kept_bytes) {
@@ -153,7 +156,7 @@ void Draft::note_change(const Author& author, bool is_append) {
 
 void Draft::create(const Author& author) {
   const std::scoped_lock lock(mutex_);
-  if (!version_) reserve(0);  // That checks the name too.
+  if (!version_) reserve(author, 0);  // That checks the name too.
   claim_id_ = id_of(version_);
   authors_.try_emplace(author.handle);
   state_ = State::kCreated;
@@ -168,8 +171,8 @@ std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
   return out.size();
 }
 
-std::size_t Draft::write_at(std::uint64_t offset, Bytes bytes) {
-  reserve(std::max(size_bytes(), offset + bytes.size()));
+std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes bytes) {
+  reserve(author, std::max(size_bytes(), offset + bytes.size()));
   take_base(size_bytes());
   extend_file(offset);
   const std::size_t written =
@@ -180,14 +183,14 @@ std::size_t Draft::write_at(std::uint64_t offset, Bytes bytes) {
 
 std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
-  const std::size_t written = write_at(offset.value_or(size_bytes()), bytes);
+  const std::size_t written = write_at(author, offset.value_or(size_bytes()), bytes);
   note_change(author, !offset);
   return written;
 }
 
 void Draft::prepare_for_mapping() {
   const std::scoped_lock lock(mutex_);
-  reserve(size_bytes());
+  reserve({}, size_bytes());
   take_base(size_bytes());
 }
 
@@ -197,7 +200,7 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
   or_end([&] {
     note_change(author, /*is_append=*/false);
     for (std::size_t written = 0; written < bytes.size();) {
-      written += write_at(offset + written, bytes.subspan(written));
+      written += write_at(author, offset + written, bytes.subspan(written));
     }
   });
 }
@@ -208,7 +211,7 @@ void Draft::resize(const Author& author, std::uint64_t size_bytes) {
     authors_.try_emplace(author.handle);
     return;
   }
-  reserve(size_bytes);
+  reserve(author, size_bytes);
   take_base(size_bytes);
   extend_file(size_bytes);
   checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
@@ -235,7 +238,8 @@ void Draft::publish() {
   if (state_ == State::kPublished || path_.empty()) return;
   or_end([&] {
     if (state_ == State::kChanged) {
-      if (has_only_appends_) append_to_latest();
+      // An interrupted publication may take effect, and must not then be appended to.
+      if (std::exchange(has_only_appends_, false)) append_to_latest();
       version_ = store_.publish(room_, path_, size_bytes(), bytes_of(file_));
     } else if (!version_) {
       version_ = store_.claim(path_, std::move(room_));

@@ -73,11 +73,11 @@ class Draft {
   void end(std::exception_ptr cause);
   // Ends the draft if `step` fails, unless it was merely interrupted.
   void or_end(const std::function<void()>& step);
-  void reserve(std::uint64_t size_bytes);
+  void reserve(const Author& author, std::uint64_t size_bytes);
   // Copies so much of the version to the file. A draft that is never changed needs no file.
   void take_base(std::uint64_t kept_bytes);
   void extend_file(std::uint64_t size_bytes);
-  std::size_t write_at(std::uint64_t offset, Bytes bytes);
+  std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes);
   void note_change(const Author& author, bool is_append);
   void append_to_latest();
 

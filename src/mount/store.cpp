@@ -7,6 +7,9 @@
 namespace ff::mount {
 namespace {
 
+// Lookups and the cache of open files keep a removed or replaced version for less than this.
+constexpr Nanos kMostFreeingNs = 2 * kSecond;
+
 // With the '/', no path can mean another tenant's region.
 std::string own(const std::string& path) { return '/' + path; }
 
@@ -106,21 +109,31 @@ void Store::exchange(Room& room, const std::string& path, std::uint64_t size_byt
   create();
 }
 
-// A hidden region may be deleted while its node is cut off, or by a restore.
+// A hidden region may have been deleted while its node was cut off, or sealed by an interrupted
+// call.
 void Store::grow(Room& room, const std::string& path, std::uint64_t size_bytes) {
   const auto extend = [&] {
     const std::scoped_lock lock(taking_room_);
     patiently([&] { room.region->grow(size_bytes); });
   };
-  if (room.region && succeeds({FF_NOT_FOUND, FF_LIMIT}, extend)) return;
+  if (room.region && succeeds({FF_NOT_FOUND, FF_READ_ONLY, FF_LIMIT}, extend)) return;
   exchange(room, path, size_bytes, /*replaces=*/true);
+}
+
+void Store::with_freed_room(const std::function<void()>& call) const {
+  for (const Nanos end = last_change_at_ + kMostFreeingNs; clock_now() < end;) {
+    if (succeeds({FF_FULL}, call)) return;
+    std::this_thread::sleep_until(Patience::next_check());
+  }
+  call();
 }
 
 void Store::reserve(Room& room, const std::string& path, std::uint64_t size_bytes) {
   const std::uint64_t held_bytes = room.region ? room.region->info().size_bytes : 0;
   if (room.region && size_bytes <= held_bytes) return;
   const auto grow_ahead = [&] { grow(room, path, with_slack(size_bytes)); };
-  if (held_bytes == 0 || !succeeds({FF_FULL, FF_LIMIT}, grow_ahead)) grow(room, path, size_bytes);
+  if (held_bytes != 0 && succeeds({FF_FULL, FF_LIMIT}, grow_ahead)) return;
+  with_freed_room([&] { grow(room, path, size_bytes); });
 }
 
 // A load that has failed may have writes in doubt, so the next try is on a new region.
@@ -131,12 +144,15 @@ Version Store::publish(Room& room, const std::string& path, std::uint64_t size_b
     patiently([&] { room.region->seal(); });
   };
   const auto try_once = [&] {
-    const bool fits = room.path == path && room.region->info().size_bytes <= size_bytes;
-    fits ? grow(room, path, size_bytes) : exchange(room, path, size_bytes, /*replaces=*/true);
+    with_freed_room([&] {
+      const bool fits = room.path == path && room.region->info().size_bytes <= size_bytes;
+      fits ? grow(room, path, size_bytes) : exchange(room, path, size_bytes, /*replaces=*/true);
+    });
     room.path.clear();
     return succeeds({FF_NOT_FOUND}, load_and_seal);
   };
   while (!patiently(try_once)) std::this_thread::sleep_until(Patience::next_check());
+  last_change_at_ = clock_now();
   return std::exchange(room, {}).region;
 }
 
@@ -148,12 +164,14 @@ Version Store::claim(const std::string& path, Room room) {
   return succeeds({FF_EXISTS}, take_name) ? room.region : nullptr;
 }
 
-void Store::rename(const std::string& from, const std::string& to, bool replaces) const {
+void Store::rename(const std::string& from, const std::string& to, bool replaces) {
   fairfetch::check(ff_rename(changes_.get(), own(from).c_str(), own(to).c_str(), replaces ? 1 : 0));
+  last_change_at_ = clock_now();
 }
 
-void Store::remove(const std::string& path) const {
+void Store::remove(const std::string& path) {
   fairfetch::check(ff_unlink(changes_.get(), own(path).c_str()));
+  last_change_at_ = clock_now();
 }
 
 }  // namespace ff::mount

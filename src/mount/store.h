@@ -2,8 +2,10 @@
 // and the root's is empty.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
+#include "base/clock.h"
 #include "files/listing.h"
 #include "files/whole_regions.h"
 #include "mount/patience.h"
@@ -63,10 +65,12 @@ class Store {
                   const ByteSource& source);
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
-  void rename(const std::string& from, const std::string& to, bool replaces) const;
-  void remove(const std::string& path) const;
+  void rename(const std::string& from, const std::string& to, bool replaces);
+  void remove(const std::string& path);
 
  private:
+  // Tries again after FF_FULL while the room of a version that this mount has ended may come free.
+  void with_freed_room(const std::function<void()>& call) const;
   // Makes a hidden region in place of the room's.
   void exchange(Room& room, const std::string& path, std::uint64_t size_bytes, bool replaces);
   void grow(Room& room, const std::string& path, std::uint64_t size_bytes);
@@ -75,6 +79,7 @@ class Store {
   fairfetch::Job reads_;
   fairfetch::Job changes_;
   PatientMutex taking_room_;  // So that no file takes the room that another is exchanging.
+  std::atomic<Nanos> last_change_at_ = 0;
 };
 
 }  // namespace ff::mount

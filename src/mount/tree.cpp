@@ -1,19 +1,18 @@
 #include "mount/tree.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 #include <algorithm>
 #include <random>
-
-#include "mount/callers.h"
 
 namespace ff::mount {
 namespace {
 
 // Twice as many are kept at most, which leaves most of a process's 4,096 handles to open files.
 constexpr std::size_t kMostNewlyKept = 256;
-// For an open that was sent back to come again.
-constexpr Nanos kMostReturningNs = 60 * kSecond;
+
+using Chance = ComingWriters::Chance;
 
 // Calls `change` while the draft, if there is one, is not being published, and gives it its new
 // path.
@@ -66,6 +65,7 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
   Inode& inode = inodes_[number].second;
   inode.facts.kind = facts.kind;
   inode.facts.size_bytes = facts.size_bytes;
+  if (inode.references != 0 && inode.path != path) inode.other_paths.insert(inode.path);
   inode.path = path;
   ++inode.references;
   if (const auto* id = std::get_if<std::uint64_t>(&identity)) inode.version_id = *id;
@@ -113,9 +113,9 @@ void Tree::let_go() {
   const auto has_expired = [](const auto& each) { return each.second.expired(); };
   std::erase_if(drafts_, has_expired);
   std::erase_if(identities_, has_expired);
-  std::erase_if(rewritten_, [now = clock_now()](const auto& each) {
-    return now - each.second.at > kMostReturningNs;
-  });
+  const Nanos oldest = clock_now() - kMostReturningNs;
+  std::erase_if(rewritten_, [&](const auto& each) { return each.second.at < oldest; });
+  coming_writers_.remove_older_than(oldest);
 }
 
 bool Tree::is_folder(const std::string& path) {
@@ -134,21 +134,23 @@ bool Tree::is_folder(const std::string& path) {
   return !found.empty();
 }
 
-// If a name is both a file's and a folder's, it stays what the kernel has it for.
 Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   const std::string path = find(parent).path + name;
+  absl::Cleanup on_failure = [&] { coming_writers_.doubt(caller, path); };
+  const Facts facts = look_up_path(path, caller);
+  std::move(on_failure).Cancel();
+  return facts;
+}
+
+// If a name is both a file's and a folder's, it stays what the kernel has it for.
+Facts Tree::look_up_path(const std::string& path, pid_t caller) {
   const std::string folder = path + '/';
   std::unique_lock lock(mutex_);
   const bool was_folder = numbers_.contains(folder);
-  auto writer = coming_writers_.extract({caller, path});
   lock.unlock();
 
-  if (writer) {
-    const Facts facts = refer_to_draft(path, draft_for(path));
-    lock.lock();
-    coming_writers_.insert(std::move(writer));  // A changed name is looked up twice.
-    return facts;
-  }
+  const Chance of_writing = coming_writers_.chance_of(caller, path);
+  if (of_writing == Chance::kSure) return refer_to_draft(path, draft_for(path));
   if (was_folder && is_folder(folder)) return refer_to_folder(folder);
   const auto draft = draft_of(path);
   const bool had_changes = draft && draft->has_changes();
@@ -156,6 +158,9 @@ Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   auto latest = store_.find(path);
   if (is_followed(draft, latest)) return refer_to_draft(path, draft);
   if (had_changes) latest = store_.find(path);  // Its first publication may have come in between.
+  if (latest && latest->is_sealed && of_writing == Chance::kPossible && !had_changes) {
+    return refer_to_draft(path, draft_for(path));
+  }
   if (latest) return refer_to_version(path, *latest, caller);
   if (was_folder || !is_folder(folder)) refuse(ENOENT);
   return refer_to_folder(folder);
@@ -197,8 +202,8 @@ std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* 
 
 std::vector<std::string> Tree::drafts_within(const std::string& folder) {
   std::vector<std::string> paths;
-  std::vector<std::shared_ptr<Draft>>
-      seen;  // The end of one closes regions, so not under the lock.
+  // The end of a draft closes regions, so it must come after the lock is released.
+  std::vector<std::shared_ptr<Draft>> seen;
   const std::scoped_lock lock(mutex_);
   for (auto at = drafts_.lower_bound(folder); at != drafts_.end(); ++at) {
     if (!at->first.starts_with(folder)) break;
@@ -230,21 +235,26 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
     twin.draft = draft;
     return draft;
   }
+  const bool is_last_try =
+      !takes_twin && coming_writers_.remove(caller, inode.path) == Chance::kSure;
+  if (draft) return draft;
   const std::scoped_lock lock(mutex_);
-  if (!takes_twin) {
-    const bool is_last_try = coming_writers_.erase({caller, inode.path}) != 0;
-    if (!draft && !is_last_try) coming_writers_.emplace(caller, inode.path);
-  } else if (!draft) {
+  if (takes_twin) {
     rewritten_[inode.path] = {clock_now(), inode.version_id, inode.facts};
+  } else if (!is_last_try) {
+    coming_writers_.add(caller, inode.path);
+    for (const std::string& path : inode.other_paths) {
+      if (caller != kUnknownCaller) coming_writers_.add(caller, path);
+    }
   }
-  if (!draft) refuse(ESTALE);
-  return draft;
+  refuse(ESTALE);
 }
 
 Content Tree::content_to_read(const Inode& inode, pid_t caller) {
   if (const auto draft = inode.draft.lock()) {
-    // The lookup may have been taken for a writer's.
-    if (caller == kUnknownCaller && !is_followed(draft, store_.find(inode.path))) refuse(ESTALE);
+    const bool may_pass_for_writer =
+        caller == kUnknownCaller || coming_writers_.remove(caller, inode.path) != Chance::kNone;
+    if (may_pass_for_writer && !is_followed(draft, store_.find(inode.path))) refuse(ESTALE);
     return {.draft = draft};
   }
   Version version = inode.version.lock();

@@ -15,7 +15,7 @@
 #include <set>
 #include <variant>
 
-#include "base/clock.h"
+#include "mount/coming_writers.h"
 #include "mount/releases.h"
 
 namespace ff::mount {
@@ -67,7 +67,8 @@ class Tree {
  private:
   struct Inode {
     Facts facts;
-    std::string path;
+    std::string path;                   // Of its last lookup.
+    std::set<std::string> other_paths;  // An open may follow a lookup of any of those too.
     std::uint64_t references = 0;
     std::uint64_t version_id = 0;
     bool is_twin = false;
@@ -86,6 +87,7 @@ class Tree {
   using Kept = std::map<InodeNumber, Content>;
 
   Inode find(InodeNumber number);
+  Facts look_up_path(const std::string& path, pid_t caller);
   Facts refer(const Identity& identity, const std::string& path, Facts facts,
               const Content& content, bool may_be_twin = false);
   Facts refer_to_folder(const std::string& path);
@@ -106,6 +108,7 @@ class Tree {
 
   Store store_;
   Releases releases_;
+  ComingWriters coming_writers_;
   PatientMutex naming_;  // Held while a draft gets, changes or loses its path.
 
   std::mutex mutex_;  // Never held through a call to the store or to a draft.
@@ -114,8 +117,6 @@ class Tree {
   InodeNumber last_number_ = 0;
   std::map<std::string, std::weak_ptr<Draft>> drafts_;  // All of a name's writers share one.
   std::map<std::string, FileIdentity::weak_type> identities_;
-  // Threads that are opening a path to write it, and so must find its draft.
-  std::set<std::pair<pid_t, std::string>> coming_writers_;
   std::map<std::string, Rewritten> rewritten_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };

@@ -1,21 +1,17 @@
-"""The mount with no room, with no cluster, or in a container."""
+"""The mount with no room, with no disks, or in a container."""
 
 import concurrent.futures
 import contextlib
-import ctypes
 import errno
 import mmap
 import os
 import resource
-import signal
 import subprocess
-import sys
-import threading
 from pathlib import Path
 
 import fairfetch
 import pytest
-from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, local_cluster, output
 from mounts import error_of, mounted, needs_shared_mappings
 
 MIB = 1 << 20
@@ -39,6 +35,14 @@ def test_a_write_past_the_quota_is_refused_and_ends_its_draft(cramped):
     moved = cramped.rename(cramped.with_name("moved"))
     assert error_of(first.close) == errno.ENOSPC
     assert moved.read_bytes() == b"old confirmed"
+
+
+def test_a_refused_write_drops_no_other_writers_change(cramped):
+    with open(cramped, "ab", 0) as first, open(cramped, "ab", 0) as second:
+        first.write(b" kept")
+        assert error_of(second.truncate, 5 * MIB) == errno.ENOSPC
+        assert error_of(os.truncate, cramped, 5 * MIB) == errno.ENOSPC
+    assert cramped.read_bytes() == b"old kept"
 
 
 def test_what_has_been_written_keeps_its_room(cramped):
@@ -108,52 +112,6 @@ def test_files_are_found_while_the_mount_has_all_the_regions_open_that_it_may():
                 files.enter_context(open(folder / name, "rb", 0))
         assert (folder / names[-1]).stat().st_size == 0
         assert error_of(os.stat, folder / "many/none") == errno.ENOENT
-
-
-@pytest.fixture
-def outage(tmp_path):
-    """A mount with no agent, a file that was written before, and a wait for one more waiter."""
-    def await_waiter():
-        wait_for(lambda: log.read_text().count("a program waits") > len(seen))
-        seen.append(None)
-
-    seen, log = [], tmp_path / "log"
-    with local_cluster(), log.open("w") as errors, mounted(stderr=errors) as (folder, process):
-        (folder / "old").write_bytes(b"old")
-        file = open(folder / "new", "wb", 0)
-        file.write(b"new")
-        kill_all("agent")
-        yield folder, process, file, await_waiter
-
-
-def test_lookups_and_closes_wait_out_an_outage(outage):
-    folder, _, file, await_waiter = outage
-    found, access = [], ctypes.CDLL(None).access  # Python's own calls would repeat after EINTR.
-    asker = threading.Thread(target=lambda: found.append(access(bytes(folder / "old"), os.F_OK)))
-    asker.start()
-    await_waiter()
-    signal.signal(signal.SIGURG, lambda *_: None)
-    signal.pthread_kill(asker.ident, signal.SIGURG)
-    closer = threading.Thread(target=file.close)
-    closer.start()
-    await_waiter()
-    for ending in signal.SIGINT, signal.SIGKILL:
-        with subprocess.Popen([sys.executable, "-c", f"open('{folder}/old')"]) as program:
-            await_waiter()
-            program.send_signal(ending)
-        assert program.returncode == -ending
-    wait_for(lambda: attempt(FAIRFETCH, "cluster", "start", "agent", 0).returncode == 0)
-    asker.join()
-    closer.join()
-    assert found == [0] and (folder / "new").read_bytes() == b"new"
-
-
-def test_it_unmounts_while_a_program_waits(outage):
-    folder, process, _, await_waiter = outage
-    with subprocess.Popen(["cat", folder / "old"]) as program:
-        await_waiter()
-        process.terminate()
-    assert (program.returncode, process.wait()) == (1, 0)
 
 
 def test_syncs_fail_while_a_renamed_file_cannot_reach_the_disks():

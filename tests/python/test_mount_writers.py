@@ -1,5 +1,7 @@
 """When the mount publishes a file that several processes, descriptors or nodes have open."""
 
+import concurrent.futures
+import contextlib
 import ctypes
 import errno
 import mmap
@@ -117,6 +119,26 @@ def test_a_writer_whose_file_was_renamed_elsewhere_yields_to_a_new_one(here, the
             file.write(b"new")
         assert error_of(early.write, b"late") == errno.ESTALE
     assert (there / "file").read_bytes() == b"new"
+
+
+def test_an_open_for_writing_may_race_with_lookups_of_the_files_other_name(here, there):
+    def repeat(step, *arguments):
+        while not renamer.done():
+            with contextlib.suppress(FileNotFoundError):
+                step(*arguments)
+
+    def rename():
+        for _ in range(150):
+            (there / "x").write_bytes(b"data")
+            os.rename(there / "x", there / "y")
+
+    with concurrent.futures.ThreadPoolExecutor(9) as threads:
+        renamer = threads.submit(rename)
+        steps = os.stat, os.stat, os.stat, lambda path: open(path, "r+b").close()
+        for each in [threads.submit(repeat, step, here / name) for step in steps for name in "xy"]:
+            each.result()
+        renamer.result()
+    assert os.listdir(here) == ["y"]
 
 
 def test_a_folder_is_made_again_while_one_of_its_old_files_is_open(here, there):
