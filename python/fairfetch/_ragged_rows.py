@@ -1,5 +1,6 @@
 """Turns strings or lists, of Python or of Arrow, into their values back to back."""
 
+import datetime
 import enum
 from typing import Any, NamedTuple, Optional
 
@@ -7,6 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._values import _survives, exact_array, plain_array
+
+_TIMES = datetime.date, datetime.timedelta
 
 
 class RowKind(enum.IntEnum):
@@ -25,6 +28,8 @@ class Flat(NamedTuple):
 
 
 def flatten(rows: Any) -> Flat:
+    if hasattr(rows, "to_list") and hasattr(rows, "dtype") and _holds_objects(rows):
+        rows = _objects_of(rows)
     is_arrows = hasattr(rows, "__arrow_c_array__") or hasattr(rows, "__arrow_c_stream__")
     flat = _of_arrow(rows) if is_arrows else _of_python(rows)
     if flat.values is not None and (flat.values.ndim != 1 or flat.values.dtype.kind in "SUV"):
@@ -32,16 +37,44 @@ def flatten(rows: Any) -> Flat:
     return flat
 
 
+def _holds_objects(column: Any) -> bool:
+    """Such a column declares no type. Arrow would guess one, or be given the objects' addresses."""
+    values = column.dtype.categories if str(column.dtype) == "category" else column
+    return str(values.dtype).lower() == "object"
+
+
+def _objects_of(column: Any) -> list[Any]:
+    """With None for each of pandas' kinds of null."""
+    nulls = column.isna() if hasattr(column, "isna") else column.is_null()
+    return [None if is_null else row for row, is_null in zip(column.to_list(), nulls)]
+
+
+def _as_numpy_time(value: Any) -> Any:
+    if getattr(value, "tzinfo", None) is not None:
+        raise TypeError("this list would lose its time zone: convert its times to UTC, with none")
+    if hasattr(value, "to_numpy"):  # Those of pandas have nanoseconds.
+        return value.to_numpy()
+    if isinstance(value, datetime.date):
+        return np.datetime64(value)
+    return np.timedelta64(value) if isinstance(value, datetime.timedelta) else value
+
+
+def _of_list(row: Any) -> NDArray[Any]:
+    if isinstance(row, (list, tuple)) and row and isinstance(row[0], _TIMES):
+        row = list(map(_as_numpy_time, row))
+    return exact_array(row)
+
+
 def _of_arrow(rows: Any) -> Flat:
     import pyarrow as pa  # The package doesn't need it.
 
     if not isinstance(rows, (pa.Array, pa.ChunkedArray)):
         rows = pa.array(rows) if hasattr(rows, "__arrow_c_array__") else pa.chunked_array(rows)
-    if pa.types.is_dictionary(rows.type):
-        rows = rows.cast(rows.type.value_type)
-    name = str(rows.type).partition("<")[0]
+    is_encoded = pa.types.is_dictionary(rows.type)
+    declared = rows.type.value_type if is_encoded else rows.type
+    name = str(declared).partition("<")[0]
     if "list" in name:
-        kind, wide = RowKind.LIST, pa.large_list(rows.type.value_type)
+        kind, wide = RowKind.LIST, pa.large_list(declared.value_type)
     elif "string" in name:
         kind, wide = RowKind.STR, pa.large_string()
     elif "binary" in name:
@@ -52,6 +85,8 @@ def _of_arrow(rows: Any) -> Flat:
         raise TypeError(f"rows must be strings, bytes or lists, not {rows.type}")
     if name.endswith("list_view"):  # Arrow's cast would take its offsets for a plain list's.
         raise TypeError(f"convert this {rows.type} to a plain list first")
+    if is_encoded:  # Arrow can't decode a dictionary of views.
+        rows = rows.cast(pa.dictionary(rows.type.index_type, wide))
     array = rows.cast(wide)
     if isinstance(array, pa.ChunkedArray):
         array = array.chunk(0) if array.num_chunks == 1 else array.combine_chunks()
@@ -83,7 +118,7 @@ def _of_python(rows: Any) -> Flat:
         raise TypeError("rows must be all strings, all bytes or all lists")
     kind, values = next(iter(kinds), None), None
     if kind == RowKind.LIST:
-        present = list(map(exact_array, present))
+        present = list(map(_of_list, present))
         values = _joined(present)
     elif kind is not None:
         present = list(map(str.encode, present)) if kind == RowKind.STR else present

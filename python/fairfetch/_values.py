@@ -29,6 +29,14 @@ def _has_nulls(source: Any) -> bool:
     return isinstance(count, int) and count > 0
 
 
+def _inner_columns(source: Any) -> list[Any]:
+    """What a column of Polars is made of, if its rows are structs or arrays."""
+    declared = type(getattr(source, "dtype", None)).__name__
+    if declared == "Struct":
+        return list(source.struct.unnest())
+    return [source.reshape((-1,))] if declared == "Array" and len(source) > 0 else []
+
+
 def _loss(source: Any, values: NDArray[Any]) -> str:
     """What `source` says that the values, which NumPy made of it, don't."""
     if type(values) not in _PLAIN_ARRAYS:
@@ -45,7 +53,7 @@ def _loss(source: Any, values: NDArray[Any]) -> str:
             return "its nulls"
         dtypes = [plain_array(column).dtype for column in source.columns]
     else:
-        dtypes = []
+        dtypes = [plain_array(column).dtype for column in _inner_columns(source)]
     if any(not isinstance(each, np.dtype) or each != values.dtype for each in dtypes):
         return f"the dtypes of its columns, which would all become {values.dtype}"
     if _has_nulls(source):
@@ -56,6 +64,9 @@ def _loss(source: Any, values: NDArray[Any]) -> str:
         return "its time zone"
     if values.dtype.kind == "f" and _INTEGERS.search(str(declared)):
         return f"its integers, which would become {values.dtype}"
+    is_text = values.dtype.kind in "SU" and hasattr(source, "to_list")
+    if is_text and not _survives(source.to_list(), values.dtype):
+        return "a string's trailing zero bytes"
     return "its units" if hasattr(kind, "units") else ""
 
 
