@@ -71,7 +71,8 @@ Csr::Csr(const Graph& graph, LongCall& call)
       indptr_(graph.indptr, call),
       marks_(graph.marks, call),
       sorted_indices_(graph.sorted_indices, call),
-      vertex_count_(graph.indptr.length - 1) {}
+      vertex_count_(graph.indptr.length - 1),
+      target_count_(graph.target_count) {}
 
 inline Range Csr::checked_edges(Id vertex, Id begin, Id end) const {
   if (begin < 0 || end < begin || end > indices.length()) {
@@ -108,7 +109,7 @@ void Csr::find_edges(Range vertices, Range* edges) {
 
 void Csr::follow(std::span<const Range> edges, Id* targets) {
   indices.read<Id>(edges, [&](std::size_t /*index*/, Id /*first*/, std::span<const Id> found) {
-    const auto end = static_cast<std::uint64_t>(vertex_count_);
+    const auto end = static_cast<std::uint64_t>(target_count_);
     for (Id* next = std::exchange(targets, targets + found.size()); const Id target : found) {
       if (static_cast<std::uint64_t>(target) >= end) refuse_entry("indices' entry", target, end);
       *next++ = target;
@@ -123,7 +124,7 @@ void Csr::follow(std::span<const Id> edges, Id* targets) {
     real = {places_.begin(), std::ranges::remove_copy(edges, places_.begin(), kNoEdge).out};
   }
   indices.gather(real, targets);
-  check_entries("indices' entry", {targets, real.size()}, vertex_count_);
+  check_entries("indices' entry", {targets, real.size()}, target_count_);
   for (std::size_t i = edges.size(), found = real.size(); i > found; --i) {
     targets[i - 1] = edges[i - 1] == kNoEdge ? kNoEdge : targets[--found];
   }

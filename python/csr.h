@@ -24,6 +24,7 @@ struct Graph {
   Array weights;  // Empty if there are none.
   Array marks;
   Array sorted_indices;  // Each list in rising order. Only node2vec needs it.
+  Id target_count;       // More than the vertices, if edges lead to nodes of another type.
 };
 
 // A stream of random numbers that is named by counters, so no thread or batch can change it.
@@ -117,6 +118,7 @@ class Csr {
   Column marks_;
   Column sorted_indices_;
   const Id vertex_count_;
+  const Id target_count_;
   std::vector<Id> places_;
   std::vector<Range> ranges_;
   std::vector<Search> searches_;

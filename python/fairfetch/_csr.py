@@ -54,7 +54,7 @@ class _Array(ctypes.Structure):
 
 
 class _Graph(ctypes.Structure):
-    _fields_ = [("options", _Options), ("arrays", _Array * 5)]
+    _fields_ = [("options", _Options), ("arrays", _Array * 5), ("target_count", c_int64)]
 
 
 def _library_error(status: int, message: bytes) -> Error:
@@ -97,9 +97,10 @@ class Csr:
         weights: Optional[Rows] = None,
         marks: Optional[Rows] = None,
         sorted_indices: Optional[Rows] = None,
+        least_targets: int = 0,
     ) -> None:
         self._graph, self._is_weighted = _Graph(), weights is not None
-        self.vertex_count = indptr.shape[0] - 1
+        self.target_count = self._graph.target_count = max(indptr.shape[0] - 1, least_targets)
         self._address = ctypes.addressof(self._graph)
         self._kept: list[object] = []
         options = self._graph.options

@@ -33,6 +33,12 @@ _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after eve
 _HALF = np.uint64(32)
 
 
+def _may_be_edges(chunk: Sequence[Any]) -> bool:
+    """Whether its two or three columns could as well be as many edges."""
+    is_spelled_as_columns = isinstance(chunk, tuple) and not isinstance(chunk[0], tuple)
+    return len(next(iter(chunk))) in (2, 3) and not is_spelled_as_columns
+
+
 class _EdgeList:
     """Checks the chunks and turns them into records, and learns the graph's sizes on the way."""
 
@@ -42,12 +48,15 @@ class _EdgeList:
         self._end = _MOST_VERTICES if vertex_count is None else vertex_count
         self.vertices, self.edges, self.weight_bytes = vertex_count or 0, 0, 0
         self._words = 0  # In a record, once the first chunk has told.
+        self.is_sorted, self._last = True, np.empty((0, 2), np.uint64)
 
     def runs(self, chunks: Iterable[Sequence[ArrayLike]]) -> Iterator[Records]:
         """All but the last are full. Each is valid until the next is asked for."""
         run, used = np.empty((0, 1), np.uint64), 0
+        are_columns = False
         for number, chunk in enumerate(chunks):
             columns = self._columns(chunk, number)
+            are_columns |= len(columns[0]) > 0 and not _may_be_edges(chunk)
             if number == 0:
                 run = np.empty(_RUN_BLOCKS * _BLOCK_WORDS, np.uint64).reshape(-1, self._words)
             row = 0
@@ -55,9 +64,15 @@ class _EdgeList:
                 part = [column[row:row + count] for column in columns]
                 self._check(part, number, row)
                 self._pack(part, run[used:used + count])
+                self._note_order(run[used:used + count])
                 row, used = row + count, (used + count) % len(run)
                 if used == 0:
                     yield run
+        if self.edges > 0 and not are_columns:
+            raise ValueError(
+                "each chunk could be a list of edges or a list of columns: give it as a tuple of "
+                "lists or arrays, such as ([source, source], [target, target])"
+            )
         if used > 0:
             yield run[:used]
 
@@ -88,6 +103,13 @@ class _EdgeList:
                     f"edge {self.edges + at} (row {row + at} of chunk {chunk}), from {part[0][at]} "
                     f"to {part[1][at]}, has the {name} {column[at]}, which is not from 0 to {most}"
                 )
+
+    def _note_order(self, records: Records) -> None:
+        """Sorting may swap repeats of an edge, which matters only if their weights differ."""
+        if self.is_sorted:
+            records = np.concatenate([self._last[:, :self._words], records])
+            rises, repeats = records[1:, 0] > records[:-1, 0], (records[1:] == records[:-1]).all(1)
+            self.is_sorted, self._last = bool((rises | repeats).all()), records[-1:].copy()
 
     def _pack(self, part: list[NDArray[Any]], records: Records) -> None:
         keys = part[0].astype(np.uint64)
@@ -208,7 +230,7 @@ def build(
         header = target_bytes, edge_list.weight_bytes, edge_list.vertices, edge_list.edges
         region = job.create(name, _stored_graph.size_bytes(header), "sealed", replace=replace)
         with _closing_on_error(region):
-            _stored_graph.write_header(region, header)
+            _stored_graph.write_header(region, header, edge_list.is_sorted)
             tables = _stored_graph.tables(region, header)
             _write_lists(tables, runs, report)
             runs.close()

@@ -125,6 +125,13 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
     def _count(self, key: Key) -> int:
         return len(self._features[key])
 
+    def _node_count(self, node_type: Optional[str]) -> Optional[int]:
+        """By that type's features, or by `x` in a graph with no types."""
+        place, wanted = (1, "x") if node_type is None else (0, node_type)
+        keys = [key for key in self._features if key[place] == wanted]
+        of_nodes = [key for key in keys if not isinstance(key[0], tuple)]
+        return min(map(self._count, of_nodes), default=None)
+
     def update_tensor(self, tensor: Any, *arguments: Any, **keywords: Any) -> bool:
         """The base class would first remove the whole feature."""
         return bool(self.put_tensor(tensor, *arguments, **keywords))

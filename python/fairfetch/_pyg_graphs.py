@@ -2,7 +2,8 @@
 
 import contextvars
 import copy
-from typing import Any, Mapping, NamedTuple, Optional, Sequence, Union
+import functools
+from typing import Any, Iterable, Mapping, NamedTuple, Optional, Sequence, Union
 
 import numpy as np
 import torch
@@ -12,8 +13,10 @@ from torch_geometric.sampler.neighbor_sampler import edge_sample, node_sample
 
 from ._kernels import Ids, Rows, checked_ids, number_ids
 from ._pyg_features import as_numpy
+from ._summaries import Summaries
 from ._tensors import unguarded_tensor
-from .graph import Graph
+from .graph import Graph, check_weights
+from .table import Table
 
 EdgeType = Any  # (source type, relation, destination type), or None in a graph with no types.
 Fanouts = Union[Sequence[int], Mapping[EdgeType, Sequence[int]]]
@@ -31,16 +34,19 @@ def generator() -> np.random.Generator:
 
 
 class _Relation(NamedTuple):
-    """The edges of one type, by destination. The graph has room for the ids of both ends."""
+    """The edges of one type, by destination."""
 
     graph: Graph
-    size: tuple[int, int]  # The sources and the destinations.
+    originals: tuple[Rows, ...] = ()  # If the graph is a copy, what it was made from.
     edge_ids: Optional[Ids] = None  # If they were given in another order.
 
     def with_weights(self, weights: Rows) -> "_Relation":
-        weights = weights if self.edge_ids is None else weights[self.edge_ids]
-        lists = self.graph.indptr, self.graph.indices
-        return self._replace(graph=Graph(*lists, weights, threads=self.graph.threads, copy=True))
+        graph = self.graph._weighted(weights if self.edge_ids is None else weights[self.edge_ids])
+        return _Relation(graph, self.originals and (*self.originals, weights), self.edge_ids)
+
+    def copies_a_writable_table(self) -> bool:
+        tables = [rows for rows in self.originals if isinstance(rows, Table)]
+        return not all(table.region._is_frozen for table in tables)
 
     def ids_of(self, edges: Ids) -> Ids:
         return edges if self.edge_ids is None else self.edge_ids[edges]
@@ -61,7 +67,10 @@ def _size(row: Rows, col: Rows, attr: data.EdgeAttr) -> tuple[int, int]:
 
 
 def _relation(row: Rows, col: Rows, attr: data.EdgeAttr, threads: int) -> _Relation:
-    size, order = _size(row, col, attr), None
+    size, order, originals = _size(row, col, attr), None, (row, col)
+    # With no types, each hop goes on from the sources, so they must all have lists.
+    if attr.layout == EdgeLayout.CSC and (attr.edge_type is not None or len(col) > max(size)):
+        return _Relation(Graph._between_types(size[0], col, row, threads=threads))
     if attr.layout == EdgeLayout.CSR:
         row = np.repeat(np.arange(len(row) - 1), np.diff(row[:].astype(np.int64)))
     if attr.layout != EdgeLayout.CSC:
@@ -72,7 +81,16 @@ def _relation(row: Rows, col: Rows, attr: data.EdgeAttr, threads: int) -> _Relat
         row, col = row[:][order], np.cumsum(np.bincount(destinations + 1, minlength=1))
     if len(col) <= max(size):
         col = np.pad(col[:], (0, max(size) + 1 - len(col)), "edge")
-    return _Relation(Graph(col, row, threads=threads), size, order)
+    return _Relation(Graph(col, row, threads=threads), originals, order)
+
+
+def _described(col: Rows, attr: data.EdgeAttr) -> data.EdgeAttr:
+    """Within one type of node, the starts of "csc" tell the size."""
+    attr, edge_type = copy.copy(attr), attr.edge_type
+    is_square = not isinstance(edge_type, tuple) or edge_type[0] == edge_type[-1]
+    if attr.size is None and attr.layout == EdgeLayout.CSC and is_square:
+        attr.size = (len(col) - 1,) * 2
+    return attr
 
 
 class GraphStore(data.GraphStore):  # type: ignore[misc]
@@ -90,17 +108,15 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
         self._threads = threads
         self._edges: dict[tuple[EdgeType, EdgeLayout], tuple[Rows, Rows, data.EdgeAttr]] = {}
         self._relations: dict[EdgeType, _Relation] = {}
+        self._summaries = Summaries()
         for edge_type, graph in (graphs or {}).items():
             if not isinstance(graph, Graph):
                 raise TypeError(f"{edge_type} must be a Graph, not a {type(graph).__name__}")
-            size = graph.vertex_count, graph.vertex_count
-            is_square = not isinstance(edge_type, tuple) or edge_type[0] == edge_type[-1]
-            known = size if is_square else None
-            self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc", size=known)
-            self._relations[edge_type] = _Relation(graph, size)
+            self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc")
+            self._relations[edge_type] = _Relation(graph)
 
     def get_all_edge_attrs(self) -> list[data.EdgeAttr]:
-        return [copy.copy(attr) for _, _, attr in self._edges.values()]
+        return [_described(starts, attr) for _, starts, attr in self._edges.values()]
 
     def _put_edge_index(self, edge_index: Any, attr: data.EdgeAttr) -> bool:
         row, col = map(as_numpy, edge_index)
@@ -129,11 +145,29 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
         """Of a type's layouts, this one gives its edges their ids."""
         return next(edges for (each, _), edges in self._edges.items() if each == edge_type)
 
+    def _relation(self, edge_type: EdgeType) -> _Relation:
+        """A copy is made again if its originals have changed, which takes a pass over them."""
+        relation = self._relations.get(edge_type)
+        if relation is None or relation.originals:
+            edges = self._first_put(edge_type)
+            make = functools.partial(_relation, *edges, self._threads)
+            relation = self._summaries.get(repr(edge_type), edges[:2], make, self._threads)
+            self._relations[edge_type] = relation
+        return relation
+
     def _all_relations(self) -> dict[EdgeType, _Relation]:
-        for edge_type, _ in self._edges:
-            if edge_type not in self._relations:
-                self._relations[edge_type] = _relation(*self._first_put(edge_type), self._threads)
-        return {edge_type: self._relations[edge_type] for edge_type, _ in self._edges}
+        return {edge_type: self._relation(edge_type) for edge_type, _ in self._edges}
+
+    def _with_node_count(self, count: int) -> "GraphStore":
+        """Edges with no types and no size, as "coo", say nothing of the last nodes without any."""
+        if (None, EdgeLayout.COO) not in self._edges or any(kind for kind, _ in self._edges):
+            return self
+        row, col, attr = self._first_put(None)
+        if attr.size or attr.layout != EdgeLayout.COO or max(_size(row, col, attr)) >= count:
+            return self
+        sized = GraphStore(threads=self._threads)
+        sized.put_edge_index((row, col), None, "coo", size=(count, count))
+        return sized
 
 
 class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
@@ -158,14 +192,32 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         are_triples = [isinstance(each, tuple) and len(each) == 3 for each in self.relations]
         if self.is_typed and not (are_triples and all(are_triples)):
             raise ValueError(f"edge types must be triples, or one None, not {list(self.relations)}")
-        for edge_type, values in (weights or {}).items():
-            self.relations[edge_type] = self.relations[edge_type].with_weights(as_numpy(values))
+        self._weights = {each: as_numpy(values) for each, values in (weights or {}).items()}
+        self._summaries = Summaries()
+        self._refresh(self._weights)
         given: Any = num_neighbors
         if not isinstance(given, sampler.NumNeighbors):
             given = sampler.NumNeighbors(dict(given) if isinstance(given, Mapping) else list(given))
         if isinstance(given.values, dict) and not self.is_typed:
             raise ValueError("the graph has no edge types, so num_neighbors must be a list")
         self.num_neighbors = given.get_values(list(self.relations) if self.is_typed else None)
+
+    def _refresh(self, edge_types: Iterable[EdgeType]) -> None:
+        """Brings the copies of these types' edges and weights up to date."""
+        for edge_type in edge_types:
+            relation = self.store._relation(edge_type)
+            if (weights := self._weights.get(edge_type)) is not None:
+                lists = relation.originals or (relation.graph.indptr, relation.graph.indices)
+                check_weights(weights, relation.graph.edge_count)
+                make = functools.partial(relation.with_weights, weights)
+                relation = self._summaries.get(repr(edge_type), (*lists, weights), make)
+            self.relations[edge_type] = relation
+
+    def _generator(self) -> np.random.Generator:
+        if self.rng is not None and (worker := torch.utils.data.get_worker_info()) is not None:
+            # Every worker of every pass has the same copy of it.
+            return np.random.default_rng([self.rng.integers(1 << 62), worker.seed])
+        return pass_rng.get() or self.rng or generator()
 
     def node_count(self, node_type: Optional[str]) -> int:
         if node_type is None or not self.is_typed:
@@ -206,7 +258,9 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         if seed_time is not None:
             raise ValueError("this sampler knows no times")
         self._check_seeds(are_typed=isinstance(seeds, dict))
-        rng = pass_rng.get() or self.rng or generator()
+        relations = self.relations.items()
+        self._refresh([each for each, relation in relations if relation.copies_a_writable_table()])
+        rng = self._generator()
         if self.is_typed:
             return self._sample_types(seeds, rng)
         relation, fanouts = self.relations[None], self.num_neighbors

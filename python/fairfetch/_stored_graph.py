@@ -42,8 +42,13 @@ def tables(region: Region, header: Header) -> dict[str, Table]:
     return {name: Table._laid_out(region, layout) for name, layout in layouts(header).items()}
 
 
-def write_header(region: Region, header: Header) -> None:
-    region.scatter(0, _HEADER.pack(MAGIC, _FORMAT, *header))
+def write_header(region: Region, header: Header, has_given_order: bool) -> None:
+    region.scatter(0, _HEADER.pack(MAGIC, _FORMAT, *header) + bytes([has_given_order]))
+
+
+def has_given_order(region: Region) -> bool:
+    """Whether the edges are known to lie in the order in which they were given."""
+    return bool(region.gather(_HEADER.size, 1).any())
 
 
 def read_header(region: Region) -> Header:

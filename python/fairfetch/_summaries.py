@@ -68,6 +68,8 @@ class Summaries:
         for number, copy in enumerate(self._copies):
             if rows is copy and not copy.flags.writeable:
                 return number
+        if isinstance(rows, Table):
+            len(rows)  # Brings its shape up to date.
         form, tail = (rows.dtype, rows.shape), b""
         if isinstance(rows, np.ndarray) and rows.flags.c_contiguous:  # Whole words are faster.
             content = np.asarray(rows).view(np.uint8)

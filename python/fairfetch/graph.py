@@ -48,6 +48,17 @@ def _require_axis(name: str, rows: Rows, kinds: str, what: str) -> None:
         raise TypeError(f"{name} has masked values, which a graph can't leave out: fill them first")
 
 
+def _length(rows: Rows) -> int:
+    """Brings a table's `shape` up to date too."""
+    return len(rows) if isinstance(rows, Table) else rows.shape[0]
+
+
+def check_weights(weights: Rows, edges: int) -> None:
+    _require_axis("weights", weights, "fiub", "real numbers")
+    if (count := _length(weights)) != edges:
+        raise ValueError(f"got {count} weights for {edges} edges")
+
+
 def _bias(name: str, value: float) -> float:
     if not isinstance(value, numbers.Real):
         raise TypeError(f"{name} must be a number, not {value!r}")
@@ -73,6 +84,10 @@ class Graph:
     read-only copies of its ndarrays, and so saves that pass over them.
     """
 
+    _checked_counts: Optional[tuple[int, int]] = None
+    _least_targets = 0  # For edges that lead to nodes of another type.
+    _has_lost_order = False  # Whether `from_edges` moved edges from where they were given.
+
     def __init__(
         self,
         indptr: Rows,
@@ -88,10 +103,15 @@ class Graph:
             weights = None if weights is None else self._summaries.frozen(weights)
         self.indptr, self.indices, self.weights = indptr, indices, weights
         self._check()
-        self.vertex_count, self.edge_count = indptr.shape[0] - 1, indices.shape[0]
-        if self.vertex_count < 0 or indptr[[0, self.vertex_count]].tolist() != [0, self.edge_count]:
-            raise ValueError(f"indptr must run from 0 to the length of indices, {self.edge_count}")
         self._marks()
+
+    @property
+    def vertex_count(self) -> int:
+        return _length(self.indptr) - 1
+
+    @property
+    def edge_count(self) -> int:
+        return _length(self.indices)
 
     def __getstate__(self) -> dict[str, Any]:
         return self.__dict__ | {"_summaries": self._summaries.without("sorted copy")}
@@ -126,6 +146,7 @@ class Graph:
     def _stored(cls, region: Region, threads: int) -> "Graph":
         tables = _stored_graph.tables(region, _stored_graph.read_header(region))
         graph = cls(tables["indptr"], tables["indices"], threads=threads)
+        graph._has_lost_order = not _stored_graph.has_given_order(region)
         graph._summary("is sorted", graph.indices, lambda: True)
         if (marks := tables.get("marks")) is not None:
             # A local copy saves each draw a read, but must stay in proportion to the vertices.
@@ -133,6 +154,17 @@ class Graph:
             graph.weights = tables["weights"]
             graph._summary("marks", graph.weights, lambda: kept)
         return graph
+
+    @classmethod
+    def _between_types(cls, least_targets: int, *arrays: Rows, **options: Any) -> "Graph":
+        graph = cls.__new__(cls)
+        graph._least_targets = least_targets
+        cls.__init__(graph, *arrays, **options)
+        return graph
+
+    def _weighted(self, weights: Rows) -> "Graph":
+        arrays = self.indptr, self.indices, weights
+        return Graph._between_types(self._least_targets, *arrays, threads=self.threads, copy=True)
 
     def sample(
         self, seeds: ArrayLike, fanouts: Sequence[int], *, replace: bool = False, rng: Seed = None
@@ -152,7 +184,7 @@ class Graph:
             had = found.shape[1]
             found = csr.hop(vertices, first, fanout, bool(replace), _seed(generator), found)
             targets, first = found[2, had:], len(vertices)
-            vertices = number_ids(targets, vertices, out=targets, end=csr.vertex_count)[0]
+            vertices = number_ids(targets, vertices, out=targets, end=csr.target_count)[0]
             vertex_counts.append(len(vertices) - first)
             edge_counts.append(len(targets))
         origins, edges, neighbors = found
@@ -176,31 +208,35 @@ class Graph:
 
     def neighbors(self, vertices: ArrayLike) -> tuple[Ids, Ids]:
         """Their lists back to back, and where each begins, with the total last."""
-        return self._csr().neighbors(self._vertices(vertices))
+        checked = self._vertices(vertices)
+        return self._csr().neighbors(checked)
 
     def _check(self) -> None:
-        """At each call too, since an attribute or an ndarray's shape can be set."""
+        """Each call begins with this, and then goes by the arrays' shapes as it leaves them."""
         _require_axis("indptr", self.indptr, "iu", "integers")
         _require_axis("indices", self.indices, "iu", "integers")
         unsigned("threads", self.threads, 10, 1)
+        counts = vertices, edges = self.vertex_count, self.edge_count
         if self.weights is not None:
-            _require_axis("weights", self.weights, "fiub", "real numbers")
-            if (count := self.weights.shape[0]) != self.indices.shape[0]:
-                raise ValueError(f"got {count} weights for {self.indices.shape[0]} edges")
+            check_weights(self.weights, edges)
+        if counts != self._checked_counts:
+            if vertices < 0 or self.indptr[[0, vertices]].tolist() != [0, edges]:
+                raise ValueError(f"indptr must run from 0 to the length of indices, {edges}")
+            self._checked_counts = counts
 
     def _csr(self, marks: Optional[Rows] = None, sorted_indices: Optional[Rows] = None) -> Csr:
-        self._check()
-        return Csr(self.threads, self.indptr, self.indices, self.weights, marks, sorted_indices)
+        arrays = self.indptr, self.indices, self.weights, marks, sorted_indices
+        return Csr(self.threads, *arrays, self._least_targets)
 
     def _vertices(self, given: ArrayLike) -> Ids:
-        vertices = checked_ids(given, self.vertex_count, "vertex")
+        self._check()
+        vertices = checked_ids(given, self.indptr.shape[0] - 1, "vertex")
         if vertices.ndim != 1:
             raise ValueError(f"vertices must have one axis, not {vertices.ndim}")
         return vertices
 
     def _summary(self, name: str, rows: Rows, make: Callable[[], T], owner: int = 0) -> T:
         """Of the lists that `indptr` cuts `rows` into."""
-        self._check()
         return self._summaries.get(name, (self.indptr, rows), make, self.threads, owner)
 
     def _marks(self) -> Optional[Rows]:

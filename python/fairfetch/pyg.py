@@ -24,7 +24,10 @@ class _GraphFeatures:
 
     def __init__(self, store: FeatureStore, edges: GraphStore) -> None:
         self.store = store
-        self._graphs = {each: relation.graph for each, relation in edges._all_relations().items()}
+        self.follow(edges._all_relations())
+
+    def follow(self, relations: dict[EdgeType, Any]) -> None:
+        self._graphs = {each: relation.graph for each, relation in relations.items()}
         self.is_typed = None not in self._graphs
         self._classify()  # Refuses a store that doesn't fit.
 
@@ -34,7 +37,10 @@ class _GraphFeatures:
         nodes, edges = graph.vertex_count, graph.edge_count
         count, is_named = self.store._count(key), names_edges(key)
         if not is_named and key[1] in N_KEYS and count >= nodes:
-            return False
+            # The last nodes may have no edges, and so be missing from the graph.
+            if count == nodes or count != edges or key[1] == "x" or names_nodes(key):
+                return False
+            nodes = self.store._node_count(None) or nodes
         if count == nodes == edges and not is_named and not names_nodes(key):
             raise ValueError(
                 f"the graph has as many edges as nodes, so {label(key)} could be of either: begin "
@@ -42,7 +48,7 @@ class _GraphFeatures:
             )
         if count == nodes and not is_named:
             return False
-        if count == edges and (is_named or key[1] not in N_KEYS):
+        if count == edges:
             return True
         wanted = f"{edges} edges" if is_named else f"{nodes} nodes and {edges} edges"
         raise ValueError(f"{label(key)} has {count} rows, but the graph has {wanted}")
@@ -59,6 +65,18 @@ class _GraphFeatures:
 
     def _classify(self) -> dict[Key, bool]:
         """Whether each feature is of edges."""
+        found = self._sort_out()
+        for key in filter(found.get, found):
+            if self._graphs[key[0] if self.is_typed else None]._has_lost_order:
+                raise ValueError(
+                    f"Graph.from_edges has sorted the edges, so {label(key)} can't be matched to "
+                    "them: build the graph from edges that are sorted by source and then target, "
+                    "or give them to put_edge_index. If the feature has the order of "
+                    "graph.indices, use Graph(graph.indptr, graph.indices, graph.weights)"
+                )
+        return found
+
+    def _sort_out(self) -> dict[Key, bool]:
         keys = list(self.store._features)
         if any(name == "edge_index" for _, name in keys):
             raise ValueError("the graph gives a batch its edge_index: leave that out of the store")
@@ -79,10 +97,6 @@ class _GraphFeatures:
         if not keys:
             raise ValueError(f"no edges have a feature {name!r} to draw them by")
         return {key[0] if self.is_typed else None: self.store._features[key] for key in keys}
-
-    def node_count(self, node_type: str) -> Optional[int]:
-        counts = [self.store._count(key) for key in self.store._features if key[0] == node_type]
-        return min(counts, default=None)
 
     def ids(self, nodes: Any, edges: Any) -> dict[Key, torch.Tensor]:
         """For each feature of a sample. In a typed graph, `nodes` and `edges` are by type."""
@@ -125,9 +139,10 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         **keywords: Any,
     ) -> None:
         edges = graph if isinstance(graph, GraphStore) else GraphStore({None: graph})
+        edges = edges._with_node_count(features._node_count(None) or 0)
         self._features, self._transform = _GraphFeatures(features, edges), transform
         weights = None if weight_attr is None else self._features.weights(weight_attr)
-        sampler = NeighborSampler(graph, num_neighbors, replace, weights)
+        sampler = NeighborSampler(edges, num_neighbors, replace, weights)
         super().__init__(
             (FeatureStore(), edges),  # PyG would read each feature by node, and none ahead.
             sampler,
@@ -142,7 +157,12 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         sampler._check_seeds(are_typed)
         node_type, ids = given if are_typed else (None, given)
         if ids is None:
-            count = self._features.node_count(node_type) if are_typed else None
+            count = self._features.store._node_count(node_type)
+            if not are_typed and count not in (None, nodes := sampler.node_count(None)):
+                raise ValueError(
+                    f"'x' has {count} rows, but the graph has {nodes} nodes: give the graph that "
+                    "many as its size or vertex_count, or give input_nodes"
+                )
             ids = torch.arange(sampler.node_count(node_type) if count is None else count)
         return (node_type, torch.as_tensor(ids)) if are_typed else torch.as_tensor(ids)
 
@@ -153,6 +173,8 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
 
     def __iter__(self) -> Iterator[data.Data]:
         self.node_sampler.rng = None
+        self.node_sampler._refresh(list(self.node_sampler.relations))
+        self._features.follow(self.node_sampler.relations)
         batches: Iterator[data.Data] = super().__iter__()
         return batches if self.filter_per_worker else self._with_features(batches)
 
