@@ -6,7 +6,7 @@
 
 **Cause.** Writes added a leading "/" and reads dropped it. Only a single file's name was taken literally.
 
-**Fix.** Every call passes the name as it was given. A name that is refused for lack of a grant doesn't exist to `exists`, since one may create it. `expand_path` takes any existing name literally, for `rm`, `mv`, `cp`, `cat` and `get`.
+**Fix.** Every call passes the name as it was given, and `makedirs` makes no folder of the tenant's own name. A name that is refused for lack of a grant doesn't exist to `exists`, since one may create it. `expand_path` takes any existing name literally, for `rm`, `mv`, `cp`, `cat` and `get`.
 
 **Test.** tests/python/test_fsspec_names.py.
 

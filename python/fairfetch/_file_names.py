@@ -38,5 +38,5 @@ def region_name(path: str) -> str:
 
 
 def marker_of(folder: str) -> str:
-    """The path that keeps one of the tenant's folders while it is empty."""
-    return OwnName(f"{folder}/")
+    """The path that keeps a folder while it is empty."""
+    return type(folder)(f"{folder}/")

@@ -21,7 +21,7 @@ from fsspec.implementations.cached import CachingFileSystem
 from fsspec.utils import stringify_path, tokenize
 
 from . import _shared_jobs
-from ._abi import Error, Handle, JobKeywords, check, lib, text
+from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
 from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
 from ._calls import arguments_of
@@ -382,11 +382,22 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return False
         return True
 
+    def _is_tenants_root(self, name: str) -> bool:
+        """Whether names below it lead to a tenant's regions, of which none can be called "*"."""
+        job, folder = self.job._handle, region_name(name)
+        plain, star = (
+            lib.ff_open(job, text(f"{folder}/{last}"), handle.out())
+            for last, handle in [(last, Handle(lib.ff_close, job)) for last in "x*"]
+        )
+        return bool(plain in (0, Status.NOT_FOUND) and star == Status.INVALID)
+
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
+        """Writers call it for "TENANT/NAME" too, where a new folder would hide all such names."""
         name = self._strip_protocol(path)
-        if exist_ok and self.isdir(name):
+        is_there = self.isdir(name) or self._is_tenants_root(name)
+        if exist_ok and is_there:
             return
-        if self.isfile(name) or not exist_ok and self._is_folder(name):
+        if is_there or self.isfile(name):
             raise _refusal(errno.EEXIST, name)
         self._new_version(marker_of(name)).publish(io.BytesIO())
 

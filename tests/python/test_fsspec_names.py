@@ -13,6 +13,7 @@ def tenant(name):
 def test_a_full_name_is_written_where_it_is_read():
     files = tenant("writer")
     files.pipe({"config": b"old", "other": b"other"})
+    files.makedirs("writer", exist_ok=True)  # As fsspec.open and put do.
     files.pipe("writer/config", b"new")
     files.mv("writer/config", "writer/moved")
     files.rm("writer/other")

@@ -136,6 +136,17 @@ def test_sendfile_gives_no_old_bytes_of_a_writable_region(here, tmp_path):
             assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == bytes(4096)
 
 
+@pytest.mark.xfail(strict=True, reason="the kernel doesn't ask the mount for a page that it has")
+def test_nor_does_it_once_a_mapping_has_touched_them(here, tmp_path):
+    with fairfetch.Job() as job, job.create(f"{here.name}/table", 4096, "shared") as region:
+        with open(here / "table", "rb") as file, open(tmp_path / "sink", "wb") as sink:
+            mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE).read()
+            region.write([0], b"n" * 4096)
+            with contextlib.suppress(OSError):
+                os.sendfile(sink.fileno(), file.fileno(), 0, 4096)
+    assert 0 not in (tmp_path / "sink").read_bytes()
+
+
 def test_callers_outside_its_pid_namespace_meet_whole_versions():
     def rewrite():
         for _ in range(60):
