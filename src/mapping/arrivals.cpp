@@ -34,7 +34,9 @@ void Arrivals::request(const Plan& plan, Nanos now) {
     const Location at = paging_.swap.locate(page, table_.get(page).plane);
     if (at.region != region) send();
     region = at.region;
-    blocks.push_back(at.block);
+    for (const std::uint64_t block : at.blocks()) {
+      if (blocks.empty() || blocks.back() != block) blocks.push_back(block);
+    }
   }
   send();
 }
@@ -80,16 +82,16 @@ bool Arrivals::advance(Nanos now) {
 bool Arrivals::take(PageIndex page) {
   if (paging_.room_pages == 0 || paging_.fills.full()) return false;
   const Location at = paging_.swap.locate(page, table_.get(page).plane);
-  if (ff_peek(at.region, at.block, nullptr) != FF_OK) return false;
+  if (!at.peek(nullptr)) return false;
   if (const auto marker = markers_.find(page); marker == markers_.end()) {
     if (run_.pages != 0 && paging_.fills.size() + 1 == Paging::kMaxFills) return false;
     add_to_run(page, at);
   } else {
     auto content = std::make_unique_for_overwrite<PageContent>();
-    if (ff_peek(at.region, at.block, content->data()) != FF_OK) return false;
+    if (!at.peek(content->data())) return false;
     // This lets more blocks come, which could push out those that are still to be copied.
     if (paging_.fills.size() + run_.pages == 0) {
-      (pays_use() ? ff_touch : ff_pass)(at.region, at.block);
+      pays_use() ? at.touch() : at.pass();
     }
     marker->second.content = std::move(content);
     parked_.emplace_back(page, marker->second.serial = ++last_serial_);

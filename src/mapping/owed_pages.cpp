@@ -32,8 +32,7 @@ void OwedPages::fill(Place page, const Source& source) {
   if (source.content) {
     content = *source.content;
   } else {
-    const Location from = paging_.swap.locate(page, source.plane);
-    fairfetch::check(ff_read(from.region, from.block, content.data()));
+    paging_.swap.locate(page, source.plane).read(content.data());
   }
   const Filled filled = userfault_.copy(page, content);
   if (filled.pages == 0) userfault_.wake(page);

@@ -221,7 +221,9 @@ void Space::start_read(const Fault& fault) {
   Read& read = reads_.emplace_back();
   read.fault = fault;
   const Location from = paging_.swap.locate(fault.page, table_.get(fault.page).plane);
-  if (finished(ff_read_start(from.region, from.block, read.content.data(), &read.ticket))) {
+  if (from.is_padded()) from.read(read.content.data());  // A ticket stands for just one block.
+  if (from.is_padded() ||
+      finished(ff_read_start(from.region, from.block, read.content.data(), &read.ticket))) {
     map(read.fault, read.content);
     reads_.pop_back();
   } else {

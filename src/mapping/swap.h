@@ -8,6 +8,7 @@
 
 #include "fairfetch/fairfetch.hpp"
 #include "mapping/fingerprint.h"
+#include "mapping/location.h"
 #include "mapping/sparse_array.h"
 #include "mapping/userfault.h"
 
@@ -15,11 +16,6 @@ namespace ff::paging {
 
 using Plane = std::uint16_t;  // Counts from 1.
 inline constexpr Plane kNoPlane = 0;
-
-struct Location {
-  ff_region* region = nullptr;
-  std::uint64_t block = 0;
-};
 
 class Swap {
  public:

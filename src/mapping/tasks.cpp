@@ -37,13 +37,10 @@ void FillTask::start() {
   }
   alignas(kBlockBytes) Buffer buffer;
   std::size_t found = 0;
-  while (found < pages &&
-         ff_peek(from.region, from.block + found, &buffer[found * kBlockBytes]) == FF_OK) {
-    ++found;
-  }
-  for (std::size_t i = pages - uses; i < pages; ++i) ff_touch(from.region, from.block + i);
+  while (found < pages && from.after(found).peek(&buffer[found * kBlockBytes])) ++found;
+  for (std::size_t i = pages - uses; i < pages; ++i) from.after(i).touch();
   // Either end may have been hinted last.
-  for (const std::size_t i : {0U, pages - 1}) ff_pass(from.region, from.block + i);
+  for (const std::size_t i : {0U, pages - 1}) from.after(i).pass();
   map(std::span(buffer).first(found * kBlockBytes));
 }
 
