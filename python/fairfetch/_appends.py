@@ -10,6 +10,7 @@ rows, begins again. spec/appends.pml checks these rules.
 """
 
 import contextlib
+import math
 import os
 import time
 from typing import Any
@@ -43,6 +44,7 @@ class Appends:
 
     def __init__(self, region: Region, layout: Layout) -> None:
         self.region, self._offset, self._row_bytes = region, layout.offset, layout.row_bytes
+        self._row_values = math.prod(layout.shape[1:])  # Its holder may have cut other rows.
         self._known = b"", 0  # The last text that `length` saw, and its answer.
 
     @staticmethod
@@ -54,7 +56,8 @@ class Appends:
         text, (known_text, rows) = self._read_text(), self._known
         if text != known_text:
             header = parse(text, self.region._id)
-            self._known = text, (rows := header.rows if header else 0)
+            rows = header.rows * header.row_values() // self._row_values if header else 0
+            self._known = text, rows
         return rows
 
     def append(self, rows: NDArray[Any]) -> range:
@@ -78,6 +81,8 @@ class Appends:
     def read(self) -> tuple[bytes, Header]:
         if (header := parse(text := self._read_text(), self.region._id)) is None:
             raise ValueError(f"region '{self.region.name}' has no header that can be changed")
+        if header.row_values() != self._row_values:
+            raise ValueError(f"table '{self.region.name}' can't grow by rows of another shape")
         return text, header
 
     def _read_text(self) -> bytes:

@@ -72,14 +72,14 @@ def _npy_layout(name: str, size_bytes: int, read_start: _npy.Reader) -> Layout:
         raise ValueError(f"region '{name}' has a .npy header whose dtype is itself an array")
     orders_differ = min(header.shape, default=0) > 0 and sum(n > 1 for n in header.shape) > 1
     by_column = header.by_column and orders_differ
-    layout = Layout(plain(header.dtype), header.shape, header.size_bytes, by_column)
+    layout = Layout(plain(header.dtype), header.shape, header.size_bytes, by_column, grows=True)
     if layout.size_bytes > size_bytes:
         raise ValueError(f"region '{name}' is shorter than its .npy header says")
     return layout
 
 
 def _cut_into_rows(name: str, values: Layout, dtype: "np.dtype[Any]", sizes: Shape) -> Layout:
-    row = Layout(dtype.base, (1, *as_shape(sizes), *dtype.shape), values.offset)
+    row = Layout(dtype.base, (1, *as_shape(sizes), *dtype.shape), values.offset, grows=values.grows)
     size_bytes = values.size_bytes - values.offset
     if min(row.shape) < 1 or row.row_bytes == 0 or size_bytes % row.row_bytes != 0:
         raise ValueError(f"region '{name}' is not whole rows of {row.dtype}{list(row.shape[1:])}")

@@ -7,6 +7,7 @@ The length is the first number of the shape. The rest is a comment, which NumPy 
 It counts only in the region whose id it begins with, so a copy of the table inherits no claim.
 """
 
+import math
 import re
 from typing import NamedTuple, Optional
 
@@ -34,6 +35,9 @@ class Header(NamedTuple):
     claims: dict[int, Claim]  # By their random marks, in the order of their rows.
     ousted: int = 0  # How many claims others than their own appends have ever removed,
     ousted_marks: tuple[int, ...] = ()  # and the last few of those.
+
+    def row_values(self) -> int:
+        return math.prod(map(int, re.findall(rb"\d+", self.after)))
 
     def without(self, mark: int) -> "Header":
         return self._replace(claims={key: each for key, each in self.claims.items() if key != mark})

@@ -132,18 +132,21 @@ class Region:
         return int(lib.ff_region_id(self._handle))
 
     def _private_copy(self) -> "Region":
-        # Rows of this size get the same padding.
-        row_bytes = math.gcd(self.block_bytes, self.size_bytes - self.first_block_bytes)
-        twin = blank_copy(self._job, self.name, self.size_bytes, row_bytes)
-        start = 0
-        while start < twin.blocks:
-            blocks = np.arange(start, min(start + STEP_BYTES // BLOCK_SIZE, twin.blocks))
-            blocks = blocks if start > 0 else blocks[:1]
-            twin.write(blocks, self.read(blocks))
-            # A table's header may count rows that others have appended.
-            if start == 0 and self.holds(twin.size_bytes + 1):
-                twin.grow(self.size_bytes)
-            start += len(blocks)
+        # A region that ends with a full block gets the same padding, for rows as long as a block.
+        beyond_first = self.size_bytes - self.first_block_bytes
+        if beyond_first >= 0:
+            size, row_bytes = self.size_bytes - beyond_first % self.block_bytes, self.block_bytes
+        else:
+            size, row_bytes = self.size_bytes, math.gcd(self.block_bytes, beyond_first)
+        twin = blank_copy(self._job, self.name, size, row_bytes)
+        first = self.gather(0, min(self.size_bytes, self.first_block_bytes))
+        self.refresh()  # A table's header may count rows that others have appended.
+        if (size := self.size_bytes) > twin.size_bytes:
+            twin.grow(size)
+        twin.scatter(0, first)
+        step = STEP_BYTES // BLOCK_SIZE * self.block_bytes
+        for start in range(len(first), size, step):
+            twin.scatter(start, self.gather(start, min(step, size - start)))
         return twin
 
     def read(self, blocks: ArrayLike) -> NDArray[np.uint8]:

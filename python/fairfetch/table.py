@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from ._abi import BLOCK_SIZE, NUMPY_API, Rows, check
 from ._appends import Appends
 from ._elements import as_rows, element_of
-from ._layout import Layout, Shape, as_shape, find_layout
+from ._layout import Layout, Shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
 from ._values import plain_array
@@ -67,7 +67,7 @@ class Table(Rows):
                 f"region '{region.name}' is stored by column: map it with map_sealed, or copy "
                 "the array with store, which lays it out by row"
             )
-        grows = dtype is None and not as_shape(row_shape) and Appends.have_room(region, layout)
+        grows = layout.grows and Appends.have_room(region, layout)
         self.__setstate__((region, layout._replace(torn_rows=torn_rows, grows=grows)))
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
@@ -88,13 +88,16 @@ class Table(Rows):
             self._appends = Appends(region, layout)
             self._lengthen(self._rows)
 
-    def _take_length(self, layout: Layout) -> None:
+    def _has_torn_rows(self, layout: Layout) -> bool:
         # Nobody else reads a region that is to be sealed, and a write in doubt prevents its seal.
-        self._refuses_writes = (
+        return (
             not layout.torn_rows
             and self.region.kind != "sealed"
             and layout.spans_blocks(self.region.first_block_bytes, self.region.block_bytes)
         )
+
+    def _take_length(self, layout: Layout) -> None:
+        self._refuses_writes = self._has_torn_rows(layout)
         self._layout, self.shape, self._rows = layout, layout.shape, layout.shape[0]
         self.size = math.prod(layout.shape)
         self.nbytes = layout.size_bytes - layout.offset
@@ -119,7 +122,7 @@ class Table(Rows):
         if self._appends is None:
             raise ValueError(
                 f"table '{self.region.name}' can't grow: that takes one from `empty` or "
-                "`store(writable=True)`, opened with no dtype or row_shape"
+                "`store(writable=True)`"
             )
         values = plain_array(rows)
         if values.dtype != self.dtype:
@@ -129,8 +132,16 @@ class Table(Rows):
             return range(end := len(self), end)
         if (values.ndim, values.shape[1:]) != (self.ndim, self._row_shape):
             raise ValueError(
-                f"an array of shape {values.shape} doesn't hold rows of shape {self._row_shape}"
+                f"table '{self.region.name}' can't grow by an array of shape {values.shape}, which "
+                f"doesn't hold rows of shape {self._row_shape}"
             )
+        if not self._refuses_writes and self._row_bytes <= BLOCK_SIZE:
+            grown = self._layout._replace(shape=(self._rows + len(values), *self._row_shape))
+            if self._has_torn_rows(grown):
+                raise ValueError(
+                    f"table '{self.region.name}' would get rows that span blocks, and then refuse "
+                    "writes: copy it with `store(writable=True)`"
+                )
         ids = self._appends.append(values)
         self._grow_to(ids.stop)
         return ids
