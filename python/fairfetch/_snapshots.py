@@ -3,14 +3,16 @@
 import contextlib
 import ctypes
 from collections.abc import Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
-from ._abi import BLOCK_SIZE, Rows, check, lib, text
+from ._abi import BLOCK_SIZE, Handle, Rows, check, lib, text
 
 if TYPE_CHECKING:
     from .job import Job
     from .region import Region
     from .table import Table
+
+_PENDING = 1  # FF_PENDING.
 
 
 def snapshot(
@@ -26,15 +28,36 @@ def snapshot(
             raise ValueError(f"{table!r} belongs to another job")
         if writable:
             _require_whole_rows(table)
-    handles = [table.region._handle for table in tables.values()]
-    sources = (ctypes.c_void_p * len(handles))(*(handle.address for handle in handles))
+    if not tables:
+        return []
+    sources = [table.region._handle for table in tables.values()]
+    names = (ctypes.c_char_p * len(tables))(*map(text, tables))
     options = (ctypes.c_int * 2)(bool(writable), bool(replace))
+    taking = Handle(lib.ff_snapshot_free, job._handle)
+    regions: list[Region] = []
 
-    def take(_: object, names: Any, count: int, copies: Any, __: object) -> int:
-        return int(lib.ff_snapshot(sources, names, count, options, copies))
+    def copy(_job: object, _names: object, _count: int, copies: object, _statuses: object) -> int:
+        while (status := int(lib.ff_snapshot_advance(taking, copies))) == _PENDING:
+            pass  # Ctrl-C is raised here.
+        return status
 
-    regions = job._open_many(take, (ctypes.c_char_p * len(tables))(*map(text, tables)))
-    return list(map(_open_copy, tables.values(), regions))
+    try:
+        check(lib.ff_snapshot_start(_addresses(sources), names, len(names), options, taking.out()))
+        regions = job._open_many(copy, names)
+        copies = list(map(_open_copy, tables.values(), regions))
+        # All that can refuse has come before the names change.
+        check(lib.ff_snapshot_publish(taking, _addresses([each._handle for each in regions])))
+        return copies
+    except BaseException:
+        for region in regions:  # Their room is free at once, though the exception refers to them.
+            region.close()
+        raise
+    finally:
+        del taking
+
+
+def _addresses(handles: list[Handle]) -> "ctypes.Array[ctypes.c_void_p]":
+    return (ctypes.c_void_p * len(handles))(*(handle.address for handle in handles))
 
 
 def _require_whole_rows(table: "Table") -> None:
@@ -50,7 +73,8 @@ def _open_copy(table: "Table", region: "Region") -> "Table":
     """Only its own header has the length that a table had at that moment, and lets it grow."""
     layout = table._layout
     if layout.offset == BLOCK_SIZE and (layout.grows or region.kind != "sealed"):
-        whole = type(table)(region, torn_rows=layout.torn_rows)
+        cut = (layout.dtype, layout.shape[1:]) if layout.grows and layout.row_bytes else (None, ())
+        whole = type(table)(region, *cut, torn_rows=layout.torn_rows)
         if layout.grows or whole.shape == table.shape:
             return whole
     return table._laid_out(region, layout)

@@ -1,11 +1,16 @@
 // The C ABI's snapshots. Each try marks the sources, makes hidden regions like them, and has the
 // servers fill those. A try that fails closes its regions, which deletes them.
+#include "client/c_api_snapshots.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <map>
 #include <set>
 #include <thread>
 
 #include "client/c_api_regions.h"
+#include "client/forks.h"
 #include "client/state_names.h"
-#include "fairfetch/snapshots.h"
 
 namespace ff {
 namespace {
@@ -36,29 +41,78 @@ std::vector<HandleId> handles_of(const Regions& regions) {
   return handles;
 }
 
+std::vector<const RegionInfo*> describe_anew(const Regions& regions) {
+  std::vector<const RegionInfo*> infos;
+  for (ff_region* region : regions) {
+    check(ff_refresh(region));
+    infos.push_back(&region->handle->info());
+  }
+  return infos;
+}
+
+// The tenant's, and the private ones that this process has made, with their names.
+std::set<std::pair<std::string, FullRegionId>> all_states(ff_job& job) {
+  std::set<std::pair<std::string, FullRegionId>> states;
+  JobCall call{.verb = JobVerb::kList, .query = {.prefix = std::string(kStateFolder)}};
+  for (bool has_more = true; has_more;) {
+    const ListPage page = job.client.link().call(call, job.client.call_deadline()).listed;
+    for (const ListedName& each : page.names) {
+      states.emplace(each.name, each.id);
+      call.query.after = each.name;
+    }
+    has_more = page.has_more;
+  }
+  const ForkGuard guard;
+  for (const ff_region& region : job.regions) {
+    const RegionHandle& handle = *region.handle;
+    if (handle.kind == RegionKind::kPrivate && handle.info().state_of != 0 && !handle.is_closed &&
+        handle.name.starts_with('/')) {
+      states.emplace(handle.name.substr(1), handle.full_id);
+    }
+  }
+  return states;
+}
+
 class Snapshot {
  public:
   Snapshot(Regions tables, std::vector<std::string> names, const ff_snapshot_options& options)
       : job_(*tables.front()->job),
         tables_(std::move(tables)),
         names_(std::move(names)),
-        options_(options) {}
+        options_(options) {
+    check_replacing();
+  }
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
   ~Snapshot() { drop_cut(); }
 
-  OwnedRegions take() {
-    check_replacing();
-    for (pause_ns_ = 0; !try_once(); drop_cut()) {
-      state_copies_.clear();
-      copies_.clear();
-      pause();
+  // Waits for a moment at most. True once the copies are whole.
+  bool advance() {
+    if (stage_ == Stage::kCopied) return true;
+    if (stage_ == Stage::kIdle) {
+      mark();
+    } else {
+      ask({CutStep::kAsk, cut_});
     }
-    publish();
-    return std::move(copies_);
+    if (stage_ == Stage::kMarked) copy();
+    if (stage_ == Stage::kIdle || stage_ == Stage::kCopied) end_try();
+    if (stage_ != Stage::kCopied) pause();
+    return stage_ == Stage::kCopied;
+  }
+
+  // They are still hidden, and must stay open until `publish`.
+  void hand_over(ff_region** copies) {
+    for (auto& copy : copies_) *copies++ = copy.release();
+  }
+
+  // The one point at which a snapshot takes effect.
+  void publish(ff_region* const* copies) {
+    if (stage_ != Stage::kCopied) fail(FF_INVALID, "the snapshot's copies are not whole yet");
+    publish_all(joined({copies, copies + tables_.size()}, state_copies_));
   }
 
  private:
+  enum class Stage : std::uint8_t { kIdle, kMarking, kMarked, kCopying, kCopied };
   struct State {
     std::size_t table = 0;
     std::string rule;
@@ -67,62 +121,80 @@ class Snapshot {
     bool operator==(const State&) const = default;
   };
 
-  // Names change one by one. Only from sealed sources can a second call finish what a first began.
   void check_replacing() const {
     if (options_.replace == 0 || tables_.size() == 1) return;
     for (ff_region* table : tables_) {
       check(ff_refresh(table));
       if (table->handle->info().sealed_epoch != 0) continue;
       fail(FF_INVALID,
-           "a snapshot of several writable tables can't replace another, since a crash could leave "
-           "half of each: give it new names, and then delete the old ones");
+           "a snapshot of several writable tables can't replace another, since a program that is "
+           "opening that one could get half of each: give it new names, and then delete the old "
+           "ones");
     }
   }
 
-  bool try_once() {
-    const std::vector<State> states = list_states();
-    const OwnedRegions opened = open_all(states.size(), [&](std::size_t at) {
-      return JobCall{.verb = JobVerb::kReopen, .name = states[at].rule, .region = states[at].id};
+  void mark() {
+    states_ = list_states();
+    opened_states_ = open_all(states_.size(), [&](std::size_t at) {
+      return JobCall{.verb = JobVerb::kReopen, .name = states_[at].rule, .region = states_[at].id};
     });
-    const Regions sources = joined(tables_, opened);
-    if (!run({.step = CutStep::kMark, .sources = handles_of(sources)})) return false;
-    obstacle_ = "its tables keep getting new optimizers";
-    if (list_states() != states) return false;
-    for (ff_region* source : sources) check(ff_refresh(source));
-    copies_ = open_all(tables_.size(), [&](std::size_t at) {
-      return creation(*tables_[at], names_[at], /*state_of=*/0);
+    stage_ = Stage::kMarking;
+    ask({.step = CutStep::kMark, .sources = handles_of(joined(tables_, opened_states_))});
+  }
+
+  void copy() {
+    if (list_states() != states_) {
+      obstacle_ = "its tables keep getting new optimizers";
+      stage_ = Stage::kIdle;
+      return;
+    }
+    // A state grows after its table, so in this order none is longer than its table's copy.
+    const std::vector<const RegionInfo*> states = describe_anew(joined({}, opened_states_));
+    const std::vector<const RegionInfo*> tables = describe_anew(tables_);
+    copies_ = open_all(tables.size(), [&](std::size_t at) {
+      return creation(*tables[at], names_[at], {tables[at]->full_id()});
     });
     state_copies_ = open_all(states.size(), [&](std::size_t at) {
-      const ff_region& table = *copies_[states[at].table];
-      return creation(*opened[at], state_prefix(table) + states[at].rule, table.handle->full_id);
+      const ff_region& table = *copies_[states_[at].table];
+      const FullRegionId id = table.handle->full_id;
+      return creation(*states[at], '/' + state_prefix(table) + states_[at].rule,
+                      {id, id, states[at]->extents});
     });
     ++copyings_;
-    return run({CutStep::kCopy, cut_, handles_of(sources),
-                handles_of(joined(joined({}, copies_), state_copies_))});
+    stage_ = Stage::kCopying;
+    ask({CutStep::kCopy, cut_, handles_of(joined(tables_, opened_states_)),
+         handles_of(joined(joined({}, copies_), state_copies_))});
+  }
+
+  void end_try() {
+    drop_cut();
+    opened_states_.clear();
+    if (stage_ == Stage::kCopied) return;
+    state_copies_.clear();
+    copies_.clear();
   }
 
   std::vector<State> list_states() {
-    std::vector<std::string> prefixes;
-    for (const ff_region* table : tables_) prefixes.push_back(state_prefix(*table));
+    std::map<std::string, std::size_t, std::less<>> tables;  // By their states' prefix.
+    for (std::size_t at = 0; at < tables_.size(); ++at) tables[state_prefix(*tables_[at])] = at;
     std::vector<State> states;
-    JobCall call{.verb = JobVerb::kList, .query = {.prefix = std::string(kStateFolder)}};
-    for (bool has_more = true; has_more;) {
-      const ListPage page = job_.client.link().call(call, job_.client.call_deadline()).listed;
-      for (const ListedName& each : page.names) {
-        for (std::size_t table = 0; table < prefixes.size(); ++table) {
-          if (!each.name.starts_with(prefixes[table])) continue;
-          states.push_back({table, each.name.substr(prefixes[table].size()), each.id});
-        }
-        call.query.after = each.name;
+    for (const auto& [name, id] : all_states(job_)) {
+      const std::size_t rule = name.find('.', kStateFolder.size()) + 1;
+      const auto table = tables.find(name.substr(0, rule));
+      if (table == tables.end()) continue;
+      const State state{table->second, name.substr(rule), id};
+      if (!states.empty() && states.back().table == state.table &&
+          states.back().rule == state.rule) {
+        fail(FF_INVALID,
+             "private region '{}' has two states for {}, and its copy can have only one",
+             tables_[state.table]->handle->name, state.rule);
       }
-      has_more = page.has_more;
+      states.push_back(state);
     }
     return states;
   }
 
-  [[nodiscard]] JobCall creation(const ff_region& source, std::string name,
-                                 FullRegionId state_of) const {
-    const RegionInfo& model = source.handle->info();
+  [[nodiscard]] JobCall creation(const RegionInfo& model, std::string name, Likeness like) const {
     return {.verb = JobVerb::kCreate,
             .name = std::move(name),
             .size_bytes = model.size_bytes,
@@ -131,7 +203,7 @@ class Snapshot {
             .hidden = true,
             .block_bytes = model.block_bytes,
             .first_block_bytes = model.first_block_bytes,
-            .like = {model.full_id(), state_of}};
+            .like = like};
   }
 
   OwnedRegions open_all(std::size_t count, const ManyCalls::Make& make) {
@@ -144,24 +216,23 @@ class Snapshot {
     return owned;
   }
 
-  // Waits for the step to end. False if the snapshot must begin again.
-  bool run(SnapshotCall step) {
-    std::uint64_t blocks = 0;
-    for (;; pause()) {
-      const JobCall call{.verb = JobVerb::kSnapshot, .snapshot = std::move(step)};
-      SnapshotProgress progress =
-          job_.client.link().call(call, job_.client.call_deadline()).snapshot;
-      cut_ = progress.cut;
-      obstacle_ = std::move(progress.reason);
-      if (progress.status == FF_OK) pause_ns_ = 0;
-      if (progress.status == FF_OK || progress.status == FF_UNAVAILABLE) {
-        return progress.status == FF_OK;
-      }
-      if (progress.status != FF_PENDING) give_up(static_cast<ff_status>(progress.status));
-      if (std::exchange(blocks, progress.blocks) != progress.blocks && copyings_ <= kMostCopies) {
-        waited_ns_ = 0;
-      }
-      step = {CutStep::kAsk, cut_};
+  // Moves on to the next stage if this one has ended, or back to the first if the try has failed.
+  void ask(SnapshotCall step) {
+    if (step.step != CutStep::kAsk) blocks_ = 0;
+    const JobCall call{.verb = JobVerb::kSnapshot, .snapshot = std::move(step)};
+    SnapshotProgress progress = job_.client.link().call(call, job_.client.call_deadline()).snapshot;
+    cut_ = progress.cut;
+    obstacle_ = std::move(progress.reason);
+    if (progress.status == FF_OK) {
+      pause_ns_ = 0;
+      stage_ = stage_ == Stage::kMarking ? Stage::kMarked : Stage::kCopied;
+    } else if (progress.status == FF_UNAVAILABLE) {
+      stage_ = Stage::kIdle;
+    } else if (progress.status != FF_PENDING) {
+      give_up(static_cast<ff_status>(progress.status));
+    } else if (std::exchange(blocks_, progress.blocks) != progress.blocks &&
+               copyings_ <= kMostCopies) {
+      waited_ns_ = 0;
     }
   }
 
@@ -188,31 +259,19 @@ class Snapshot {
     return;  // It ends with the connection, or once nobody asks about it.
   }
 
-  // A state is deleted with its table, so only the tables' names need taking back.
-  void publish() {
-    const Regions states = joined({}, state_copies_);
-    if (!states.empty()) check(ff_publish_many(states.data(), states.size(), nullptr));
-    const Regions tables = joined({}, copies_);
-    std::vector<ff_status> statuses(tables.size());
-    try {
-      check(ff_publish_many(tables.data(), tables.size(), statuses.data()));
-    } catch (const Error&) {
-      for (std::size_t at = 0; at < tables.size() && options_.replace == 0; ++at) {
-        if (statuses[at] == FF_OK) std::ignore = ff_delete(&job_, names_[at].c_str());
-      }
-      throw;
-    }
-  }
-
   ff_job& job_;
   const Regions tables_;
   const std::vector<std::string> names_;
   const ff_snapshot_options options_;
+  Stage stage_ = Stage::kIdle;
+  std::vector<State> states_;
+  OwnedRegions opened_states_;
   OwnedRegions copies_;
   OwnedRegions state_copies_;
   CutId cut_ = 0;
   std::string obstacle_;
   int copyings_ = 0;
+  std::uint64_t blocks_ = 0;  // That this try has copied.
   Nanos pause_ns_ = 0;
   Nanos paused_at_ = clock_now();
   Nanos waited_ns_ = 0;  // With no progress.
@@ -221,12 +280,15 @@ class Snapshot {
 }  // namespace
 }  // namespace ff
 
-ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_t count,
-                      const ff_snapshot_options* options, ff_region** copies) {
+struct ff_snapshotting : ff::Snapshot {
+  using Snapshot::Snapshot;
+};
+
+ff_status ff_snapshot_start(ff_region* const* regions, const char* const* names, size_t count,
+                            const ff_snapshot_options* options, ff_snapshotting** snapshot) {
   return ff::guarded([&] {
-    if (count == 0) return;
-    ff::require(regions, names, copies);
-    std::fill_n(copies, count, nullptr);
+    ff::require(regions, names, snapshot);
+    if (count == 0) ff::fail(FF_INVALID, "a snapshot needs a region");
     if (count > ff::kMostRegions) {
       ff::fail(FF_LIMIT, "a snapshot has {} regions at most", ff::kMostRegions);
     }
@@ -249,9 +311,48 @@ ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_
     if (regions[0]->job->client.cursor().call().is_open()) {
       ff::fail(FF_INVALID, "a thread can't take a snapshot within its own step");
     }
-    ff::Snapshot snapshot({regions, regions + count}, {names, names + count},
-                          options != nullptr ? *options : ff_snapshot_options{});
-    for (auto& copy : snapshot.take()) *copies++ = copy.release();
+    *snapshot = new ff_snapshotting({regions, regions + count}, {names, names + count},
+                                    options != nullptr ? *options : ff_snapshot_options{});
+  });
+}
+
+ff_status ff_snapshot_advance(ff_snapshotting* snapshot, ff_region** copies) {
+  return ff::guarded([&] {
+    ff::require(snapshot, copies);
+    if (!snapshot->advance()) return FF_PENDING;
+    snapshot->hand_over(copies);
+    return FF_OK;
+  });
+}
+
+ff_status ff_snapshot_publish(ff_snapshotting* snapshot, ff_region* const* copies) {
+  return ff::guarded([&] {
+    ff::require(snapshot, copies);
+    snapshot->publish(copies);
+  });
+}
+
+void ff_snapshot_free(ff_snapshotting* snapshot) {
+  const ff::NoCancellation uncancelled;
+  delete snapshot;
+}
+
+ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_t count,
+                      const ff_snapshot_options* options, ff_region** copies) {
+  return ff::guarded([&] {
+    if (count == 0) return;
+    ff::require(copies);
+    std::fill_n(copies, count, nullptr);
+    ff_snapshotting* snapshot = nullptr;
+    ff::check(ff_snapshot_start(regions, names, count, options, &snapshot));
+    absl::Cleanup close_copies = [&] {
+      for (ff_region*& copy : std::span(copies, count)) ff_close(std::exchange(copy, nullptr));
+    };
+    const std::unique_ptr<ff_snapshotting> owned(snapshot);
+    for (bool is_copied = false; !is_copied;) is_copied = snapshot->advance();
+    snapshot->hand_over(copies);
+    snapshot->publish(copies);
+    std::move(close_copies).Cancel();
   });
 }
 

@@ -19,6 +19,9 @@ Nanos RegionCopier::Task::due() const {
 void RegionCopier::start(const Cut& order) {
   Task& task = tasks_[order.id] = {order, std::vector<bool>(replica_.map().shards.size())};
   for (const ShardId shard : order.shards) task.is_own[shard] = true;
+  for (std::size_t at = 0; at < order.copies.size(); ++at) {
+    task.last_copies[order.copies[at].source] = at;
+  }
 }
 
 void RegionCopier::stop(CutId cut) { tasks_.erase(cut); }
@@ -82,6 +85,7 @@ RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
   RegionMarks::Mark* mark = std::ranges::binary_search(task.order.marked, source)
                                 ? &replica_.store.marks().at(source, task.order.id)
                                 : nullptr;
+  const bool frees_images = mark != nullptr && task.last_copies.at(source) == task.copy;
   const std::uint64_t blocks = target.blocks();
   const std::uint64_t end = std::min(blocks, std::uint64_t{task.block} + kBlocksPerStep);
   for (; task.block < end && batch.patches.size() + kPackedBlockBytes <= kMaxWriteBytes;
@@ -92,12 +96,12 @@ RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
       note_refusal(task, *refusal, now);
       break;
     }
-    if (mark != nullptr) mark->images.erase(task.block);
+    if (frees_images) mark->images.erase(task.block);
   }
-  if (mark != nullptr) mark->copied_below = task.block;
+  if (frees_images) mark->copied_below = task.block;
   if (mark != nullptr && mark->has_missed_one) task.status = FF_FULL;
   if (task.block == blocks) {
-    if (mark != nullptr) mark->keeps_images = false;
+    if (frees_images) mark->keeps_images = false;
     ++task.copy;
     task.block = 0;
   }

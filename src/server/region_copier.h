@@ -32,8 +32,9 @@ class RegionCopier {
   };
   struct Task {
     Cut order;
-    std::vector<bool> is_own;  // By shard.
-    std::size_t copy = 0;      // The next block is this one of that copy.
+    std::vector<bool> is_own;                     // By shard.
+    std::map<RegionId, std::size_t> last_copies;  // A source may have several.
+    std::size_t copy = 0;                         // The next block is this one of that copy.
     std::uint32_t block = 0;
     std::uint64_t passed_blocks = 0;
     std::vector<Batch> refused;  // They must be written again.

@@ -1,9 +1,11 @@
 #include "fairfetch/steps.h"
 
 #include <cmath>
+#include <thread>
 
 #include "cluster_fixture.h"
 #include "fairfetch/rows.hpp"
+#include "fairfetch/snapshots.h"
 
 namespace ff {
 namespace {
@@ -37,7 +39,20 @@ class StepsTest : public ClusterTest {
     fairfetch::read_rows({&rows, 1});
     return found;
   }
+  // The job closes the copies.
+  ff_status snapshot(const std::vector<ff_region*>& sources) {
+    const std::array names{"copy", "second copy"};
+    const ff_snapshot_options options{.writable = 1};
+    return ff_snapshot(sources.data(), names.data(), sources.size(), &options, copies.data());
+  }
+  Floats read_state_of_copy(ff_step step) {
+    step.rows.region = copies[0];
+    ff_rows copied{};
+    fairfetch::check(ff_open_state(&step, &copied));
+    return read(copied);
+  }
 
+  std::array<ff_region*, 2> copies{};
   fairfetch::Job job = attach(0, {.timeout_ms = 60'000});
   std::vector<std::uint64_t> ids{kRows - 1, 0};
   Floats gradient{4, -4, 4, 4};
@@ -92,6 +107,44 @@ TEST_F(StepsTest, NothingIsWrittenIfAnyPartIsWrong) {
   EXPECT_EQ(status_if([](ff_step& step) { step.learning_rate = NAN; }), FF_INVALID);
   EXPECT_EQ(read(good.rows), Floats(4));
   EXPECT_EQ(read(state), Floats(4));
+}
+
+TEST_F(StepsTest, ASnapshotOfAPrivateTableHasItsStateOrIsRefused) {
+  const auto table = job.create("table", {kRows * kRowBytes, FF_REGION_PRIVATE});
+  const ff_step step = adagrad_on(table);
+  ASSERT_EQ(ff_step_rows(&step, 1), FF_OK);
+
+  ff_job* member = nullptr;
+  ff_region* theirs = nullptr;
+  ASSERT_EQ(ff_join(ff_job_token(job.get()), nullptr, &member), FF_OK);
+  EXPECT_EQ(ff_reopen(member, ff_region_id(table.get()), "table", &theirs), FF_OK);
+  EXPECT_EQ(snapshot({theirs}), FF_INVALID);
+  ff_detach(member);
+
+  ASSERT_EQ(snapshot({table.get()}), FF_OK);
+  EXPECT_EQ(read_state_of_copy(step), Floats(4, 16));
+  ASSERT_EQ(ff_delete(job.get(), "copy"), FF_OK);
+  adagrad_on(table);
+  EXPECT_EQ(snapshot({table.get()}), FF_INVALID);
+}
+
+TEST_F(StepsTest, AStateThatASnapshotNamesTooHasOneMoment) {
+  ids.clear();
+  for (std::uint64_t row = 0; row < 40 * kRows; row += 500) ids.push_back(row);
+  gradient.assign(2 * ids.size(), 1);
+  const auto table = job.create("table", {.size_bytes = 40 * kRows * kRowBytes});
+  const ff_step step = adagrad_on(table);
+  EXPECT_EQ(snapshot({step.state}), FF_INVALID);
+  const std::jthread trainer([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) ASSERT_EQ(ff_step_rows(&step, 1), FF_OK);
+  });
+  for (int round = 0; round < 5; ++round) {
+    ASSERT_EQ(snapshot({table.get(), step.state}), FF_OK) << ff_last_error();
+    const Floats sums = read_state_of_copy(step);
+    EXPECT_EQ(std::ranges::min(sums), std::ranges::max(sums));
+    EXPECT_TRUE(read({copies[1], state.first_byte, state.row_bytes}) == sums);
+    for (const char* name : {"copy", "second copy"}) ASSERT_EQ(ff_delete(job.get(), name), FF_OK);
+  }
 }
 
 }  // namespace

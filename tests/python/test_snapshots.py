@@ -1,6 +1,7 @@
 """Snapshots on a cluster in which nothing fails. test_snapshot_faults.py has the rest."""
 
 import multiprocessing
+import signal
 import threading
 
 import numpy as np
@@ -155,3 +156,62 @@ def test_a_checkpoint_of_several_tables_replaces_no_other(job):
     assert status == "INVALID" and "new names" in message
     restored = job.snapshot(dict(zip("ab", saved)), writable=True, replace=True)
     assert [each[:].tolist() for each in restored] == [[1] * 4] * 2
+
+
+@pytest.mark.parametrize("writable", [False, True])
+def test_one_whose_copy_cannot_be_opened_changes_no_name(job, writable):
+    table = job.store("table", np.ones(4), writable=True)
+    job.snapshot({"latest": table})
+    before = list(job.entries())
+    table.region.scatter(0, b"\x93NUMPY\x09")
+    for name, replace in ("latest", True), ("new", False):
+        with pytest.raises(ValueError, match="header"):
+            job.snapshot({name: table}, writable=writable, replace=replace)
+    assert list(job.entries()) == before
+
+
+def test_a_restore_that_is_killed_changes_all_its_names_or_none(job):
+    def restore():
+        job.snapshot(dict(zip(live, saved)), writable=True, replace=True)
+
+    live = [f"model/{number:03}" for number in range(300)]
+    job.publish_many(regions := job.create_many(dict.fromkeys(live, 8), "shared"))
+    saved = job.snapshot({f"saved/{each.name}": fairfetch.Table(each, "i8") for each in regions})
+    before = list(job.entries("model/"))
+    child = multiprocessing.get_context("fork").Process(target=restore)
+    child.start()
+    while child.is_alive() and next(job.entries(live[0])) == before[0]:
+        pass
+    child.kill()
+    child.join()
+    assert not set(before) & set(job.entries("model/"))
+
+
+def test_a_signal_ends_one_that_waits(job):
+    def stay_in_a_step():
+        with job.step():
+            table[0] = 1
+            has_written.set()
+            may_end.wait()
+
+    def interrupt(_, frame):
+        if frame.f_code.co_filename.endswith("_snapshots.py"):
+            if next(turns, None) == 0:  # A call that takes no signals gives only a few turns.
+                raise KeyboardInterrupt
+
+    table = job.store("table", np.zeros(4), writable=True)
+    has_written, may_end, turns = threading.Event(), threading.Event(), reversed(range(100))
+    writer = threading.Thread(target=stay_in_a_step)
+    writer.start()
+    handler = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        assert has_written.wait(60)
+        signal.setitimer(signal.ITIMER_REAL, 0.005, 0.005)
+        with pytest.raises(KeyboardInterrupt):
+            job.snapshot({"copy": table})
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        may_end.set()
+        writer.join()
+        signal.signal(signal.SIGALRM, handler)
+    assert names(job) == ["table"]

@@ -15,6 +15,24 @@ bool may_read_all(const Agent& agent, const Job& job, std::span<const RegionInfo
          });
 }
 
+// A step claims only its table, so a state alone has no moment. And no listing shows a private
+// state, so the program may have missed one that another of the job's processes holds.
+void require_tables_with_states(const Job& job, std::span<const RegionId> ids) {
+  const std::set<RegionId> sources(ids.begin(), ids.end());
+  for (const auto& [id, open] : job.regions) {
+    if (open.info.state_of == 0 || open.is_sealed()) continue;
+    const bool has_table = sources.contains(open.info.state_of);
+    if (sources.contains(id) && !has_table) {
+      fail(FF_INVALID, "an optimizer's state can be in a snapshot only together with its table");
+    }
+    if (has_table && !sources.contains(id) && open.info.kind == RegionKind::kPrivate) {
+      fail(FF_INVALID,
+           "another process has made an optimizer for a private table of the snapshot, and only "
+           "that process can copy its state");
+    }
+  }
+}
+
 }  // namespace
 
 SessionSnapshots::~SessionSnapshots() {
@@ -29,6 +47,7 @@ SnapshotProgress SessionSnapshots::answer(const SnapshotCall& call,
   const bool may_read = job_.threads->locked([&](Agent& agent, Nanos now) {
     for (const RegionId id : source_ids) sources.push_back(job_.state->regions.at(id).info);
     for (const RegionId id : target_ids) targets.push_back(job_.state->regions.at(id).info);
+    if (call.step == CutStep::kMark) require_tables_with_states(*job_.state, source_ids);
     return may_read_all(agent, *job_.state, sources, now);
   });
   if (!may_read && !sources.empty()) {

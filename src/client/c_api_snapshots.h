@@ -1,0 +1,18 @@
+// The stages of ff_snapshot, for the Python package alone. Between them it takes signals, and it
+// reads the copies' headers before they get their names.
+#pragma once
+
+#include "fairfetch/snapshots.h"
+
+extern "C" {
+
+struct ff_snapshotting;
+
+FF_API ff_status ff_snapshot_start(ff_region* const* regions, const char* const* names,
+                                   size_t count, const ff_snapshot_options* options,
+                                   ff_snapshotting** snapshot);
+// Is repeated while it gives FF_PENDING. With FF_OK it gives the copies, which are still hidden.
+FF_API ff_status ff_snapshot_advance(ff_snapshotting* snapshot, ff_region** copies);
+FF_API ff_status ff_snapshot_publish(ff_snapshotting* snapshot, ff_region* const* copies);
+FF_API void ff_snapshot_free(ff_snapshotting* snapshot);
+}
