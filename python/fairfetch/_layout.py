@@ -33,6 +33,7 @@ _OTHER_FORMATS = {
     "a tar archive": rb".{257}ustar[\0 ]",
 }
 _START_BYTES = 512
+GRAPH_MAGIC = b"\x93FFGRAPH"
 RAGGED_MAGIC = b"\x93FFRAGGD"
 
 
@@ -113,6 +114,8 @@ def find_layout(
     if dtype is None or np.dtype(dtype) != np.uint8 or sizes:
         if start.startswith(RAGGED_MAGIC):
             raise ValueError(f"region '{name}' holds strings or lists: open it with job.ragged")
+        if start.startswith(GRAPH_MAGIC):
+            raise ValueError(f"region '{name}' holds a graph: open it with fairfetch.Graph")
         for kind, pattern in _OTHER_FORMATS.items():
             if re.match(pattern, start, re.DOTALL):
                 raise ValueError(f"region '{name}' holds {kind}: {advice}")

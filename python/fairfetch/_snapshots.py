@@ -3,7 +3,7 @@
 import contextlib
 import ctypes
 from collections.abc import Iterable, Iterator, Mapping
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Optional
 
 from ._abi import BLOCK_SIZE, Handle, Rows, check, lib, text
 
@@ -33,6 +33,7 @@ def snapshot(
     sources = [table.region._handle for table in tables.values()]
     names = (ctypes.c_char_p * len(tables))(*map(text, tables))
     options = (ctypes.c_int * 2)(bool(writable), bool(replace))
+    taking: Optional[Handle]
     taking = Handle(lib.ff_snapshot_free, job._handle)
     regions: list[Region] = []
 
@@ -53,7 +54,7 @@ def snapshot(
             region.close()
         raise
     finally:
-        del taking
+        taking = None  # It ends now, though an exception may refer to this frame.
 
 
 def _addresses(handles: list[Handle]) -> "ctypes.Array[ctypes.c_void_p]":

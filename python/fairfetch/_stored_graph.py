@@ -9,11 +9,10 @@ from numpy.typing import NDArray
 from ._abi import BLOCK_SIZE
 from ._csr import mark_count
 from ._kernels import Rows
-from ._layout import Layout
+from ._layout import GRAPH_MAGIC, Layout
 from .region import Region
 from .table import Table
 
-MAGIC = b"\x93FFGRAPH"
 _FORMAT = 1
 # The magic, the format, the bytes of a target and of a weight, and the vertices and edges.
 _HEADER = struct.Struct("<8sIHHQQ")
@@ -43,7 +42,7 @@ def tables(region: Region, header: Header) -> dict[str, Table]:
 
 
 def write_header(region: Region, header: Header, has_given_order: bool) -> None:
-    region.scatter(0, _HEADER.pack(MAGIC, _FORMAT, *header) + bytes([has_given_order]))
+    region.scatter(0, _HEADER.pack(GRAPH_MAGIC, _FORMAT, *header) + bytes([has_given_order]))
 
 
 def has_given_order(region: Region) -> bool:
@@ -53,7 +52,7 @@ def has_given_order(region: Region) -> bool:
 
 def read_header(region: Region) -> Header:
     start = region.gather(0, min(_HEADER.size, region.size_bytes)).tobytes()
-    if len(start) < _HEADER.size or not start.startswith(MAGIC):
+    if len(start) < _HEADER.size or not start.startswith(GRAPH_MAGIC):
         raise ValueError(f"region '{region.name}' is not a graph that Graph.from_edges built")
     _, version, target_bytes, weight_bytes, vertices, edges = _HEADER.unpack(start)
     if version != _FORMAT:

@@ -156,3 +156,9 @@ def test_no_append_makes_a_table_refuse_writes(job):
         table.append(rows)
     table[0] = 2
     assert len(table) == 5
+
+
+def test_a_graphs_header_is_not_given_as_rows(job):
+    fairfetch.Graph.from_edges(job, "edges", [([0, 1, 2, 3], [1, 2, 3, 0])], progress=False)
+    with pytest.raises(ValueError, match="holds a graph"):
+        job.table("edges", np.int32, 2)
