@@ -50,7 +50,7 @@ At first this was done only during the library's `fork`, since the answer doesn'
 | **Stamps** | Chosen. If a fork may be unreported, the pager starts to watch one unused page before it reads a report, and keeps what that change takes away. Each child shows by its own userfaultfd which stamps it has inherited, so any number of forks may overlap. |
 
 It rests on knowing that a change was already waiting when the pager asked, and Linux says only that *something* waits. If that was a fault, and a signal withdraws it, and a whole fork's copy and then a drop all come
-before the pager's next system call, the drop is taken for an earlier one. No test has produced that.
+before the pager's next system call, the drop has no known order, and [the pager ends the job](bugs/drop-takes-a-faults-place.md).
 
 ## Advice through io_uring
 

@@ -17,6 +17,7 @@ class OwedPages {
   void add_all(const OwedPages& others);
   void forget(Place first, Place end);
   void forget_all();
+  [[nodiscard]] bool empty() const { return sources_.empty(); }
 
   // Maps a few, and returns whether none is left. It waits for the cluster.
   bool fill_some();

@@ -15,13 +15,18 @@ void Space::thaw(const PageTable* child) {
 }
 
 // Both userfaultfds are changing from a fork's copy until its report. If they are not, a change
-// that is already waiting began before any copy that is still to be reported.
+// that is already waiting began before any copy that is still to be reported. But a signal can
+// withdraw the fault that was to be read, and a change that takes its place has no known order with
+// a fork that has begun by then.
 void Space::read_in_order() {
   const timespec at_once{};
   pollfd news{userfault_.descriptor(), POLLIN};
   while (await_readable({&news, 1}, &at_once)) {
+    const bool is_changing = userfault_.is_changing();
+    const bool expects_change =
+        is_changing && !userfault_.has_faults() && await_readable({&news, 1}, &at_once);
     std::optional<Place> stamp;
-    if (brake_.is_changing() && userfault_.is_changing()) {
+    if (is_changing && brake_.is_changing() && userfault_.is_changing()) {
       stamp = stamps_.add();
     } else if (fork_.table == nullptr) {
       forget_late_changes();
@@ -30,8 +35,14 @@ void Space::read_in_order() {
     std::vector<Change> changes;
     if (!userfault_.read_one(faults_, changes)) return;
     for (Change& change : changes) {
-      change.kind == Change::Kind::kForked ? on_fork(std::move(change.child))
-                                           : apply(change, stamp);
+      if (change.kind == Change::Kind::kForked) {
+        on_fork(std::move(change.child));
+      } else if (expects_change || !brake_.is_changing()) {
+        apply(change, stamp);
+      } else {
+        apply(change, stamps_.add());
+        late_changes_.back().is_in_doubt = true;
+      }
     }
   }
 }
@@ -48,6 +59,11 @@ void Space::on_fork(FileDescriptor descriptor) {
   const auto is_inherited = [&](const LateChange& late) { return Stamps::has(child, late.stamp); };
   const std::size_t inherited =
       std::ranges::partition_point(late_changes_, is_inherited) - late_changes_.begin();
+  for (const LateChange& change : std::span(late_changes_).subspan(inherited)) {
+    if (change.is_in_doubt && !change.lost.empty()) {
+      fail(FF_LIMIT, "a fork can't be followed: Linux doesn't say if pages were dropped before it");
+    }
+  }
   if (fork_.table != nullptr && !std::exchange(fork_.is_reported, true)) {
     settle_own_fork(child, inherited);
     fork_.child = std::move(child).take_descriptor();

@@ -25,6 +25,7 @@ SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
 # A process may have a seccomp filter with the first, and may not with the second.
 FENCED = ["setpriv", "--no-new-privs"]
 UNFENCED = ["setpriv", "--bounding-set", "-sys_admin"] if os.geteuid() == 0 else []
+IS_FENCED = "NoNewPrivs:\t1" in Path("/proc/self/status").read_text()
 IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
 needs_device = pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="no device")
@@ -97,12 +98,26 @@ def test_so_it_is_on_a_mapping(prefix: list[object], case: str) -> None:
 
 @pytest.mark.parametrize("case", ["unfenced_move", "unfenced_locked_growth"])
 def test_without_a_filter_a_move_of_a_mapping_ends_the_program(case: str) -> None:
-    if "NoNewPrivs:\t1" in Path("/proc/self/status").read_text():
+    if IS_FENCED:
         pytest.skip("every process here may have a filter")
     if case == "unfenced_locked_growth" and IS_SANITIZED:
         pytest.skip("a sanitizer locks nothing")
     result = attempt(*UNFENCED, BIN / "mapping_program", case)
     assert result.returncode == -signal.SIGBUS and "mremap" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux tells nobody of the call")
+@needs_plain_build
+@pytest.mark.parametrize(
+    "case", ["guards", "guard_by_ring", "spliced_page", "bare_child_after_advice"]
+)
+def test_a_call_that_no_filter_sees_is_followed_on_a_mapping(case: str) -> None:
+    if IS_FENCED:
+        pytest.skip("every process here may have a filter")
+    result = attempt(*UNFENCED, BIN / "mapping_program", case)
+    if result.returncode == 77:
+        pytest.skip("this kernel lacks it")
+    assert result.returncode == 0, result.stderr
 
 
 def test_and_a_forked_child_still_inherits_no_mapping() -> None:
@@ -150,6 +165,20 @@ def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "2M", tmp_path)
 
 
+@needs_ptrace
+@pytest.mark.parametrize(
+    "may_refuse",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it has no order"))],
+)
+def test_a_drop_that_takes_a_faults_place_spares_the_child(may_refuse: bool) -> None:
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, "drop_takes_a_faults_place")
+    if result.returncode == 77:
+        pytest.skip("the pager can't be traced")
+    is_refused = result.returncode < 0 and "a fork can't be followed" in result.stderr
+    assert "failed" not in result.stderr
+    assert result.returncode == 0 or (may_refuse and is_refused), result.stderr
+
+
 @pytest.mark.parametrize("case", ["guard_by_ring", "guard_by_direct_ring", "guard_by_liburing"])
 def test_a_guard_by_io_uring_is_followed_or_refused(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "4M", tmp_path)
@@ -173,9 +202,10 @@ def test_javas_zgc_gets_its_addresses(tmp_path: Path) -> None:
     run_far(tmp_path, FAR_PROGRAM, "java_high_addresses", fetches=False)
 
 
-def test_ended_workers_keep_no_room(tmp_path: Path) -> None:
+@pytest.mark.parametrize("case", ["short_workers", "small_workers"])
+def test_workers_take_only_the_room_that_they_use(case: str, tmp_path: Path) -> None:
     with local_cluster("--capacity", "480M"):  # For three regions of 128 MiB.
-        expect_the_same("short_workers", "4M", tmp_path)
+        expect_the_same(case, "4M", tmp_path)
 
 
 @needs_device

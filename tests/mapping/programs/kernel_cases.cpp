@@ -11,7 +11,7 @@
 #include <cstring>
 #include <thread>
 
-#include "refusals.h"
+#include "rings.h"
 
 namespace {
 
@@ -45,14 +45,6 @@ void put_in_own_memory(io_uring_params& layout, const std::uint64_t* entries,
   std::memcpy(reinterpret_cast<char*>(&layout.cq_off + 1) - 8, static_cast<const void*>(&rings), 8);
 }
 
-// Its queues of one entry.
-std::pair<std::uint64_t*, std::uint64_t*> map_queues(long ring) {
-  const auto map = [&](off_t part) {
-    return words(::mmap(nullptr, kPage, kReadWrite, MAP_SHARED, int(ring), part), kPage).data();
-  };
-  return {map(IORING_OFF_SQES), map(IORING_OFF_SQ_RING)};
-}
-
 long set_up_by_number(io_uring_params& layout) { return ::syscall(SYS_io_uring_setup, 1, &layout); }
 
 long set_up_directly(io_uring_params& layout) {
@@ -72,7 +64,7 @@ long set_up_by_liburing(io_uring_params& layout) {
   return next_descriptor;
 }
 
-// No seccomp filter sees it. The pages are zeros afterwards, unless it was refused.
+// No seccomp filter sees it.
 template <long (*kSetUp)(io_uring_params&)>
 void guard_by_ring() {
   io_uring_params layout{};
@@ -81,17 +73,7 @@ void guard_by_ring() {
   evict_everything();
   layout = {};
   const long ring = kSetUp(layout);
-  const auto [entries, rings] = map_queues(ring);
-  *reinterpret_cast<io_uring_sqe*>(entries) = {
-      .opcode = IORING_OP_MADVISE,
-      .addr = reinterpret_cast<std::uintptr_t>(memory.data()),
-      .len = kBytes,
-      .fadvise_advice = kInstallGuard};
-  reinterpret_cast<std::uint32_t*>(rings)[layout.sq_off.tail / 4] = 1;
-  expect(::syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) == 1);
-  const int result = reinterpret_cast<io_uring_cqe*>(&rings[layout.cq_off.cqes / 8])->res;
-  Library::advise(memory, kRemoveGuard);
-  expect(result == 0 ? is_zero(memory) : holds(memory, 1));
+  expect_guard_by_ring(ring, layout, memory);
 }
 
 // io_uring keeps hold of a registered buffer's frames, and writes to those.

@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "fairfetch/mapping.hpp"
-#include "refusals.h"
+#include "rings.h"
 
 namespace {
 
@@ -140,6 +140,33 @@ void bare_child_after_advice() {
   join(child);
 }
 
+// This and the next two end with 77 if the kernel lacks the call, or a filter refuses it.
+void guards() {
+  const Words memory = fill(words_of(new_mapping()), 1);
+  if (::madvise(memory.data(), kBytes, kInstallGuard) != 0) ::_exit(77);
+  Library::advise(memory, kRemoveGuard);
+  expect(is_zero(memory));
+}
+
+void guard_by_ring() {
+  io_uring_params layout{};
+  const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
+  if (ring < 0 || ::syscall(SYS_madvise, 0, 0, kInstallGuard) != 0) ::_exit(77);
+  expect_guard_by_ring(ring, layout, fill(words_of(new_mapping()), 1));
+}
+
+void spliced_page() {
+  const Words memory = words_of(new_mapping());
+  const Words page = fill(memory.first(kWordsInPage), 1);
+  const iovec range{page.data(), kPage};
+  std::array<int, 2> ends{};
+  if (::pipe(ends.data()) != 0 || ::vmsplice(ends[1], &range, 1, 0) != kPage) ::_exit(77);
+  while (resident_pages(page) != 0) fill(memory.subspan(kWordsInPage), 3);
+  fill(page, 2);
+  std::array<std::uint64_t, kWordsInPage> got{};
+  expect(::read(ends[0], got.data(), kPage) == kPage && holds(got, 2));
+}
+
 // The exit handler runs on the last thread, and the mapping still works there.
 void last_thread_ends() {
   static ff_mapping* const mapping = new_mapping();
@@ -227,6 +254,9 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
+                           {"guards", guards},
+                           {"guard_by_ring", guard_by_ring},
+                           {"spliced_page", spliced_page},
                            {"refusals", refusals},
                            {"sealed_refusals", sealed_refusals},
                            {"sealed_only", sealed_only},

@@ -2,10 +2,14 @@
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/ptrace.h>
+#include <sys/socket.h>
+#include <sys/un.h>
 
 #include <atomic>
 #include <barrier>
 #include <csignal>
+#include <cstdlib>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -112,6 +116,80 @@ void change_overtakes_a_fork() {
   expect(is_zero(memory));
 }
 
+// 0 in a plain run.
+pid_t find_pager() {
+  const char* name = std::getenv("FAIRFETCH_PAGER");
+  if (name == nullptr) return 0;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  std::string_view(name).copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  const int link = ::socket(AF_UNIX, SOCK_SEQPACKET, 0);
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  expect(::connect(link, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
+         ::getsockopt(link, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0);
+  ::close(link);
+  return peer.pid;
+}
+
+// Lets a stopped tracee run until it is about to read one report.
+void step_to_a_read(pid_t pager) {
+  __ptrace_syscall_info call{};
+  while (call.op != PTRACE_SYSCALL_INFO_ENTRY || call.entry.nr != SYS_read ||
+         call.entry.args[2] != sizeof(uffd_msg)) {
+    expect(::ptrace(PTRACE_SYSCALL, pager, 0, 0) == 0 && ::waitpid(pager, nullptr, 0) == pager);
+    ::ptrace(PTRACE_GET_SYSCALL_INFO, pager, sizeof call, &call);
+  }
+}
+
+// The pager has seen that a fault waits, and loses its core. A signal withdraws the fault, a fork
+// copies the memory, and a drop takes the fault's place. Nothing here may allocate meanwhile.
+void drop_takes_a_faults_place() {
+  const pid_t pager = find_pager();
+  if (pager == 0) return change_overtakes_a_fork<false, true>();
+  const Words memory = filled(1);
+  const int own = hold_back_forks();
+  static std::atomic<int> step = 0;
+  static constexpr auto kAwait = [](int awaited) {
+    while (step < awaited) ::usleep(100);
+  };
+  std::signal(SIGUSR1, [](int) {
+    step = 2;
+    kAwait(4);
+  });
+  std::jthread toucher([&] {
+    kAwait(1);
+    *static_cast<volatile std::uint64_t*>(&memory[memory.size() / 2]) = 0;
+  });
+  const std::jthread forker([&] {
+    kAwait(2);
+    const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+    if (child == 0) expect(holds(memory, 1)), ::_exit(0);
+    join(static_cast<pid_t>(child));
+  });
+  std::atomic<int> droppers_call = -1;
+  const std::jthread dropper([&] {
+    droppers_call = ::open("/proc/thread-self/syscall", O_RDONLY);
+    kAwait(3);
+    Direct::advise(memory, MADV_DONTNEED);
+    let_fork_go(own);
+    step = 4;
+  });
+  while (droppers_call < 0) ::usleep(100);
+  evict_everything();
+
+  if (::ptrace(PTRACE_SEIZE, pager, 0, PTRACE_O_TRACESYSGOOD) != 0) ::_exit(77);
+  expect(::ptrace(PTRACE_INTERRUPT, pager, 0, 0) == 0 && ::waitpid(pager, nullptr, 0) == pager);
+  step = 1;
+  step_to_a_read(pager);
+  ::pthread_kill(toucher.native_handle(), SIGUSR1);
+  await_fork(own);
+  step = 3;
+  for (std::array<char, 16> call{}; std::strtol(call.data(), nullptr, 10) != SYS_madvise;) {
+    expect(::pread(droppers_call, call.data(), call.size() - 1, 0) > 0);
+  }
+  ::ptrace(PTRACE_DETACH, pager, 0, 0);
+}
+
 // Two threads fork past the C library while a third drops the pages in order. A child has zeros
 // where the call had returned, and the old bytes where it had not begun.
 void direct_forks_beside_dropping() {
@@ -204,6 +282,15 @@ void short_workers() {
   }
 }
 
+// All have their own bytes at the same addresses, at the same time.
+void small_workers(std::uint64_t count = 32) {
+  static const Words memory = map_words(2 * kStep);
+  fill(memory, count);
+  evict_everything();
+  if (count > 1) join(in_child([&] { small_workers(count - 1); }));
+  expect(holds(memory, count));
+}
+
 // They are found in the C library first, as by a plug-in with RTLD_DEEPBIND.
 struct LookedUp {
   static void advise(Words memory, int advice) {
@@ -246,6 +333,7 @@ Cases overlap_cases() {
           {"replacement_overtakes_a_fork", change_overtakes_a_fork<true>},
           {"drop_overtakes_a_direct_fork", change_overtakes_a_fork<false, true>},
           {"replacement_overtakes_a_direct_fork", change_overtakes_a_fork<true, true>},
+          {"drop_takes_a_faults_place", drop_takes_a_faults_place},
           {"drop_between_two_forks", drop_between_two_forks},
           {"direct_forks_beside_dropping", direct_forks_beside_dropping},
           {"forks_of_both_kinds", forks_of_both_kinds<false>},
@@ -253,6 +341,7 @@ Cases overlap_cases() {
           {"forks_beside_moves", forks_beside_moves},
           {"direct_reads", [] { read_directly(map_words(kBytes)); }},
           {"short_workers", short_workers},
+          {"small_workers", [] { small_workers(); }},
           {"numbered_guards", guards<Numbered>},
           {"guards_by_process", guards<ByProcess>}};
 }
