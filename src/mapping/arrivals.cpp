@@ -109,6 +109,7 @@ bool Arrivals::pays_use() {
 
 void Arrivals::add_to_run(PageIndex page, Location from) {
   const bool adjoins = from.region == run_.from.region &&
+                       from.block - page == run_.from.block - run_.first &&
                        (page == run_.first + run_.pages || page + 1 == run_.first);
   if (!adjoins || run_.pages == FillTask::kMaxPages) end_run();
   if (run_.pages == 0) run_ = blank_.as_of_now();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <utility>
 #include <vector>
 
 namespace ff::paging {
@@ -10,7 +11,7 @@ namespace ff::paging {
 template <typename Value>
 class SparseArray {
  public:
-  explicit SparseArray(const Value& initial = {}) : initial_(initial) {}
+  explicit SparseArray(Value initial = {}) : initial_(std::move(initial)) {}
 
   [[nodiscard]] const Value& get(std::size_t index) const {
     const std::size_t leaf = index / kLeaf;

@@ -12,17 +12,19 @@ namespace ff::paging {
 namespace {
 
 // Creating a region stalls the pager for milliseconds, and reserves all of its room.
-constexpr std::uint64_t kChunkPages = (128 << 20) / kBlockBytes;
+constexpr std::uint64_t kRegionBlocks = (128 << 20) / kBlockBytes;
+// A process takes this much for a lone page, and a run of pages that are mapped together ends here.
+constexpr std::uint64_t kChunkPages = (512 << 10) / kBlockBytes;
 
 // A failure ends the program, and the agent waits for a controller for less than the timeout. A try
 // that has taken all of that has waited for the agent itself.
-fairfetch::Region create_chunk(const fairfetch::Job& job) {
+fairfetch::Region create_region(const fairfetch::Job& job) {
   constexpr Nanos kTimeout = kDefaultTimeoutMs * kMillisecond;
   for (const Nanos start = clock_now();;
        std::this_thread::sleep_for(std::chrono::milliseconds(100))) {
     const Nanos tried_at = clock_now();
     try {
-      return create_scratch_region(job, kChunkPages * kBlockBytes);
+      return create_scratch_region(job, kRegionBlocks * kBlockBytes);
     } catch (const fairfetch::Error& error) {
       const Nanos now = clock_now();
       if (error.status() != FF_UNAVAILABLE || now - tried_at >= kTimeout ||
@@ -40,49 +42,61 @@ fairfetch::Region create_scratch_region(const fairfetch::Job& job, std::uint64_t
                     {.size_bytes = size_bytes, .kind = FF_REGION_PRIVATE});
 }
 
-Swap::Swap(fairfetch::Job job) : job_(std::move(job)), chunk_pages_(kChunkPages) {}
+Swap::Swap(fairfetch::Job job)
+    : job_(std::move(job)), region_blocks_(kRegionBlocks), chunk_pages_(kChunkPages) {}
 
 Swap::Swap(fairfetch::Job job, fairfetch::Region region)
     : job_(std::move(job)),
-      chunk_pages_(region.info().blocks),
+      region_blocks_(region.info().blocks),
+      chunk_pages_(region_blocks_),
       is_sealed_(region.info().kind == FF_REGION_SEALED),
-      chunks_(1) {
-  chunks_[0].push_back({std::move(region), SparseArray<Block>()});
+      used_blocks_(region_blocks_) {
+  regions_.push_back({std::move(region), SparseArray<Block>()});
+  chunks_.at(0).push_back(0);
+}
+
+std::pair<std::size_t, std::uint64_t> Swap::place(PageIndex page, Plane plane) const {
+  const std::uint64_t at = chunks_.get(page / chunk_pages_)[plane - 1] + page % chunk_pages_;
+  return {at / region_blocks_, at % region_blocks_};
 }
 
 Location Swap::locate(PageIndex page, Plane plane) const {
-  return {chunks_[page / chunk_pages_][plane - 1].region.get(), page % chunk_pages_};
+  const auto [region, at] = place(page, plane);
+  return {regions_[region].region.get(), at};
+}
+
+const Swap::Block& Swap::block(PageIndex page, Plane plane) const {
+  const auto [region, at] = place(page, plane);
+  return regions_[region].blocks.get(at);
 }
 
 Swap::Block& Swap::block(PageIndex page, Plane plane) {
-  return chunks_[page / chunk_pages_][plane - 1].blocks.at(page % chunk_pages_);
+  const auto [region, at] = place(page, plane);
+  return regions_[region].blocks.at(at);
 }
 
-bool Swap::is_written(PageIndex page, Plane plane) const {
-  return chunks_[page / chunk_pages_][plane - 1].blocks.get(page % chunk_pages_).is_written;
-}
+bool Swap::is_written(PageIndex page, Plane plane) const { return block(page, plane).is_written; }
 
 Plane Swap::find(PageIndex page, const Fingerprint& content) const {
-  if (page / chunk_pages_ >= chunks_.size()) return kNoPlane;
-  Plane plane = 1;
-  for (const Stored& stored : chunks_[page / chunk_pages_]) {
-    const Block& held = stored.blocks.get(page % chunk_pages_);
+  const auto planes = static_cast<Plane>(chunks_.get(page / chunk_pages_).size());
+  for (Plane plane = 1; plane <= planes; ++plane) {
+    const Block& held = block(page, plane);
     if (held.holders != 0 && held.content == content) return plane;
-    ++plane;
   }
   return kNoPlane;
 }
 
 Plane Swap::claim(PageIndex page, Plane held, const Fingerprint& content) {
   release(page, held);
-  const std::size_t chunk = page / chunk_pages_;
-  if (chunk >= chunks_.size()) chunks_.resize(chunk + 1);
-  std::vector<Stored>& planes = chunks_[chunk];
+  std::vector<std::uint64_t>& planes = chunks_.at(page / chunk_pages_);
 
   Plane plane = 1;
   while (plane <= planes.size() && block(page, plane).holders != 0) ++plane;
   if (plane > planes.size()) {
-    planes.push_back({create_chunk(job_), SparseArray<Block>()});
+    if (used_blocks_ == regions_.size() * region_blocks_) {
+      regions_.push_back({create_region(job_), SparseArray<Block>()});
+    }
+    planes.push_back(std::exchange(used_blocks_, used_blocks_ + chunk_pages_));
   }
   block(page, plane) = {.content = content, .holders = 1};
   return plane;

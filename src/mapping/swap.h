@@ -1,5 +1,6 @@
-// Where evicted pages are kept. Pages are cut into chunks, and a chunk has one region or more, its
-// *planes*. A page always lies at its own offset in one of them, so neighbours stay neighbours.
+// Where evicted pages are kept. Pages are cut into chunks, and a chunk has one run of blocks or
+// more, its *planes*. A page always lies at its own offset in one of them, so neighbours stay
+// neighbours. The planes of all chunks fill one region after another.
 // After a fork, parent and child share blocks, and the first to write one moves to another plane.
 // Those that write the same bytes to a page share a block again.
 #pragma once
@@ -34,7 +35,7 @@ class Swap {
   void share(PageIndex page, Plane plane);
   void release(PageIndex page, Plane plane);
 
-  [[nodiscard]] std::uint64_t region_blocks() const { return chunk_pages_; }
+  [[nodiscard]] std::uint64_t region_blocks() const { return region_blocks_; }
   [[nodiscard]] const fairfetch::Job& job() const { return job_; }
 
  private:
@@ -48,12 +49,19 @@ class Swap {
     SparseArray<Block> blocks;
   };
 
+  // Which region, and which block of it.
+  [[nodiscard]] std::pair<std::size_t, std::uint64_t> place(PageIndex page, Plane plane) const;
+  [[nodiscard]] const Block& block(PageIndex page, Plane plane) const;
   Block& block(PageIndex page, Plane plane);
 
   fairfetch::Job job_;
+  std::uint64_t region_blocks_;
   std::uint64_t chunk_pages_;
   bool is_sealed_ = false;  // Then nothing is counted.
-  std::vector<std::vector<Stored>> chunks_;
+  std::vector<Stored> regions_;
+  // Where each chunk's planes begin, in blocks from the start of the first region.
+  SparseArray<std::vector<std::uint64_t>> chunks_;
+  std::uint64_t used_blocks_ = 0;
 };
 
 // Creates a private region under a name that no other has.
