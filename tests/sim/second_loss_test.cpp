@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/transitions.h"
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -68,6 +69,17 @@ TEST_F(SecondLoss, IsSafeOnceNothingIsDegradedAfterDamageThatNobodyReads) {
   cluster_.servers[shard_.primary].start(nullptr);
   cluster_.wait(5 * kSecond);
   EXPECT_EQ(cluster_.read(key_), (ScriptedCluster::Answer{FF_OK, 7}));
+}
+
+// See journal/bugs/flip-just-before-a-loss.md.
+TEST_F(SecondLoss, IsSafeAtOnceAfterDamage) {
+  flip_a_bit(cluster_.servers[shard_.backup], 0, key_, 0);
+  cluster_.servers[shard_.primary].stop(false);
+  cluster_.servers[shard_.primary].start(nullptr);
+  cluster_.wait(5 * kSecond);
+  const ScriptedCluster::Answer answer = cluster_.read(key_);
+  EXPECT_EQ(answer.status, FF_CORRUPT);
+  expect_known_issue([&] { EXPECT_EQ(answer, (ScriptedCluster::Answer{FF_OK, 7})); });
 }
 
 }  // namespace
