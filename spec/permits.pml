@@ -2,7 +2,9 @@
  * One job's right to a region, which a command takes away while the job's node is slow, paused or cut
  * off. Servers 0 and 1 vote at first. A map may add server 2, which stands for any change of the voters.
  * With ABSENCES, maps instead list the node as absent, and take it off the list. With ENDS, its agent stops
- * or crashes. Each server, the agent and a second controller learn of maps at any time, or never.
+ * or crashes. With REPLACED, server 0 votes alone, and a map gives its place and its shard to server 2 while
+ * it runs on. The command then stands for the wait of that shard.
+ * Each server, the agent and a second controller learn of maps at any time, or never.
  *
  * Checked: once the command has returned, the job is served no more, and no write of it is applied.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
@@ -15,6 +17,9 @@
 #define ABSENCES
 #elif defined(WITHOUT_DROPPING_BEFORE_THE_FAREWELL) || defined(WITHOUT_WAITING_OUT_A_CRASH)
 #define ENDS
+#elif defined(WITHOUT_THE_VOTE_OF_A_REPLACED_SERVER) || defined(WITHOUT_HOLDING_A_RESET_SHARD) || \
+  defined(WITHOUT_PAST_VOTERS) || defined(WITHOUT_WAITING_FOR_THE_OLD_VOTERS)
+#define REPLACED
 #endif
 
 /* The number of the newest map, and of those in which each thing happened. */
@@ -41,10 +46,12 @@ byte crash_wait = NEVER;
 #else
 #define GRANTS(s) (agent_seen >= seen[s])
 #endif
-#ifdef WITHOUT_HALF_OF_THE_VOTERS
-#define HAS_VOTES (vote[0] || vote[1] || vote[2])
-#else
+#if defined(REPLACED)
+#define HAS_VOTES (agent_seen >= added -> vote[2] : vote[0])
+#elif defined(WITHOUT_MORE_THAN_HALF)
 #define HAS_VOTES (vote[0] + vote[1] + vote[2] >= (agent_seen >= added -> 2 : 1))
+#else
+#define HAS_VOTES (vote[0] + vote[1] + vote[2] >= 2)
 #endif
 #define BEGIN_RENEWAL(left, number) \
   asking = left; read_map = number; vote[0] = false; vote[1] = false; vote[2] = false
@@ -85,23 +92,29 @@ byte crash_wait = NEVER;
 #define MAY_CONFIRM (!IS_SUSPENDED || write == 0)
 #endif
 
-#ifdef WITHOUT_MORE_THAN_HALF
-#define MOST_OF_TWO(number) (seen[0] >= number || seen[1] >= number)
+#if defined(WITHOUT_THE_VOTE_OF_A_REPLACED_SERVER)
+#define HALF_OF_THE_OLD(number) (seen[2] >= number)
+#elif defined(REPLACED)
+#define HALF_OF_THE_OLD(number) (seen[0] >= number)
 #else
-#define MOST_OF_TWO(number) (seen[0] >= number && seen[1] >= number)
+#define HALF_OF_THE_OLD(number) (seen[0] >= number || seen[1] >= number)
 #endif
-#define MOST_OF_THREE(number) ((seen[0] >= number) + (seen[1] >= number) + (seen[2] >= number) >= 2)
+#if defined(REPLACED) || defined(WITHOUT_HALF_OF_THE_VOTERS)
+#define HALF_OF_THE_NEW(number) (seen[2] >= number)
+#else
+#define HALF_OF_THE_NEW(number) ((seen[0] >= number) + (seen[1] >= number) + (seen[2] >= number) >= 2)
+#endif
 #ifdef WITHOUT_PAST_VOTERS
 #define IS_SETTLED (added != NEVER)
 #else
 #define IS_SETTLED (settled != NEVER)
 #endif
-#define MOST_HAVE(number) \
-  ((IS_SETTLED || MOST_OF_TWO(number)) && (added == NEVER || MOST_OF_THREE(number)))
+#define HALF_HAVE(number) \
+  ((IS_SETTLED || HALF_OF_THE_OLD(number)) && (added == NEVER || HALF_OF_THE_NEW(number)))
 #ifdef WITHOUT_WAITING_FOR_THE_OLD_VOTERS
 #define MAY_SETTLE true
 #else
-#define MAY_SETTLE (MOST_OF_TWO(added) || confirmed >= added || IS_GONE)
+#define MAY_SETTLE (HALF_OF_THE_OLD(added) || confirmed >= added || IS_GONE)
 #endif
 #ifdef WITHOUT_WAITING_OUT_THE_PERMIT
 #define WAIT (TERM - 1)
@@ -151,7 +164,7 @@ end:
 #ifdef ABSENCES
   :: d_step { absent == NEVER -> map++; absent = map }
   :: d_step { absent != NEVER && back == NEVER -> map++; back = map }
-  :: d_step { absence_wait == NEVER && MOST_HAVE(absent) -> absence_wait = WAIT }
+  :: d_step { absence_wait == NEVER && HALF_HAVE(absent) -> absence_wait = WAIT }
 #elif defined(ENDS)
   :: d_step { !is_dead -> is_dead = true }
   :: d_step { is_dead -> has_dropped = true }
@@ -159,11 +172,18 @@ end:
   :: d_step { MAY_SAY_FAREWELL || crash_wait == 0 -> has_ended = true }
 #else
   SERVER_STEPS(2)
+#ifdef REPLACED
+  :: d_step { added == NEVER && revoked == NEVER -> map++; added = map; revoked = map }
+#else
   :: d_step { added == NEVER -> map++; added = map }
+#endif
+#ifdef WITHOUT_HOLDING_A_RESET_SHARD
+  :: d_step { command_wait == NEVER && seen[2] >= added -> command_wait = WAIT }
+#endif
   :: d_step { added != NEVER && settled == NEVER && MAY_SETTLE -> map++; settled = map }
 #endif
   :: d_step { revoked == NEVER -> map++; revoked = map }
-  :: d_step { command_wait == NEVER && MOST_HAVE(revoked) -> command_wait = WAIT }
+  :: d_step { command_wait == NEVER && HALF_HAVE(revoked) -> command_wait = WAIT }
   :: d_step { revoked != NEVER && (confirmed >= revoked || command_wait == 0 || IS_GONE || has_ended) ->
        has_returned = true }
   od

@@ -52,9 +52,9 @@ void PermitKeeper::count_votes() {
   for (const std::uint64_t voter : voters) {
     if (const auto vote = votes_.find(voter); vote != votes_.end()) times.push_back(vote->second);
   }
-  const std::size_t half = (voters.size() + 1) / 2;
-  if (half == 0 || times.size() < half) return;
-  const auto oldest_needed = times.end() - static_cast<std::ptrdiff_t>(half);
+  const std::size_t majority = voters.size() / 2 + 1;
+  if (times.size() < majority) return;
+  const auto oldest_needed = times.end() - static_cast<std::ptrdiff_t>(majority);
   std::ranges::nth_element(times, oldest_needed);
   put_off(*oldest_needed + kPermitTermNs);
 }

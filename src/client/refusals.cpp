@@ -46,7 +46,7 @@ void fail_operation(const FailedOperation& operation, Status status) {
         explain(status),
         status == FF_WRITE_UNKNOWN && operation.has_lost_agent ? " (the agent has stopped)" : "",
         status == FF_TIMEOUT && operation.lacks_permit
-            ? " (the node has lately heard neither a controller nor half of the servers)"
+            ? " (the node has lately heard neither a controller nor most of the servers)"
             : "");
   });
 }

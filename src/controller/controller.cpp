@@ -100,6 +100,8 @@ class ControllerMachine final : public Controller {
     if (now < due_) return;
     due_ = now + (map_ ? options_.timing.heartbeat_ns : options_.timing.brisk_heartbeat_ns());
     if (!store_is_read_ || is_behind()) return;
+    // Only a reading of that map shows which nodes must confirm it.
+    if (store_.reading()->epoch < enforcement_.awaited()) store_.seen(epoch());
     MapPtr next =
         enforcement_.amend(map_ ? next_map(now) : found_cluster(), *store_.reading(), now);
     if (!next) {

@@ -22,7 +22,7 @@ class MapStore {
   // A shard that `next` resets counts every region as lost. A store that knows the catalog lowers
   // lost_below to the next region's id, in the same commit.
   virtual void propose(MapPtr next) = 0;
-  // A server has a map of this epoch, and the controller's is older.
+  // A map of this epoch exists, and the controller's map or its reading is older.
   virtual void seen(Epoch /*epoch*/) {}
   // What regions have been promised, as lately known. Does not block.
   [[nodiscard]] virtual std::uint64_t reserved_blocks() const { return 0; }

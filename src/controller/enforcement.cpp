@@ -6,8 +6,8 @@ namespace ff {
 namespace {
 
 template <typename Test>
-bool holds_for_most(const Voters& voters, const Test& test) {
-  return voters.empty() || 2 * std::ranges::count_if(voters, test) > std::ssize(voters);
+bool holds_for_half(const Voters& voters, const Test& test) {
+  return 2 * std::ranges::count_if(voters, test) >= std::ssize(voters);
 }
 
 // Servers that are down keep their votes, since they may be serving beyond a partition.
@@ -22,22 +22,6 @@ Voters voters_among(const std::vector<ServerEntry>& servers) {
   return voters;
 }
 
-// A process that has ended renews no permit, so it can leave a set at once, or pass its place on.
-// It has ended if an operator says so, or if its successor has its saved data or its address.
-void drop_ended(Voters& voters, const ClusterMap& map, const ClusterMap& next) {
-  for (std::size_t id = 0; id < map.servers.size(); ++id) {
-    const ServerEntry& old = map.servers[id];
-    const ServerEntry& successor = next.servers[id];
-    if (old.forgotten) {
-      std::erase(voters, old.incarnation);
-    } else if (successor.incarnation != old.incarnation &&
-               (!successor.came_empty || successor.address == old.address)) {
-      std::ranges::replace(voters, old.incarnation, successor.incarnation);
-    }
-  }
-  std::ranges::sort(voters);
-}
-
 }  // namespace
 
 void Enforcement::on_map(MapPtr map) {
@@ -45,9 +29,12 @@ void Enforcement::on_map(MapPtr map) {
   if (map_->voters != old->voters || map_->past_voters != old->past_voters) {
     voters_seen_in_ = map_->epoch;
   }
+  awaited_ = map_->awaited_epoch();
+  in_force_at_.erase(in_force_at_.begin(), in_force_at_.upper_bound(map_->in_force));
   if (map_->servers != old->servers) {
     std::erase_if(servers_, [&](const auto& server) {
-      return std::ranges::count(map_->servers, server.first, &ServerEntry::incarnation) == 0;
+      return std::ranges::count(map_->servers, server.first, &ServerEntry::incarnation) == 0 &&
+             listened_at_ - server.second.heard_at > timing_.suspect_ns;
     });
   }
   for (const Absence& absence : map_->absences) {
@@ -74,7 +61,9 @@ Enforcement::Node& Enforcement::note_life(NodeId agent) {
 }
 
 void Enforcement::heard(const Heartbeat& heartbeat, Nanos now) {
-  servers_[heartbeat.entry.incarnation] = {heartbeat.map_epoch, now};
+  Server& server = servers_[heartbeat.entry.incarnation];
+  server = {heartbeat.map_epoch, now, heartbeat.disk.crashed};
+  if (heartbeat.resumes != 0) server.predecessors.push_back(heartbeat.resumes);
   for (const NodeId agent : heartbeat.leaseholders) note_life(agent);
 }
 
@@ -96,20 +85,20 @@ Reach Enforcement::reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) 
   for (const NodeId node : nodes) {
     if (!enforces(node, epoch, now)) reach.silent_nodes.push_back(node);
   }
-  if (map_->epoch >= epoch && most_voters_have(epoch)) reach.in_force_at = now + kPermitNs;
+  if (map_->epoch >= epoch && enough_voters_have(epoch)) reach.in_force_at = now + kPermitNs;
   if (reach.silent_nodes.empty()) reach.in_force_at = now;
   return reach;
 }
 
-bool Enforcement::most_have(const Voters& voters, Epoch epoch) const {
-  return holds_for_most(voters, [&](std::uint64_t voter) {
+bool Enforcement::half_have(const Voters& voters, Epoch epoch) const {
+  return holds_for_half(voters, [&](std::uint64_t voter) {
     const auto server = servers_.find(voter);
     return server != servers_.end() && server->second.map_epoch >= epoch;
   });
 }
 
-bool Enforcement::most_voters_have(Epoch epoch) const {
-  const auto has_it = [&](const Voters& voters) { return most_have(voters, epoch); };
+bool Enforcement::enough_voters_have(Epoch epoch) const {
+  const auto has_it = [&](const Voters& voters) { return half_have(voters, epoch); };
   return has_it(map_->voters) && std::ranges::all_of(map_->past_voters, has_it);
 }
 
@@ -133,7 +122,7 @@ void Enforcement::listen(Nanos now) {
     const auto server = servers_.find(voter);
     return server != servers_.end() && now - server->second.heard_at < timing_.suspect_ns;
   };
-  if (holds_for_most(map_->voters, is_heard)) listened_ns_ += step_ns;
+  if (holds_for_half(map_->voters, is_heard)) listened_ns_ += step_ns;
 }
 
 std::vector<Voters> Enforcement::unsettled_voters(const StoreReading& reading, Nanos now) const {
@@ -143,7 +132,7 @@ std::vector<Voters> Enforcement::unsettled_voters(const StoreReading& reading, N
     return {};
   }
   std::vector<Voters> past = map_->past_voters;
-  std::erase_if(past, [&](const Voters& voters) { return most_have(voters, voters_seen_in_); });
+  std::erase_if(past, [&](const Voters& voters) { return half_have(voters, voters_seen_in_); });
   return past;
 }
 
@@ -151,7 +140,7 @@ std::vector<Absence> Enforcement::absences(const StoreReading& reading, Nanos no
   std::vector<Absence> absent;
   for (const Absence& absence : map_->absences) {
     Node& node = known(absence.node);
-    if (node.absent_from == kNever && most_voters_have(node.absent_in)) {
+    if (node.absent_from == kNever && enough_voters_have(node.absent_in)) {
       node.absent_from = now + kPermitNs;
     }
     if (!node.is_back) absent.push_back(absence);
@@ -169,6 +158,31 @@ std::vector<Absence> Enforcement::absences(const StoreReading& reading, Nanos no
   return absent;
 }
 
+// A process that has ended renews no permit, so its successor can take its place in a set at once.
+// Only its folder shows that it has. Its address may have moved, and an operator may be mistaken.
+void Enforcement::pass_on_votes(Voters& voters, const ClusterMap& next) const {
+  for (const ServerEntry& successor : next.servers) {
+    const auto heard = servers_.find(successor.incarnation);
+    if (heard == servers_.end()) continue;
+    for (const std::uint64_t ended : heard->second.predecessors) {
+      std::ranges::replace(voters, ended, successor.incarnation);
+    }
+  }
+  std::ranges::sort(voters);
+}
+
+Epoch Enforcement::newest_in_force(const StoreReading& reading, Nanos now) {
+  if (awaited_ != 0 && reading.epoch >= awaited_) {
+    Nanos& at = in_force_at_.try_emplace(awaited_, kNever).first->second;
+    at = std::min(at, reach(awaited_, reading.nodes, now).in_force_at);
+  }
+  Epoch newest = map_->in_force;
+  for (const auto& [epoch, at] : in_force_at_) {
+    if (at <= now) newest = epoch;
+  }
+  return newest;
+}
+
 MapPtr Enforcement::amend(MapPtr next, const StoreReading& reading, Nanos now) {
   if (!next && map_->epoch == 0) return nullptr;
   listen(now);
@@ -176,15 +190,20 @@ MapPtr Enforcement::amend(MapPtr next, const StoreReading& reading, Nanos now) {
   Voters voters = voters_among(base.servers);
   std::vector<Voters> past = unsettled_voters(reading, now);
   past.push_back(map_->voters);
-  for (Voters& each : past) drop_ended(each, *map_, base);
+  for (Voters& each : past) pass_on_votes(each, base);
   if (past.back() == voters || past.back().empty()) past.pop_back();
   std::vector<Absence> absent = absences(reading, now);
-  if (voters == base.voters && past == base.past_voters && absent == base.absences) return next;
+  const Epoch in_force = newest_in_force(reading, now);
+  if (voters == base.voters && past == base.past_voters && absent == base.absences &&
+      in_force == base.in_force) {
+    return next;
+  }
   auto amended = std::make_shared<ClusterMap>(base);
   amended->epoch = map_->epoch + 1;
   amended->voters = std::move(voters);
   amended->past_voters = std::move(past);
   amended->absences = std::move(absent);
+  amended->in_force = in_force;
   return amended;
 }
 

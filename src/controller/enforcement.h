@@ -2,8 +2,11 @@
 // which that rests. See protocol/permit.h.
 //
 // A node enforces a map once it says so, or once it can have no permit under an older one. The
-// second needs a majority of every set of voters that an agent may be counting. So a set that is
-// replaced stays in the map, until a majority of it has seen that, or every node has.
+// second needs half of every set of voters that an agent may be counting. So a set that is replaced
+// stays in the map, until half of it has seen that, or every node has.
+//
+// A shard that goes on without its old servers waits in the same way, since they may only be cut
+// off. The map tells its new ones when that is over.
 //
 // A host that is switched off would make each command wait for a permit's length, for ever. So the
 // map lists nodes that nobody has heard for long as absent. They renew no permit until they are
@@ -46,6 +49,8 @@ class Enforcement {
   [[nodiscard]] Reach reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) const;
   // It is absent, and has no permit left.
   [[nodiscard]] bool is_out(NodeId id, Nanos now) const;
+  // As ClusterMap::awaited_epoch.
+  [[nodiscard]] Epoch awaited() const { return awaited_; }
 
   // Call it in each round. Adds to the next map, or makes one if it is null and a change is due.
   MapPtr amend(MapPtr next, const StoreReading& reading, Nanos now);
@@ -54,6 +59,7 @@ class Enforcement {
   struct Server {
     Epoch map_epoch = 0;
     Nanos heard_at = 0;
+    std::vector<std::uint64_t> predecessors;  // They ran in its folder.
   };
   struct Node {
     Epoch enforced = 0;
@@ -65,21 +71,26 @@ class Enforcement {
     bool is_back = false;
   };
 
-  [[nodiscard]] bool most_have(const Voters& voters, Epoch epoch) const;
-  [[nodiscard]] bool most_voters_have(Epoch epoch) const;
+  [[nodiscard]] bool half_have(const Voters& voters, Epoch epoch) const;
+  [[nodiscard]] bool enough_voters_have(Epoch epoch) const;
   [[nodiscard]] bool enforces(NodeId id, Epoch epoch, Nanos now) const;
   Node& known(NodeId node);
   Node& note_life(NodeId agent);
   void listen(Nanos now);
   [[nodiscard]] std::vector<Voters> unsettled_voters(const StoreReading& reading, Nanos now) const;
   std::vector<Absence> absences(const StoreReading& reading, Nanos now);
+  void pass_on_votes(Voters& voters, const ClusterMap& next) const;
+  Epoch newest_in_force(const StoreReading& reading, Nanos now);
 
   Timing timing_;
   MapPtr map_ = std::make_shared<ClusterMap>();
   Epoch voters_seen_in_ = 0;                 // The first map seen here with its sets of voters.
   std::map<std::uint64_t, Server> servers_;  // By incarnation.
   std::map<NodeId, Node> nodes_;
-  // The time for which this controller has run and heard most voters, and when that was added to.
+  Epoch awaited_ = 0;
+  std::map<Epoch, Nanos> in_force_at_;  // Of the awaited maps that are newer than map_->in_force.
+  // The time for which this controller has run and heard half of the voters, and when that was
+  // added to.
   Nanos listened_ns_ = 0;
   Nanos listened_at_ = 0;
 };

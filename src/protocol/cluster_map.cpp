@@ -19,6 +19,14 @@ bool ClusterMap::disowns(Epoch other_epoch, std::uint64_t other_term) const {
   return other_epoch <= epoch && next != terms.begin() && std::prev(next)->id != other_term;
 }
 
+Epoch ClusterMap::awaited_epoch() const {
+  Epoch newest = 0;
+  for (const ShardConfig& shard : shards) {
+    if (awaits_nodes(shard)) newest = std::max(newest, shard.unfenced_epoch());
+  }
+  return newest;
+}
+
 TenantLosses ClusterMap::losses_of(TenantId tenant) const {
   if (tenant >= tenant_horizon) return {tenant};
   const auto found = std::ranges::lower_bound(losses, tenant, {}, &TenantLosses::tenant);

@@ -113,6 +113,9 @@ struct ShardConfig {
   [[nodiscard]] bool is_full_copy(ServerId server) const {
     return (server == primary && !primary_gone) || (server == backup && !filling);
   }
+  // The last map in which the shard went on without any of the servers that a node may have its
+  // leases from. Those may be running yet, beyond a partition. 0 if there is none.
+  [[nodiscard]] Epoch unfenced_epoch() const { return merging && solo ? epoch : reset_epoch; }
   // The base that has every block of a region sealed in this epoch, or kNoServer.
   [[nodiscard]] ServerId base_with(Epoch sealed_epoch) const {
     const bool has_all = !bases.empty() && sealed_epoch != 0 && sealed_epoch <= base_epoch;
@@ -200,6 +203,8 @@ struct ClusterMap {
   // node that has not heard the catalog up to that renews no permit.
   Sequence catalog_floor = 0;
   std::vector<RegionChange> recalls;
+  // No node serves under an older map any more. It is raised only when a shard waits for that.
+  Epoch in_force = 0;
   // Neither sent nor stored. A server or a controller puts what it knows into its own copy.
   DeletedRegions deleted;
 
@@ -218,6 +223,12 @@ struct ClusterMap {
   [[nodiscard]] bool is_absent(NodeId node) const {
     return std::ranges::binary_search(absences, node, {}, &Absence::node);
   }
+  // Whether a node may still be using the shard on servers that have been replaced.
+  [[nodiscard]] bool awaits_nodes(const ShardConfig& shard) const {
+    return shard.unfenced_epoch() > in_force;
+  }
+  // The newest map for which a shard waits in that way, or 0.
+  [[nodiscard]] Epoch awaited_epoch() const;
   // A tenant that was removed has lost every credential.
   [[nodiscard]] TenantLosses losses_of(TenantId tenant) const;
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.
@@ -225,7 +236,7 @@ struct ClusterMap {
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, old_region_horizon, old_regions, weights,
             longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences,
-            group_size, homes, added_shards, deletions, catalog_floor, recalls)
+            group_size, homes, added_shards, deletions, catalog_floor, recalls, in_force)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -1,11 +1,12 @@
 // Reads and writes pass no controller, and a sealed hit passes no server either. So a node that is
 // cut off would go on serving what has been revoked or deleted. To end that in a known time, an
 // agent serves only while it has a *permit*: a lease that says that its map was lately the newest.
+// The same ends its use of servers that have been replaced while they were cut off with it.
 //
-// A controller gives one for a term from its last read of etcd. Without controllers, leases from at
-// least half of the map's voting servers make one, since a server grants none under an older map
-// than its own. Once more than half of them have a map, neither way is open under an older one, and
-// a term later no such permit is left. Private regions have no other user, and need none.
+// A controller gives one for a term from its last read of etcd. Without controllers, leases from
+// more than half of the map's voting servers make one, since a server grants none under an older
+// map than its own. Once half of them have a map, neither way is open under an older one, and a
+// term later no such permit is left. Private regions have no other user, and need none.
 #pragma once
 
 #include "base/types.h"

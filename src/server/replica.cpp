@@ -33,9 +33,13 @@ const ShardConfig* Replica::config(ShardId shard, Epoch epoch) const {
 }
 
 bool Replica::is_fenced(ShardId shard, Nanos now) const {
+  return sessions.fenced_epoch() >= map().shards[shard].epoch && held_until(shard) <= now;
+}
+
+Nanos Replica::held_until(ShardId shard) const {
+  if (map().awaits_nodes(map().shards[shard])) return kNever;
   const auto held = held_until_.find(shard);
-  return sessions.fenced_epoch() >= map().shards[shard].epoch &&
-         (held == held_until_.end() || held->second <= now);
+  return held == held_until_.end() ? 0 : held->second;
 }
 
 bool Replica::leads(ShardId shard, Epoch epoch, Nanos now) const {
@@ -67,10 +71,7 @@ void Replica::publish_map() {
     if (!current.has_role(options.id)) continue;
     ReadView::Shard& shard = (*shards)[id] = {
         .extents = store.index_of(id), .epoch = current.epoch, .has_bases = !current.bases.empty()};
-    if (current.primary == options.id && !current.merging) {
-      const auto held = held_until_.find(id);
-      shard.leads_from = held == held_until_.end() ? 0 : held->second;
-    }
+    if (current.primary == options.id && !current.merging) shard.leads_from = held_until(id);
     shard.is_full_copy = current.is_full_copy(options.id);
     shard.is_partial = omissions.contains(id);
   }

@@ -93,6 +93,8 @@ class Replica {
   bool is_view_outdated = false;              // Though the map is the same.
 
  private:
+  [[nodiscard]] Nanos held_until(ShardId shard) const;
+
   absl::flat_hash_map<ShardId, Nanos> held_until_;
 };
 

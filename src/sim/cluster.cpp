@@ -112,9 +112,9 @@ bool Cluster::can_take_a_loss() const {
                               [&](const ShardConfig& shard) { return is_degraded(map(), shard); });
 }
 
-ServerHost Cluster::move_server(ServerId id) {
+ServerHost Cluster::move_server(ServerId id, bool takes_address) {
   HostOptions host = servers[id].host().options();
-  host.address += "-moved";
+  if (!takes_address) host.address += "-moved";
   return servers[id].move_to(world.add_host(host));
 }
 

@@ -47,8 +47,9 @@ class Cluster {
   [[nodiscard]] bool has_died_unnoticed(std::size_t id) const;
   [[nodiscard]] const ClusterMap& map() const { return *control.map(); }
 
-  // Gives the id a new host, at another address. Returns the old process, which runs on.
-  ServerHost move_server(ServerId id);
+  // Gives the id a new host, which takes the old one's address or has another. Returns the old
+  // process, which runs on with the links that it has.
+  ServerHost move_server(ServerId id, bool takes_address = false);
 
   // ---- The catalog ----
 

@@ -65,6 +65,7 @@ void ServerHost::lose_disk() {
 ServerHost ServerHost::move_to(Host& host) {
   ServerOptions options = options_;
   options.entry.address = host.options().address;
+  options.crashed.clear();
   ServerHost successor(host, std::move(options));
   if (disk_) successor.add_disk(host.id());
   return std::exchange(*this, std::move(successor));

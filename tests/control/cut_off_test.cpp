@@ -260,7 +260,7 @@ TEST_F(CutOffTest, AndWhenThatAgentHasGoneTooBeforeTheProgramLooks) {
   EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
 }
 
-TEST_F(CutOffTest, ReadsGoOnWithNoControllerWhileHalfOfTheServersRun) {
+TEST_F(CutOffTest, ReadsGoOnWithNoControllerWhileMostServersRun) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm(attach_as(guest).open("default/table"));
@@ -497,21 +497,22 @@ class PairTest : public CutOffTest {
   PairTest() { servers = 2; }
 };
 
-TEST_F(PairTest, AnAddedServerDoesNotHideThatANodeCanGoOnWithAnOldOne) {
+TEST_F(PairTest, AddedServersDoNotHideThatANodeCanGoOnWithTheOldOnes) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm(attach_as(guest).open("default/table"));
   cluster->signal(Role::kAgent, 1, SIGSTOP);
-  cluster->signal(Role::kServer, 1, SIGSTOP);
-  cluster->add_server();
+  for (const ServerId id : {0, 1}) cluster->signal(Role::kServer, id, SIGSTOP);
+  for (int count = 0; count < 2; ++count) cluster->add_server();
   ASSERT_TRUE(status_comes_to([](const Json& status) {
-    return status["servers"].size() == 3 && status["degraded_shards"] == 0;
+    const Json& all = status["servers"];
+    return all.size() == 4 && !all[0]["heard"] && !all[1]["heard"];
   }));
   EXPECT_THAT([&] { revoke_at_controller_0("*"); },
-              Fails(FF_UNAVAILABLE, "node 1 and server 1 can't be reached"));
+              Fails(FF_UNAVAILABLE, "node 1 and servers 0, 1 can't be reached"));
 
-  // Once that server has heard, the node can go on only until its permit ends.
-  cluster->signal(Role::kServer, 1, SIGCONT);
+  // Once they have heard, the node can go on only until its permit ends.
+  for (const ServerId id : {0, 1}) cluster->signal(Role::kServer, id, SIGCONT);
   cluster->wait_healthy();
   EXPECT_TRUE(succeeds_in_time([&] { revoke_at_controller_0("*"); }));
   cluster->signal(Role::kAgent, 1, SIGCONT);

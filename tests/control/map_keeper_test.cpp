@@ -52,8 +52,13 @@ TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
     return next;
   };
   cluster->kill(Role::kController, 0);
-  const MapPtr base = stored();
-  ledger.heard(Heartbeat{.entry = base->servers[0], .cluster_id = base->cluster_id});
+  MapPtr base;
+  ledger.update_before_roll_call(
+      [&](const Ledger::State& state, Edit& /*edit*/) { base = state.map; });
+  for (const ServerId id : {0, 1}) {
+    ledger.heard(
+        Heartbeat{.server = id, .entry = base->servers[id], .cluster_id = base->cluster_id});
+  }
   MapKeeper keeper(ledger, config.timing);
   ledger.update([](const Ledger::State& state, Edit& edit) {
     state.catalog.remove(state.catalog.resolve_own(1, "data"), edit);

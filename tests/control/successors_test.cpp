@@ -97,8 +97,8 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
   write_private_file(directory / "secret", random_token());
   cluster->start(Role::kController, 0);
   const LocalCluster rest = LocalCluster::attach(directory);
-  rest.wait_ready(Role::kController, 0);
   start_elsewhere(0);
+  rest.wait_ready(Role::kController, 0);
   restart(Role::kAgent, 1);
   ASSERT_TRUE(has_problem(rest, "server 0 started empty at another address"));
   EXPECT_TRUE(has_problem(rest, "`fairfetch forget 0`"));
@@ -109,8 +109,13 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
   EXPECT_EQ(waiting["unavailable_shards"], waiting["shards"]);
   EXPECT_EQ(waiting["lost_shards"], 0);
 
-  cluster->kill(Role::kServer, 0);
   forget_servers(moved, {0});
+  EXPECT_TRUE(has_problem(rest, "some shards wait for node 0,"));
+  EXPECT_THROW(write(job.open("a"), 1, 200), Error);
+  EXPECT_EQ(try_to_read(cached), 100);
+
+  cluster->kill(Role::kAgent, 0);
+  cluster->start(Role::kAgent, 0);
   const fairfetch::Region region = attach(1).open("a");
   EXPECT_THAT([&] { read(region, 0); }, Fails(FF_DATA_LOST, ""));
   write(region, 0, 200);

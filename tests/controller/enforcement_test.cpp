@@ -71,7 +71,7 @@ TEST_F(EnforcementTest, APermitRunsFromTheLastReadOfTheStore) {
   EXPECT_FALSE(enforcement.heard(MapQuery{}, StoreReading{}, now));
 }
 
-TEST_F(EnforcementTest, AServerThatIsDownKeepsItsVoteUntilItIsForgotten) {
+TEST_F(EnforcementTest, AServerThatIsDownKeepsItsVoteEvenIfItIsForgotten) {
   ClusterMap next = map;
   next.servers[0].up = next.servers[1].up = false;
   commit(next);
@@ -80,6 +80,10 @@ TEST_F(EnforcementTest, AServerThatIsDownKeepsItsVoteUntilItIsForgotten) {
   next = map;
   next.servers[0].forgotten = next.servers[1].forgotten = true;
   store(std::make_shared<ClusterMap>(next));
+  ASSERT_TRUE(amends());
+  hear_servers({2});
+  EXPECT_EQ(in_force_at(), kNever);
+  for (const NodeId node : nodes) hear_node(node);
   ASSERT_TRUE(amends());
   hear_servers({2});
   EXPECT_EQ(in_force_at(), now + kPermitNs);
@@ -98,11 +102,13 @@ TEST_F(EnforcementTest, TheVotersFromBeforeADrainCountUntilMostOfThemKnow) {
   EXPECT_EQ(in_force_at(), now + kPermitNs);
 }
 
-TEST_F(EnforcementTest, ARestartInPlaceChangesNoSet) {
+TEST_F(EnforcementTest, ARestartInTheSameFolderChangesNoSet) {
   ClusterMap next = map;
   for (ServerEntry& server : next.servers) {
     server.incarnation += 10;
     server.came_empty = true;
+    enforcement.heard(Heartbeat{.entry = server, .disk = {.crashed = {server.incarnation - 10}}},
+                      now);
   }
   commit(next);
   EXPECT_EQ(map.voters, (Voters{110, 111, 112}));

@@ -348,10 +348,10 @@ TEST(Rights, NorFromSeed26) { try_25_seeds(26); }
 TEST(Rights, NorFromSeed51) { try_25_seeds(51); }
 TEST(Rights, NorFromSeed76) { try_25_seeds(76); }
 
-TEST(Rights, ReadsAndWritesGoOnWithHalfOfTheServersAndNoController) {
-  Scene scene({.servers = 4, .shards = 1});
+TEST(Rights, ReadsAndWritesGoOnWithMostOfTheServersAndNoController) {
+  Scene scene({.servers = 3, .shards = 1});
   scene.cluster.control.host(0).stop(true);
-  for (ServerId id = 0; id < 4; ++id) {
+  for (ServerId id = 0; id < 3; ++id) {
     if (!scene.cluster.map().shards[0].has_role(id)) scene.cluster.servers[id].stop(true);
   }
   scene.wait(3 * kPermitNs);
@@ -512,20 +512,22 @@ TEST(Rights, ANodeThatOnlyTheServersHearIsNeverAbsent) {
   EXPECT_EQ(scene.outcome(scene.guest.read(scene.sealed.id, 0)), FF_OK);
 }
 
-// The old process is half of the voters that the node knows of.
-TEST(Rights, AServerThatWasReplacedElsewhereCountsUntilEveryNodeHasHeard) {
-  Scene scene({.servers = 2, .shards = 1});
+// The old processes are most of the voters that the node knows of.
+TEST(Rights, ServersThatWereReplacedElsewhereCountUntilEveryNodeHasHeard) {
+  Scene scene({.servers = 3, .shards = 1});
   ScriptedCluster& cluster = scene.cluster;
   scene.set_node_cut({0}, true);
-  for (Host* other : {&cluster.control.host(0), &cluster.servers[0].host()}) {
-    set_cut(cluster.servers[1].host(), *other, true);
+  std::deque<ServerHost> old;
+  for (const ServerId id : {1, 2}) {
+    for (Host* other :
+         {&cluster.control.host(0), &cluster.servers[0].host(), &cluster.nodes[1].host()}) {
+      set_cut(cluster.servers[id].host(), *other, true);
+    }
+    old.push_back(cluster.move_server(id, /*takes_address=*/true));
+    cluster.servers[id].start(nullptr);
   }
-  set_cut(cluster.servers[1].host(), cluster.nodes[1].host(), true);
-  const ServerHost old = cluster.move_server(1);
-  cluster.servers[1].start(nullptr);
-  scene.wait(kSecond);
-  cluster.servers[1].server()->rule_out(old.incarnation(), cluster.servers[1].host().clock());
-  ASSERT_TRUE(cluster.await([&] { return cluster.servers[1].server()->is_member(); }));
+  for (const ServerId id : {1, 2})
+    ASSERT_TRUE(cluster.await([&] { return cluster.servers[id].server()->is_member(); }));
   scene.take_away(Loss::kGrant);
   EXPECT_EQ(scene.time_command(), kNever);
   scene.set_node_cut({0}, false);

@@ -78,6 +78,8 @@ TEST(Trials, ReachTheRareBranches) {
                                "fault: forget a live server",
                                "recoveries without forgotten servers",
                                "successors withheld",
+                               "cut-off nodes outwaited",
+                               "cut-off nodes still awaited",
                                "disaster: restore all but one server",
                                "fault: join"};
   for (std::uint64_t seed = 1; seed <= 300 && !unseen.empty(); ++seed) {

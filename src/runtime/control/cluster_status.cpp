@@ -231,7 +231,7 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
     }
   }
   const auto unavailable = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
-    return is_unavailable(map, shard) ||
+    return is_unavailable(map, shard) || map.awaits_nodes(shard) ||
            !(reports[shard.primary].heard ||
              (shard.backup != kNoServer && reports[shard.backup].heard));
   });

@@ -175,6 +175,8 @@ class ControllerDaemon {
       if (cut.empty() && wait.empty() && !outage.empty()) problems.push_back(outage);
       problems.insert(problems.end(), status["problems"].begin(), status["problems"].end());
     });
+    if (const std::string wait = enforcer_.why_shards_wait(); !wait.empty())
+      problems.push_back(wait);
     if (!problem.empty()) {
       problems.push_back(problem);
     } else if (!founded_) {

@@ -1,5 +1,7 @@
 #include "runtime/control/enforcer.h"
 
+#include <fmt/ranges.h>
+
 #include "controller/forgetting.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
@@ -67,6 +69,22 @@ void Enforcer::fail_in_doubt(NodeId silent) const {
        "took away until they hear",
        kChangeIsMade, silent,
        lagging.empty() ? "servers that have been replaced" : name_servers(lagging));
+}
+
+std::string Enforcer::why_shards_wait() const {
+  Epoch awaited = 0;
+  std::vector<NodeId> nodes;
+  ledger_.peek([&](const Ledger::State& state) {
+    awaited = state.map ? state.map->awaited_epoch() : 0;
+    if (awaited != 0) nodes = state.catalog.nodes();
+  });
+  const Host::Guard guard(host_);
+  const Reach reach = controller_.reach(awaited, nodes, guard.now());
+  if (reach.in_force_at != kNever) return "";
+  return fmt::format(
+      "some shards wait for node {}, which may be using them on servers that have been replaced. "
+      "Bring the node back, or if it is gone for good, start its agent once on any host",
+      fmt::join(reach.silent_nodes, " and node "));
 }
 
 // A silent server takes no writes, so a new region need not wait until it is replaced.

@@ -28,6 +28,8 @@ class Enforcer {
   // Until the map has no server up that this controller has stopped hearing, since a region that
   // is placed meanwhile may get shards that have just lost both copies.
   void await_suspects(Nanos most_ns) const;
+  // Which nodes some shards wait for with no end in sight, for an operator. Empty if none.
+  [[nodiscard]] std::string why_shards_wait() const;
 
  private:
   void recall(Pursuit& pursuit) const;

@@ -1,6 +1,7 @@
 #include "sim/faults/disasters.h"
 
 #include "controller/forgetting.h"
+#include "protocol/permit.h"
 
 namespace ff::sim {
 
@@ -52,19 +53,21 @@ void Disasters::lose_servers_for_good() {
   run_for(kSecond / 2);
 }
 
-// A shard's servers go on with one node, and their ids are started at other addresses.
+// A shard's servers go on with one node, and their ids are started elsewhere. Either their
+// addresses move too, or an operator forgets them though they are running.
 void Disasters::replace_servers_that_are_cut_off() {
   note("replace servers that are cut off");
-  stage_.is_beyond_limits = true;
   const ShardConfig& shard = any_shard();
   std::vector<ServerId> ids{shard.primary};
   if (shard.backup != kNoServer) ids.push_back(shard.backup);
   std::vector<Host*> inside{&cluster_.nodes.front().host()};
   std::vector<ServerHost> predecessors;
+  const bool moves_addresses = one_in(random_, 2);
   for (const ServerId id : ids) {
     inside.push_back(&cluster_.servers[id].host());
-    predecessors.push_back(cluster_.move_server(id));
+    predecessors.push_back(cluster_.move_server(id, moves_addresses));
   }
+  stage_.is_beyond_limits |= moves_addresses;
   set_cut(inside, true);
   for (std::size_t at = 0; at < ids.size(); ++at) {
     run_for(spread(random_, kMillisecond, kSecond));
@@ -74,13 +77,16 @@ void Disasters::replace_servers_that_are_cut_off() {
     successor.server()->rule_out(predecessors[at].incarnation(), successor.host().clock());
   }
   run_for(3 * kSecond);
-  for (ServerHost& predecessor : predecessors) predecessor.stop(false);
   std::erase_if(ids, [&](ServerId id) {
     return cluster_.map().servers[id].incarnation == cluster_.servers[id].incarnation();
   });
   stage_.marks["successors withheld"] += ids.size();
+  stage_.is_beyond_limits = true;
   forget(ids);
-  run_for(kSecond);
+  run_for(kPermitNs + 2 * kSecond);
+  ++stage_.marks[cluster_.map().awaited_epoch() == 0 ? "cut-off nodes outwaited"
+                                                     : "cut-off nodes still awaited"];
+  for (ServerHost& predecessor : predecessors) predecessor.stop(false);
   set_cut(inside, false);
 }
 
