@@ -14,8 +14,7 @@ void Agent::entitle(const Job& job, RegionId region) {
   if (const OpenRegion& open = job.regions.at(region); open.handles != 0) {
     right = {.refusal = open.is_suspended ? FF_UNAVAILABLE : open.refusal,
              .sealed_epoch = open.info.sealed_epoch,
-             .blocks = static_cast<std::uint32_t>(open.info.blocks()),
-             .needs_permit = open.info.kind != RegionKind::kPrivate};
+             .blocks = static_cast<std::uint32_t>(open.info.blocks())};
   }
   node_.couriers.tell_all(notice::Entitled{job.id, region, right});
 }

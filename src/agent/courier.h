@@ -116,7 +116,6 @@ class Courier {
     Nanos sent_at = 0;
     Nanos awaited_since = kNever;
     bool is_sealed = false;  // Some of it, which the other copy could give.
-    bool needs_permit = false;
     bool is_cancelled = false;
     bool was_rerouted = false;
   };

@@ -212,11 +212,10 @@ ParcelEnd Courier::vouch_for(Flight& flight, Gather& gather, Nanos now) const {
     gather.parts.push_back({part.region, right.sealed_epoch, right.blocks, part.pieces});
     flight.regions.push_back(part.region);
     flight.is_sealed |= right.sealed_epoch != 0;
-    flight.needs_permit |= right.needs_permit;
     pieces += part.pieces;
   }
   if (pieces != head.pieces) return {FF_INVALID};
-  if (flight.needs_permit && !leases_.has_permit(now)) return {FF_UNAVAILABLE};
+  if (!leases_.has_permit(now)) return {FF_UNAVAILABLE};
   gather.tenant = flight.job->tenant;
   gather.answer_bytes = head.answer_bytes;
   gather.checks = head.checks != 0;

@@ -142,7 +142,7 @@ void Courier::on_gap(LinkId line, const Gap& gap, Nanos now) {
 void Courier::cover(Flights::iterator entry, const AnswerRange& range, Nanos now) {
   Flight& flight = entry->second;
   if ((flight.left_bytes -= range.bytes) != 0) return;
-  land(entry, flight.needs_permit && !leases_.has_permit(now) ? FF_UNAVAILABLE : FF_OK, now);
+  land(entry, leases_.has_permit(now) ? FF_OK : FF_UNAVAILABLE, now);
 }
 
 // Programs read these at each miss, so they are written seldom.

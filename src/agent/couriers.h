@@ -61,7 +61,6 @@ struct Right {
   ff_status refusal = FF_NOT_FOUND;  // FF_OK: read it. FF_UNAVAILABLE: wait.
   Epoch sealed_epoch = 0;
   std::uint32_t blocks = 0;
-  bool needs_permit = true;
   bool is_read_as_rows = false;  // The courier has reported that.
 };
 struct Entitled {

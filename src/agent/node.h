@@ -73,17 +73,9 @@ struct Node {
 
   [[nodiscard]] const ClusterMap& map() const { return maps.map(); }
   [[nodiscard]] const RouteTable& routes() const { return servers.leases().routes; }
-  // Until when the node may serve the region. See protocol/permit.h.
-  [[nodiscard]] Nanos permit_end(const OpenRegion& region) const {
-    return region.info.kind == RegionKind::kPrivate ? kNever : servers.leases().permit_end();
-  }
-  // While it may not, the region's calls wait.
+  // While it may not, the region's calls wait. See protocol/permit.h.
   [[nodiscard]] bool may_serve(const OpenRegion& region, Nanos now) const {
-    return !region.is_suspended && now < permit_end(region);
-  }
-  // The same for an answer that arrives, with no lookup as a rule. A suspension ends its requests.
-  [[nodiscard]] bool may_take_answer(const Job& job, RegionId region, Nanos now) const {
-    return servers.leases().has_permit(now) || may_serve(job.regions.at(region), now);
+    return !region.is_suspended && servers.leases().has_permit(now);
   }
   // What a job is told of an operation that ends because its region or the job is going away.
   [[nodiscard]] static ff_status why_cancelled(const Job& job, RegionId region) {

@@ -68,7 +68,7 @@ void Prefetches::land(Flight& flight, Landing& landing, Nanos now) {
     const bool is_void = job.slots[entry].voided;
     if (is_void) ++node_.counters.voided_prefetches;
     if (!is_intact || is_void || !node_.servers.leases().covers(passenger.lessors, now) ||
-        !node_.may_take_answer(job, passenger.key.region, now)) {
+        !node_.servers.leases().has_permit(now)) {
       if (!is_awaited) caches_.settle(job, flight.to.server, false, now);
       discard(job, entry, now);
       continue;

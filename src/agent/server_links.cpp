@@ -56,6 +56,7 @@ std::optional<ServerId> ServerLinks::on_closed(LinkId link, Nanos now) {
   if (!closed) return std::nullopt;
   Server& state = servers_[closed.mapped()];
   state.link = kNoLink;
+  state.lease_end = 0;
   state.silent = true;
   leases_.routes.set_silent(closed.mapped(), true);
   set_session(closed.mapped(), 0);
@@ -126,6 +127,7 @@ void ServerLinks::tell_all(const Message& message) {
 bool ServerLinks::on_permit(const Permit& permit, Nanos now) {
   const bool had_permit = leases_.has_permit(now);
   permit_.on_permit(permit);
+  publish_leases();
   return !had_permit && leases_.has_permit(now);
 }
 
@@ -145,15 +147,19 @@ bool ServerLinks::on_grant(ServerId server, const Grant& grant, Nanos now) {
     state.clock = grant.clock;
     state.clock_read_at = now;
   }
-  const Nanos before = leases_.until[server].exchange(until, std::memory_order_release);
-  publish_earliest_lease();
+  const Nanos before = std::exchange(state.lease_end, until);
+  publish_leases();
   return before <= now || (!had_permit && leases_.has_permit(now));
 }
 
-void ServerLinks::publish_earliest_lease() {
+// No lease outlasts the permit, since its server may have been replaced without knowing it.
+void ServerLinks::publish_leases() {
   Nanos earliest = kNever;
   for (std::size_t server = 0; server < servers_.size(); ++server) {
-    if (terms_of_[server] != 0) earliest = std::min(earliest, leases_.until[server].load());
+    const Nanos end = std::min(servers_[server].lease_end, leases_.permit_end());
+    std::atomic<Nanos>& shown = leases_.until[server];
+    if (shown.load(std::memory_order_relaxed) != end) shown.store(end, std::memory_order_release);
+    if (terms_of_[server] != 0) earliest = std::min(earliest, end);
   }
   leases_.all_until = earliest == kNever ? 0 : earliest;
 }
@@ -216,7 +222,9 @@ void ServerLinks::report_usage(Server& server, Nanos now) {
 
 void ServerLinks::advance(Nanos now) {
   watch_.advance(now);
+  const Nanos permit_end = leases_.permit_end();
   if (wants_links_ && permit_.needs_votes(now)) ask_around(now);
+  if (leases_.permit_end() != permit_end) publish_leases();
   if (now >= next_round_) {
     const std::size_t count = std::min(kServersPerStep, servers_.size());
     visit(count, now);

@@ -19,6 +19,7 @@ class ServerLinks {
     LinkId link = kNoLink;
     std::uint64_t session = 0;  // The link's, once the server has named it.
     Nanos reconnect_at = 0;
+    Nanos lease_end = 0;  // As it was granted.
     Nanos last_heard = 0;
     bool silent = false;        // It has failed to answer, and has said nothing since.
     bool has_granted = false;   // On this link.
@@ -84,7 +85,7 @@ class ServerLinks {
 
  private:
   void ask_around(Nanos now);
-  void publish_earliest_lease();
+  void publish_leases();
   void visit(std::size_t count, Nanos now);
   [[nodiscard]] bool is_holding_requests(ServerId server, Nanos now) const;
   void set_session(ServerId server, std::uint64_t session);

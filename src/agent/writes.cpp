@@ -195,7 +195,7 @@ void Writes::send(Pending& write, Part& part) {
   const ServerId server = part.server;
   const ServerLinks& servers = node_.servers;
   const OpenRegion& open = *write.job->region_of(write.operation.key);
-  const Nanos expires_at = std::min(write.operation.deadline, node_.permit_end(open));
+  const Nanos expires_at = std::min(write.operation.deadline, servers.leases().permit_end());
   windows_.take(write.window(server), part.sent_bytes());
   if (part.is_retry) ++node_.counters.write_retries;
   FF_ASSERT(part.sent_on == kNoLink && !part.patches().empty());

@@ -21,8 +21,7 @@ void BlockReads::start_added(bool are_last) {
   Cursor::Run run;
   for (std::size_t at = 0; at < places.size(); ++at) {
     const auto& [key, offset, size] = places[at];
-    const bool is_hit =
-        cursor_.may_hit(*region_) && cursor_.look_up(key, offset, {outs_[at], size});
+    const bool is_hit = cursor_.has_permit() && cursor_.look_up(key, offset, {outs_[at], size});
     if (!is_hit) miss(places[at], outs_[at]);
     has_missed |= !is_hit;
     const EventKind kind = is_hit ? EventKind::kHit : EventKind::kMiss;

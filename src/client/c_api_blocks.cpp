@@ -101,7 +101,7 @@ ff_status ff_peek(ff_region* region, uint64_t block, void* out) {
     std::byte unused{};
     const auto into = out != nullptr ? block_at(out) : std::span(&unused, 0);
     const ff::RegionHandle& handle = *region->handle;
-    return cursor_of(region).peek(handle, handle.key(block), into) ? FF_OK : FF_PENDING;
+    return cursor_of(region).peek(handle.key(block), into) ? FF_OK : FF_PENDING;
   });
 }
 

@@ -69,8 +69,8 @@ std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span
   return now;
 }
 
-bool Cursor::peek(const RegionHandle& region, BlockKey key, std::span<std::byte> out) {
-  if (may_hit(region) && look_up(key, 0, out)) return true;
+bool Cursor::peek(BlockKey key, std::span<std::byte> out) {
+  if (has_permit() && look_up(key, 0, out)) return true;
   has_agent(clock_now());
   return false;
 }
@@ -90,7 +90,7 @@ void Cursor::touch(const RegionHandle& region, BlockKey key) {
 // Loading an optional back from the stack would wait for all the stores of the copy. So the lookup
 // is inlined, and no optional is const, which keeps g++ from holding it in registers.
 [[gnu::flatten]] bool Cursor::try_hit(const RegionHandle& region, BlockKey key, std::byte* out) {
-  if (!may_hit(region)) return false;
+  if (!has_permit()) return false;
   auto now = look_up(key, 0, {out, agent_->cache().block_bytes()});
   if (now) note(region, {EventKind::kHit, key, 1}, *now);
   return now.has_value();

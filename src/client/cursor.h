@@ -97,7 +97,7 @@ class Cursor {
 
   void expect(std::span<const CacheReader::Place> places) const { agent_->cache().expect(places); }
   // Copies a cached block without counting an access.
-  bool peek(const RegionHandle& region, BlockKey key, std::span<std::byte> out);
+  bool peek(BlockKey key, std::span<std::byte> out);
   void touch(const RegionHandle& region, BlockKey key);
   void pass(BlockKey key);
   void hint(const RegionHandle& region, std::span<const std::uint64_t> blocks);
@@ -137,10 +137,6 @@ class Cursor {
   [[nodiscard]] bool has_permit() const { return has_permit_; }
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
-  // Whether the region may be read from the cache, by the last look at the agent's permit.
-  [[nodiscard]] bool may_hit(const RegionHandle& region) const {
-    return has_permit_ || region.kind == RegionKind::kPrivate;
-  }
   [[nodiscard]] Density& density();
   [[nodiscard]] bool has_free_slot() {
     return has_free_ticket() && free_tickets_ >> kFirstSlotTicket != 0;

@@ -231,7 +231,7 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   fail_operation({.region = *details.region,
                   .block = details.needs_slot() ? std::nullopt : std::optional(details.key.block),
                   .is_write = true,
-                  .lacks_permit = !may_hit(*details.region),
+                  .lacks_permit = !has_permit(),
                   .has_lost_agent = agent_->is_lost()},
                  status);
 }

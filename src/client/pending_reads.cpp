@@ -123,13 +123,12 @@ void PendingReads::fail_with(const PendingRead& read, const ReadFailure& failure
   const RegionHandle& region = *read.region;
   fail_operation({.region = region,
                   .block = failure.block,
-                  .lacks_permit = !site_.desk().agent().is_permitted(region.info(), site_.now())},
+                  .lacks_permit = !site_.desk().agent().has_permit(site_.now())},
                  failure.status);
 }
 
-bool PendingReads::look_up(const RegionInfo& region, const CacheReader::Place& place,
-                           std::byte* out) {
-  return (cursor_.has_permit() || region.kind == RegionKind::kPrivate) &&
+bool PendingReads::look_up(const CacheReader::Place& place, std::byte* out) {
+  return cursor_.has_permit() &&
          cursor_.look_up(place.key, place.offset, {out, place.size}).has_value();
 }
 

@@ -34,7 +34,7 @@ class PendingReads final : private BlockReader {
   void wait(PendingRead& read, Until until = Until::kDone);
 
  private:
-  bool look_up(const RegionInfo& region, const CacheReader::Place& place, std::byte* out) override;
+  bool look_up(const CacheReader::Place& place, std::byte* out) override;
   void withdraw(BlockKey key) override;
   Nanos now() override;
 

@@ -53,7 +53,7 @@ void RowCall::fail_with(const ReadFailure& failure) {
   const bool names_block = failure.status == FF_DATA_LOST || failure.status == FF_CORRUPT;
   fail_operation({.region = region,
                   .block = names_block ? std::optional(failure.block) : std::nullopt,
-                  .lacks_permit = !site_.desk().agent().is_permitted(region.info(), site_.now())},
+                  .lacks_permit = !site_.desk().agent().has_permit(site_.now())},
                  failure.status);
 }
 

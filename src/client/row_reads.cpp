@@ -65,9 +65,8 @@ void RowReads::read_blocks(Nanos deadline) {
   if (from_blocks_.size() > kMostKeptFromBlocks) from_blocks_ = std::vector<FromBlock>();
 }
 
-bool RowReads::may_hit(const RegionInfo& region) {
-  return (cursor_.has_permit() || region.kind == RegionKind::kPrivate) &&
-         !call_.site().agent()->has_dropped_cache();
+bool RowReads::may_hit() {
+  return cursor_.has_permit() && !call_.site().agent()->has_dropped_cache();
 }
 
 std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) {

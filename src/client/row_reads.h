@@ -56,7 +56,7 @@ class RowReads final : private ReadingDriver {
   };
 
   Nanos now() override { return call_.site().now(); }
-  bool may_hit(const RegionInfo& region) override;
+  bool may_hit() override;
   std::size_t screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) override;
   [[nodiscard]] bool watches_hits() const override { return is_observed_; }
   void read_pieces(ReadPatience& patience);

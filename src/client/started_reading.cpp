@@ -101,9 +101,9 @@ void StartedReading::cancel(const char* reason) noexcept {
 
 Nanos StartedReading::now() { return call_->site().now(); }
 
-bool StartedReading::may_hit(const RegionInfo& region) {
+bool StartedReading::may_hit() {
   ReadSite& site = call_->site();
-  return site.desk().agent().is_permitted(region, now()) && !site.agent()->has_dropped_cache();
+  return site.desk().agent().has_permit(now()) && !site.agent()->has_dropped_cache();
 }
 
 bool StartedReading::has_its_turn() {

@@ -39,7 +39,7 @@ class StartedReading final : private ReadingDriver {
 
  private:
   Nanos now() override;
-  bool may_hit(const RegionInfo& region) override;
+  bool may_hit() override;
 
   // These need the mutex.
   bool has_its_turn();

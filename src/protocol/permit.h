@@ -6,7 +6,7 @@
 // A controller gives one for a term from its last read of etcd. Without controllers, leases from
 // more than half of the map's voting servers make one, since a server grants none under an older
 // map than its own. Once half of them have a map, neither way is open under an older one, and a
-// term later no such permit is left. Private regions have no other user, and need none.
+// term later no such permit is left.
 #pragma once
 
 #include "base/types.h"

@@ -34,10 +34,8 @@ struct AgentView {
   [[nodiscard]] Piece whole_block(std::uint32_t block) const {
     return {block, 0, static_cast<std::uint16_t>(block_bytes())};
   }
-  // Whether the node's permit lets the region be read from the cache.
-  [[nodiscard]] bool is_permitted(const RegionInfo& region, Nanos now) const {
-    return region.kind == RegionKind::kPrivate || leases->has_permit(now);
-  }
+  // Whether the cache may be read.
+  [[nodiscard]] bool has_permit(Nanos now) const { return leases->has_permit(now); }
   // What a read would probably find. It changes nothing.
   [[nodiscard]] RowPlace peek(RegionId region, bool is_leased, Piece piece) const {
     RowPlace place;

@@ -61,7 +61,7 @@ void BlockReading::watch(Nanos now) {
     const Miss& miss = watched_.front();
     // In this order, so that one which arrives in between is not taken for dropped.
     const bool is_coming = cache().due_time(miss.place.key).has_value();
-    if (reader_->look_up(*region_, miss.place, miss.out)) {
+    if (reader_->look_up(miss.place, miss.out)) {
       note_come();
       watch_until_ = std::max(watch_until_, now + patience_for(0));
       continue;

@@ -38,8 +38,7 @@ class BlockReader {
   virtual ~BlockReader() = default;
 
   // Copies the bytes if their block is cached and good. It counts no access.
-  virtual bool look_up(const RegionInfo& region, const CacheReader::Place& place,
-                       std::byte* out) = 0;
+  virtual bool look_up(const CacheReader::Place& place, std::byte* out) = 0;
   // Tells the agent that a block which it is prefetching is being fetched as demand.
   virtual void withdraw(BlockKey key) = 0;
   // About the agent's time.

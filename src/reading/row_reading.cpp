@@ -152,7 +152,7 @@ bool RowReading::take_pinned(ReadingDriver& driver, const RowLookup& lookup) {
   if (next.region->sealed_epoch == 0 || driver.watches_hits()) return false;
   const Copied copied = copy_pinned(*desk_->agent().rows, lookup.pinned(), lookup.dropped(), next,
                                     CopyRows::address_of(next.at));
-  if (copied.ranges == 0 || !lookup.is_undisturbed() || !driver.may_hit(*next.region)) return false;
+  if (copied.ranges == 0 || !lookup.is_undisturbed() || !driver.may_hit()) return false;
   cutter_.pass(copied.ranges, copied.bytes);
   unreported_reads_ += copied.ranges;
   return copied.ranges == next.ids.size();
@@ -218,7 +218,7 @@ void RowReading::confirm_hits(ReadingDriver& driver, RowSink& sink) {
     };
     run.lookup.confirm(pieces_of(run), &places_[run.begin], *agent.leases, now.value_or(0),
                        shard_of, lose);
-    const bool may_hit = driver.may_hit(region);
+    const bool may_hit = driver.may_hit();
     for (std::uint32_t at = run.begin; !may_hit && at < run.end; ++at) {
       if (places_[at].is_found()) lose(at - run.begin);
     }

@@ -25,9 +25,9 @@ class ReadingDriver {
  public:
   // As a LeaseClock.
   virtual Nanos now() = 0;
-  // Asked after rows of the region were copied from the cache. False if the node's permit has run
+  // Asked after rows were copied from the cache. False if the node's permit has run
   // out, or the cache has gone with its agent.
-  virtual bool may_hit(const RegionInfo& region) = 0;
+  virtual bool may_hit() = 0;
   // `missed` has the indexes of those that were not found. It may take out some, which it then
   // reads in another way, and returns how many are left.
   virtual std::size_t screen(const LookedUp& /*looked_up*/, std::span<std::uint16_t> missed) {

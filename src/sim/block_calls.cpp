@@ -27,7 +27,7 @@ void BlockCalls::read(std::span<const BlockRead> reads, Nanos timeout_ns) {
   call.reading.reset(*this, desk_, call.region, is_long_batch(reads.size()));
   for (std::byte* out = call.bytes.data(); const BlockRead& each : reads) {
     const CacheReader::Place place{each.key, 0, view_.block_bytes()};
-    if (!look_up(call.region, place, out)) call.reading.add(place, out);
+    if (!look_up(place, out)) call.reading.add(place, out);
     out += place.size;
   }
   call.reading.flush();
@@ -35,10 +35,9 @@ void BlockCalls::read(std::span<const BlockRead> reads, Nanos timeout_ns) {
   if (watched_ == nullptr && desk_.is_held()) seen_ = (watched_ = &desk_.desk())->endings;
 }
 
-bool BlockCalls::look_up(const RegionInfo& region, const CacheReader::Place& place,
-                         std::byte* out) {
+bool BlockCalls::look_up(const CacheReader::Place& place, std::byte* out) {
   const auto sighting = view_.blocks->copy(place.key, place.offset, {out, place.size});
-  return sighting && view_.is_permitted(region, now()) && attachment_.confirm(*sighting, now());
+  return sighting && view_.has_permit(now()) && attachment_.confirm(*sighting, now());
 }
 
 void BlockCalls::withdraw(BlockKey key) {

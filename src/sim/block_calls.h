@@ -33,7 +33,7 @@ class BlockCalls final : private BlockReader, private Occupant {
     bool has_ended = false;  // But its parcels have not.
   };
 
-  bool look_up(const RegionInfo& region, const CacheReader::Place& place, std::byte* out) override;
+  bool look_up(const CacheReader::Place& place, std::byte* out) override;
   void withdraw(BlockKey key) override;
   Nanos now() override { return host_.clock(); }
   [[nodiscard]] Nanos next_due() const override;

@@ -37,9 +37,7 @@ Nanos Library::Call::now() {
   return std::exchange(noted_clock, std::nullopt).value_or(library.host_.clock());
 }
 
-bool Library::Call::may_hit(const RegionInfo& region) {
-  return library.is_permitted(region, library.host_.clock());
-}
+bool Library::Call::may_hit() { return library.has_permit(library.host_.clock()); }
 
 Library::Library(NodeHost& node, Attachment& attachment)
     : host_(node.host()), attachment_(attachment) {

@@ -51,7 +51,7 @@ class Library final : public AgentView, private Occupant {
   struct Call final : Sleeper, ReadingDriver {
     Call(Library& owner, Read details);
     Nanos now() override;
-    bool may_hit(const RegionInfo& region) override;
+    bool may_hit() override;
 
     Library& library;
     Read read;

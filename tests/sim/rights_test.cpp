@@ -38,7 +38,7 @@ class Guest : JobPort {
   // As the library does it, which needs no running agent.
   void hit(const RegionInfo& region, std::uint32_t block) {
     if (library_.peek(region, {block, 0, 8}).is_found()) read_piece(region, block, 0);
-    if (region.kind != RegionKind::kPrivate && !job_.leases().has_permit(host_.clock())) return;
+    if (!job_.leases().has_permit(host_.clock())) return;
     ShortBlock out;
     const auto sighting = job_.copy({region.id, block}, out);
     if (sighting && job_.confirm(*sighting, host_.clock())) {
@@ -125,7 +125,7 @@ class Scene {
     }
   }
   [[nodiscard]] bool is_taken(RegionId region, bool is_write) const {
-    if (loss_ == Loss::kCredential || loss_ == Loss::kTenant) return region != own.id;
+    if (loss_ == Loss::kCredential || loss_ == Loss::kTenant) return true;
     return (region == shared.id || region == sealed.id) && (is_write || loss_ != Loss::kWriting);
   }
 
@@ -359,7 +359,7 @@ TEST(Rights, ReadsAndWritesGoOnWithMostOfTheServersAndNoController) {
   EXPECT_EQ(scene.outcome(scene.guest.add(scene.shared.id)), FF_OK);
 }
 
-TEST(Rights, WithFewerOnlyPrivateRegionsAreServed) {
+TEST(Rights, WithFewerNothingIsServed) {
   Scene scene({.servers = 5, .shards = 1});
   scene.cluster.control.set_store_down(true);
   for (ServerId id = 0; id < 5; ++id) {
@@ -370,11 +370,29 @@ TEST(Rights, WithFewerOnlyPrivateRegionsAreServed) {
   scene.wait(kSecond);
   EXPECT_EQ(scene.outcome(scene.guest.read(scene.sealed.id, 0)), FF_TIMEOUT);
   EXPECT_EQ(scene.outcome(scene.guest.add(scene.shared.id)), FF_TIMEOUT);
-  EXPECT_EQ(scene.outcome(scene.guest.add(scene.own.id)), FF_OK);
+  EXPECT_EQ(scene.outcome(scene.guest.add(scene.own.id)), FF_TIMEOUT);
 
   const Guest::Call& waiting = scene.guest.read(scene.sealed.id, 0);
   scene.cluster.control.set_store_down(false);
   EXPECT_EQ(scene.outcome(waiting), FF_OK) << "a controller is enough";
+}
+
+TEST(Rights, ANodeThatIsCutOffWithBothCopiesServesNoPrivateRegionOfARemovedTenant) {
+  Scene scene({.servers = 5, .shards = 1});
+  ScriptedCluster& cluster = scene.cluster;
+  ASSERT_EQ(scene.outcome(scene.guest.add(scene.own.id)), FF_OK);
+  const std::set<Host*> inside{&scene.node(),
+                               &cluster.servers[cluster.map().shards[0].primary].host(),
+                               &cluster.servers[cluster.map().shards[0].backup].host()};
+  for (const auto& outer : cluster.world.hosts()) {
+    for (Host* inner : inside) {
+      if (!inside.contains(outer.get())) set_cut(*inner, *outer, true);
+    }
+  }
+  scene.take_away(Loss::kTenant);
+  ASSERT_NE(scene.time_command(), kNever);
+  EXPECT_EQ(scene.outcome(scene.guest.read(scene.own.id, 0)), FF_TIMEOUT);
+  EXPECT_EQ(scene.outcome(scene.guest.add(scene.own.id)), FF_TIMEOUT);
 }
 
 TEST(Rights, ALostGrantHoldsUpOnlyWhatWasGrantedToItsTenant) {
@@ -469,7 +487,7 @@ TEST(Rights, AWriteThatIsHeldUpEndsWithItsPermit) {
   scene.take_away(Loss::kGrant);
   ASSERT_LT(scene.time_command(), 6 * kSecond);
   primary.release(scene.node().id(), Lane::kBulk);
-  EXPECT_EQ(scene.outcome(scene.guest.calls[7]), FF_OK);
+  EXPECT_EQ(scene.outcome(scene.guest.calls[7]), FF_TIMEOUT);
   EXPECT_EQ(scene.outcome(scene.guest.calls[8]), FF_TIMEOUT);
 }
 
