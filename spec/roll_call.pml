@@ -17,8 +17,8 @@
 #define ADD(set, s) set = set | BIT(s)
 #define ARE_TWO(set) ((set & (set - 1)) != 0)
 
-/* The manual's rule. A server that runs on, and hears nothing until the restore, ends the wait. */
-#ifdef WITHOUT_STOPPING_SERVERS_FOR_THE_BACKUP
+/* The first server may run on through the backup, and hear nothing until the restore. */
+#if defined(ONE_IS_PAUSED) || defined(WITHOUT_HALF_OF_THE_SERVERS_RUNNING)
 #define RUNS_ON 1
 #else
 #define RUNS_ON 0
@@ -53,7 +53,12 @@ bool is_written, is_undone;
 #else
 #define HAVE_ANSWERED ((HOLDERS & ~answered) == 0)
 #endif
-#define NOBODY_IS_ABSENT ((heard_named & HOLDERS) != 0 || HAVE_ANSWERED || ARE_TWO((answered & crashed)))
+#ifdef WITHOUT_HALF_OF_THE_SERVERS_RUNNING
+#define ENOUGH_RAN_ON ((heard_named & HOLDERS) != 0)
+#else
+#define ENOUGH_RAN_ON ARE_TWO((heard_named & HOLDERS | answered & crashed))
+#endif
+#define NOBODY_IS_ABSENT (ENOUGH_RAN_ON || HAVE_ANSWERED)
 #ifdef WITHOUT_THE_LAST_JOIN
 #define DISPROVES(s) (told_join[s] > epoch)
 #else

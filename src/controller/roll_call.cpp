@@ -1,6 +1,9 @@
 #include "controller/roll_call.h"
 
+#include <ranges>
 #include <set>
+
+#include "controller/capacity.h"
 
 namespace ff {
 namespace {
@@ -47,16 +50,21 @@ bool RollCall::follows_a_power_cut(const ClusterMap& map) const {
     ++servers;
     const auto found = answers_.find(static_cast<ServerId>(id));
     if (found != answers_.end()) {
-      witnesses += std::ranges::count(found->second.crashed, named.incarnation);
+      witnesses += std::ranges::count(found->second.crashed, named.incarnation) +
+                   (found->second.incarnation == named.incarnation ? 1 : 0);
     }
   }
   return 2 * witnesses >= servers && witnesses >= 2;
 }
 
 bool RollCall::follows_a_full_stop(const ClusterMap& map) const {
-  return std::ranges::none_of(holders(map), [&](ServerId id) {
-    return answers_.contains(id) && answers_.at(id).incarnation == map.servers[id].incarnation;
-  });
+  const auto runs_on = [&](ServerId id) {
+    return id < map.servers.size() && !map.servers[id].forgotten && answers_.contains(id) &&
+           answers_.at(id).incarnation == map.servers[id].incarnation;
+  };
+  return std::ranges::none_of(holders(map), runs_on) ||
+         2 * std::ranges::count_if(answers_ | std::views::keys, runs_on) <
+             std::ranges::count_if(map.servers, stays);
 }
 
 }  // namespace ff

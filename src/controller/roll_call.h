@@ -19,10 +19,10 @@ class RollCall {
  public:
   void heard(const Heartbeat& heartbeat);
 
-  // The servers to wait for, in order. There are none if a holder still runs as the map names it:
-  // no backup brings a process back, so the cluster has not stopped since that map.
+  // The servers to wait for, in order.
   [[nodiscard]] std::vector<ServerId> absent(const ClusterMap& map) const;
-  // Whether no holder does.
+  // False if half of the servers that are up still run as the map names them, with a holder among
+  // them: no backup brings a process back. Fewer may have been paused while the rest went on.
   [[nodiscard]] bool follows_a_full_stop(const ClusterMap& map) const;
 
  private:

@@ -4,6 +4,7 @@
 
 #include "controller/maps.h"
 #include "controller/roll_call.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -161,6 +162,20 @@ TEST_F(RollCallTest, NeedsNoMoreOnceAHolderIsKnownNotToHaveStopped) {
   EXPECT_THAT(roll_call.absent(map), ElementsAre(0, 1));
   hear(1, 101, 7);
   EXPECT_THAT(roll_call.absent(map), IsEmpty());
+}
+
+TEST_F(RollCallTest, OneHolderThatRanOnIsNoWitnessByItself) {
+  hear(1, 101, 7);
+  hear(2, 5002, 7);
+  EXPECT_THAT(roll_call.absent(map), ElementsAre(0));
+}
+
+// They may have been paused ever since a backup, while servers 0 and 2 took writes.
+TEST_F(RollCallTest, NorAreHalfOfTheServers) {
+  hear(1, 101, 7);
+  hear(3, 103, 7);
+  hear(2, 5002, 7);
+  expect_known_issue([&] { EXPECT_THAT(roll_call.absent(map), ElementsAre(0)); });
 }
 
 }  // namespace
