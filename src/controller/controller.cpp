@@ -416,6 +416,7 @@ class ControllerMachine final : public Controller {
         if (last.map_epoch >= servers_[id].settled) news.joins[id] = {last.entry, last.resumes};
         continue;
       }
+      news.reported[id] = last.map_epoch;
       const bool up = id != culprit;
       if (may_be_up(id) && up != map_->servers[id].up) news.up[id] = up;
       const Epoch marked_up = map_->servers[id].unconfirmed_since;
@@ -460,7 +461,9 @@ class ControllerMachine final : public Controller {
       known.deleted = feed_.deletions.all();
       auto next = std::make_shared<ClusterMap>(repair(known, news, holdings_, reserved));
       if (next->epoch != epoch()) return next;
-      repaired_ = true;
+      repaired_ = std::ranges::none_of(map_->servers, [](const ServerEntry& server) {
+        return server.forgotten && server.incarnation != 0;
+      });
       awaits_room_ = count_without_room(*map_, holdings_) != 0;
     }
     // A drain can bring two copies into one rack, which must not have died unnoticed.

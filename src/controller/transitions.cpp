@@ -30,7 +30,7 @@ class Repairer {
     placement_.remove(id, old);
     ShardConfig shard = old;
     if (filled && shard.filling && !restarted(shard.backup)) finish_fill(shard);
-    forget_gone_copies(shard);
+    forget_gone_copies(id, shard);
     if (shard.merging) reconsider_merge(shard);
     if (!shard.merging) replace_copies(id, shard);
     if (placement_.room().is_short(id, shard.backup)) relieve_backup(id, shard);
@@ -72,15 +72,21 @@ class Repairer {
     shard.primary_gone = false;
   }
 
-  void forget_gone_copies(ShardConfig& shard) const {
+  // Whether no write has been acknowledged since the first base was a full copy.
+  bool has_current_base(ShardId id, const ShardConfig& shard) const {
+    if (shard.backup == kNoServer) return shard.epoch == shard.base_epoch + 1;
+    // Such a write would be on the backup, which gets no more of them once it is merging.
+    const auto report = news_.reported.find(shard.backup);
+    return shard.merging && shard.bases.size() == 1 && report != news_.reported.end() &&
+           report->second >= shard.epoch && placement_.room().blocks_on(id, shard.backup) == 0;
+  }
+
+  void forget_gone_copies(ShardId shard_id, ShardConfig& shard) const {
     for (const ServerId id : {shard.primary, shard.backup}) {
       if (gone(id) && shard.is_full_copy(id)) note_holder(shard, map_.servers[id]);
     }
-    // A primary that has had no backup since it lost this copy has taken no write.
     const ServerId base = shard.base_with(shard.base_epoch);
-    if (gone(base) && shard.backup == kNoServer && shard.epoch == shard.base_epoch + 1) {
-      note_holder(shard, map_.servers[base]);
-    }
+    if (gone(base) && has_current_base(shard_id, shard)) note_holder(shard, map_.servers[base]);
     shard.primary_gone |= gone(shard.primary);
     const bool base_gone = std::ranges::any_of(shard.bases, [&](ServerId id) { return gone(id); });
     if (base_gone || gone(shard.backup)) shard.bases.clear();
@@ -237,6 +243,15 @@ void expel_forgotten(ClusterMap& map, std::vector<Return>& returns) {
   }
 }
 
+// Only the backup can show that a forgotten base has every write, and so may give the shard back.
+bool awaits_a_backups_report(const ClusterMap& map, const News& news) {
+  return std::ranges::any_of(map.shards, [&](const ShardConfig& shard) {
+    const auto report = news.reported.find(shard.backup);
+    return shard.merging && map.servers[shard.bases.front()].forgotten &&
+           report != news.reported.end() && report->second < shard.epoch;
+  });
+}
+
 void note_eras(ClusterMap& map, const News& news) {
   for (const ShardRegion& rewrite : news.rewrites) {
     if (is_news(rewrite, map)) allow_writes(map.shards[rewrite.shard], rewrite.region);
@@ -264,7 +279,7 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   std::vector<Return> returns = admit(next, news);
   std::vector<ServerId> present = present_servers(next, news);
   // The shards that they leave with no copy need a new primary.
-  if (!present.empty()) expel_forgotten(next, returns);
+  if (!present.empty() && !awaits_a_backups_report(map, news)) expel_forgotten(next, returns);
   // There is no way back, and writes wait wherever a second copy doesn't fit.
   if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
   note_eras(next, news);

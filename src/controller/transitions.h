@@ -21,8 +21,9 @@ struct News {
   std::set<ServerId> confirmed;  // They have seen the map that marked them up.
   std::set<ShardRegion> rewrites;
   std::set<Recovery> recoveries;
-  std::set<ServerId> silent;  // Up in the map, and not heard. That is no news by itself.
-  std::set<ServerId> behind;  // In a named rack, and yet to report the map. Nor is that.
+  std::set<ServerId> silent;           // Up in the map, and not heard. That is no news by itself.
+  std::set<ServerId> behind;           // In a named rack, and yet to report the map. Nor is that.
+  std::map<ServerId, Epoch> reported;  // The map of each heard server's holdings. Nor is that.
 
   [[nodiscard]] bool empty() const {
     return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&

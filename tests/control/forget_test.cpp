@@ -135,15 +135,17 @@ TEST_F(Forget, EndsTheWaitAfterAFullStopOneServerAtATime) {
   expect_stored("b", 200);
 }
 
-TEST_F(Forget, AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks) {
+// Whether the server that wakes was paused before the other died.
+class WakingServer : public Forget, public testing::WithParamInterface<bool> {};
+
+TEST_P(WakingServer, UndoesNoWriteAndKeepsItsBlocks) {
   up_with(4);
   store("a", 100);
   store("b", 200);
   cluster->signal(Role::kController, 0, SIGSTOP);
-  // Only a shard's last copy gives it back, so server 2 must be the last to be heard.
-  cluster->kill(Role::kServer, 3);
-  std::this_thread::sleep_for(std::chrono::nanoseconds(4 * cluster->config().timing.heartbeat_ns));
+  if (!GetParam()) cluster->kill(Role::kServer, 3);
   cluster->signal(Role::kServer, 2, SIGSTOP);
+  if (GetParam()) cluster->kill(Role::kServer, 3);
   cluster->signal(Role::kController, 0, SIGCONT);
   ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 2 3`"));
   forget("2 3");
@@ -158,6 +160,22 @@ TEST_F(Forget, AServerThatWakesAfterAllUndoesNoWriteAndKeepsItsBlocks) {
   EXPECT_EQ(cluster->revive(), 2);
   expect_stored("b", 200);
   expect_stored("a", 5000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Forget, WakingServer, testing::Bool());
+
+TEST_F(Forget, OfMostServersWaitsForANodeThatMayBeCutOffWithThem) {
+  up_with(3);
+  store("a", 100);
+  cluster->signal(Role::kController, 0, SIGSTOP);
+  cluster->signal(Role::kAgent, 0, SIGSTOP);
+  for (const ServerId id : {1, 2}) cluster->kill(Role::kServer, id);
+  cluster->signal(Role::kController, 0, SIGCONT);
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 1 2`"));
+  forget("1 2");
+  EXPECT_TRUE(has_problem(*cluster, "some shards wait for node 0,"));
+  cluster->signal(Role::kAgent, 0, SIGCONT);
+  EXPECT_GT(count_lost_blocks("a", 100), 0);
 }
 
 TEST_F(Forget, EveryServerMayBeForgotten) {

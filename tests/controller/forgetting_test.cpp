@@ -134,6 +134,22 @@ TEST_F(Forgetting, IsNotAskedForWhileAMergeCanFinish) {
   EXPECT_EQ(shard().reset_epoch, 0);
 }
 
+TEST_F(Forgetting, ABaseIsALastCopyIfTheMergingBackupHasNoBlock) {
+  apply({.up = {{0, false}}});
+  apply({.up = {{1, false}}});
+  ASSERT_TRUE(shard().merging);
+  const ServerId backup = shard().backup;
+  for (const ServerId id : {0, 1}) forget(map, id);
+  const auto after = [&](Epoch reported, std::uint32_t blocks) {
+    Holdings holdings(map.servers.size());
+    holdings[backup] = {{0, blocks}};
+    return repair(map, {.reported = {{backup, reported}}}, holdings).shards[0];
+  };
+  EXPECT_EQ(after(map.epoch - 1, 0).reset_epoch, 0) << "it waits for a newer report";
+  EXPECT_THAT(after(map.epoch, 0).eras.at(0).heirs, ElementsAre(101, 100));
+  EXPECT_THAT(after(map.epoch, 1).eras.at(0).heirs, ElementsAre(101));
+}
+
 class RollCallTest : public Forgetting {
  protected:
   void hear(ServerId id, std::uint64_t incarnation, std::uint64_t cluster_id) {
