@@ -132,7 +132,8 @@ class ControllerMachine final : public Controller {
             last.goes_on,
             map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes}),
             last.scrub_age_ns,
-            last.deletions};
+            last.deletions,
+            last.resumes != 0};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {

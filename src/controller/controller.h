@@ -62,6 +62,7 @@ struct ServerReport {
   bool has_moved = false;
   std::optional<Nanos> scrub_age_ns;
   std::uint64_t deletions = 0;
+  bool had_a_save = false;  // When it started.
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

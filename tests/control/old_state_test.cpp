@@ -215,6 +215,22 @@ TEST_F(OldState, StatusDoesNotAdviseForgettingTheServersThatDisproveEtcd) {
   for (const Json& server : status["servers"]) EXPECT_FALSE(server["awaited"]);
 }
 
+// That is also what an exact copy of the cluster leaves behind, if it has used the live etcd.
+TEST_F(OldState, StatusSaysWhenEtcdHasGoneOnWithoutEverySave) {
+  up();
+  store("a", 100);
+  std::map<fs::path, std::string> saves;
+  stop_and_start([&] {
+    for (const ServerId id : {0, 1, 2}) saves[saved(id)] = text_of(saved(id));
+  });
+  stop_daemons();
+  for (const auto& [path, text] : saves) write_private_file(path, text);
+  start_daemons(*cluster);
+  ASSERT_TRUE(has_problem(*cluster, "without the save of every server"));
+  const Json status = cluster->status();
+  expect_known_issue([&] { EXPECT_EQ(status["lost_shards"], 0) << "nothing was written since"; });
+}
+
 // A cold backup of all but the agents. Node 0's runs throughout.
 TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   const auto stop_rest = [&] {

@@ -128,6 +128,16 @@ std::vector<bool> damaged_shards(const ClusterMap& map, const std::vector<Server
   return damaged;
 }
 
+bool were_all_saves_outdated(const ClusterMap& map, const std::vector<ServerReport>& reports) {
+  bool is_any_up = false;
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    if (!map.servers[id].up) continue;
+    if (!map.servers[id].came_empty || !reports[id].had_a_save) return false;
+    is_any_up = true;
+  }
+  return is_any_up;
+}
+
 std::ptrdiff_t count_lost_shards(const Ledger::State& state) {
   const auto& shards = state.map->shards;
   const RegionId below = std::ranges::max_element(shards, {}, &ShardConfig::lost_below)->lost_below;
@@ -261,6 +271,12 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
               {"regions", state.catalog.regions().size()},
               {"tenants", state.catalog.tenants().size()},
               {"servers", describe_servers(map, reports)}};
+  if (status["lost_shards"] != 0 && were_all_saves_outdated(map, reports)) {
+    status["problems"].push_back(
+        "etcd had gone on without the save of every server, as when a copy of the cluster has used "
+        "it. They are kept as server-N.data.unused, and newer saves beside them bring lost shards "
+        "back");
+  }
   describe_disks(state, status);
   return status;
 }
