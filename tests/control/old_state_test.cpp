@@ -112,6 +112,14 @@ TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
   EXPECT_TRUE(is_refused_by(0));
 }
 
+TEST_F(OldState, ANewControllerAnswersNothingBeforeItsRollCall) {
+  roll_back({});
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(has_problem(*cluster, "waiting for servers 0, 1, 2"));
+  EXPECT_THAT([&] { return cluster->call(Role::kController, 0, "/tenant/list", {}); },
+              Fails(FF_UNAVAILABLE, "waiting for servers"));
+}
+
 TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   const auto epoch = [&] { return cluster->status().value("epoch", 0); };
   roll_back({0, 1});

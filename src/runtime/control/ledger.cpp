@@ -48,6 +48,11 @@ void require_memory() {
   if (net::is_short_of_memory()) fail(FF_UNAVAILABLE, "the controller is short of memory");
 }
 
+void check_roll_call(bool is_needed, const MapPtr& map, Provenance& provenance,
+                     const auto& read_again) {
+  if (is_needed && !provenance.check_vouched_for(map)) read_again();
+}
+
 void refuse_all(const auto& calls, const char* reason) {
   for (auto* call : calls) call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, reason));
 }
@@ -125,9 +130,12 @@ std::size_t Ledger::serve(const Calls& calls) {
       at_stake = &read_problem_;
       const bool is_own = std::exchange(has_announced, false);
       if (!is_own) refresh();  // A commit that succeeds shows the head as well as a read does.
+      note_problem(read_problem_, "");
+      at_stake = nullptr;
+      check_roll_call(needs_roll_call, state_.map, provenance_, [&] { refresh(); });
+      at_stake = &read_problem_;
       pursue_intent(needs_roll_call);
       const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
-      note_problem(read_problem_, "");
       Edit edit;
       const std::size_t count = decide_all(calls, edit);
       while (!must_commit && settled < count && !calls[settled]->changed) ++settled;
@@ -246,6 +254,8 @@ std::string Ledger::read_problem() const {
 std::string Ledger::problem() const {
   const std::lock_guard lock(peek_);
   if (!read_problem_.empty()) return read_problem_;
+  if (std::string wait = state_.map ? provenance_.why_waiting(*state_.map) : ""; !wait.empty())
+    return wait;
   return commit_problem_.empty() ? room_problem_ : commit_problem_;
 }
 
@@ -352,7 +362,6 @@ void Ledger::refresh() {
 }
 
 bool Ledger::commit(Edit edit, bool needs_roll_call) {
-  if (needs_roll_call && !provenance_.check_vouched_for(state_.map)) return false;
   if (needs_roll_call && provenance_.must_note_full_stop(state_.map)) {
     Edit note;
     state_.catalog.note_full_stop(note);

@@ -92,9 +92,8 @@ class Provenance {
   void check_head(const Head& head, const std::function<MapPtr()>& map, std::uint64_t digest) const;
   // After it is adopted, and before it is used.
   void check_testimony(const Testimony& testimony, const MapPtr& map, RegionId next_region) const;
-  // Before a commit. An old backup looks sound until a server speaks, and commits could take it
-  // past the map that the servers would disprove it with. False if etcd must be read again first,
-  // because the last testimony may be older than the server's word.
+  // Before any answer or commit, since an old backup looks sound until a server speaks. False if
+  // etcd must be read again first, because the last testimony may be older than the server's word.
   [[nodiscard]] bool check_vouched_for(const MapPtr& map);
 
   // Whether the first commit after a full stop has yet to be made. Servers are admitted only later.
