@@ -1,15 +1,19 @@
 /*
  * One private region of a program that outlives any number of full stops, backups and restores.
- * Its agent can be killed at any step, and the host's shared memory can be emptied, or swapped for
- * another container's and back. The agent may run on through a backup, and so may the controller
- * if the agent never goes back to memory that it has had before.
+ * Its agent can be killed at any step, and it and the controller may run on through a backup. The
+ * host's shared memory can be emptied, or swapped for another container's and back, and the agent's
+ * folder can be emptied. With WORKERS, only new processes use the region, which have no map to
+ * show. The folder then stays, and the agent never goes back to memory that it has had before.
  *
- * Checked: the program never reads old bytes, and keeps its region if there was no restore, and
- * either no full stop or no loss of the shared memory.
+ * Checked: the program never reads old bytes, and keeps its region if there was no restore.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
  */
 #define EPOCHS 4
 #define RECORDS 3
+#if defined(WITHOUT_THE_AGENTS_RECORD) || defined(WITHOUT_NOTICING_A_COPIED_FOLDER) || \
+  defined(WITHOUT_NOTING_FULL_STOPS)
+#define WORKERS
+#endif
 
 /*
  * What a backup holds: etcd's records, and the region's bytes on the servers. `terms` has the term
@@ -25,39 +29,44 @@ Store store, backup;
   to.bytes = from.bytes; to.is_deleted = from.is_deleted
 #define TERM_OF(epoch) (store.terms >> 3 * (epoch - 1) & 7)
 
-/* Two places of shared memory. The agent sees the one with the number `place`. */
-byte record[2], served_epoch[2], served_term[2], place, records = 1;
-byte term = 1, maps = 1, written, stops_at_registration;
-bool is_up = true, controller_runs = true, has_map = true, may_run_on;
-bool has_backup, was_restored, has_stopped, has_lost_memory;
-mtype = { stopped, registered, noted, serving };
+/* Two places of shared memory, of which the agent sees number `place`, and the program's own. */
+#define PROGRAM 2
+byte record[2], served_epoch[3], served_term[3], place, records = 1;
+byte term = 1, maps = 1, written;
+bool is_up = true, controller_runs = true, has_map = true, is_attached = true;
+bool has_backup, was_restored, folder_is_copy;
+mtype = { stopped, registered, serving };
 mtype agent = serving;
 
 #ifdef WITHOUT_THE_EPOCH
 #define LISTS(term) \
   (TERM_OF(1) == term || TERM_OF(2) == term || TERM_OF(3) == term || TERM_OF(4) == term)
-#define HAS_TERM (served_term[place] == 0 || LISTS(served_term[place]))
+#define IS_UNDONE(at) (served_term[at] != 0 && !LISTS(served_term[at]))
 #else
-#define HAS_TERM (served_term[place] == 0 || TERM_OF(served_epoch[place]) == served_term[place])
+#define IS_UNDONE(at) (served_term[at] != 0 && TERM_OF(served_epoch[at]) != served_term[at])
 #endif
-#ifdef WITHOUT_LOOKING_FOR_THE_TERM
+#ifdef WITHOUT_THE_AGENTS_RECORD
 #define IS_DISPROVED false
 #else
-#define IS_DISPROVED !HAS_TERM
+#define IS_DISPROVED IS_UNDONE(place)
 #endif
-#ifdef WITHOUT_THE_LAST_STARTS_RECORD
-#define IS_COMPLETE (served_term[place] != 0)
-#else
 #define IS_COMPLETE (record[place] == store.agents_record)
-#endif
-#ifdef WITHOUT_KEEPING_WITHIN_A_RUN
-#define HAS_STOPPED true
+#if defined(WITHOUT_NOTICING_A_COPIED_FOLDER)
+#define WAS_PUT_BACK false
+#elif defined(WITHOUT_NEEDING_EVIDENCE)
+#define WAS_PUT_BACK true
 #else
-#define HAS_STOPPED (store.agents_stops != store.stops)
+#define WAS_PUT_BACK folder_is_copy
 #endif
 
-inline note_map() { served_epoch[place] = store.epoch; served_term[place] = TERM_OF(store.epoch) }
-inline empty_memory() { record[place] = 0; served_epoch[place] = 0; served_term[place] = 0 }
+inline note_map(at) { served_epoch[at] = store.epoch; served_term[at] = TERM_OF(store.epoch) }
+/* A handle that is refused keeps the last map under which it was open. */
+inline show_map() {
+  if
+  :: store.is_deleted
+  :: else -> served_epoch[PROGRAM] = served_epoch[place]; served_term[PROGRAM] = served_term[place]
+  fi; skip
+}
 
 /* Servers that have saved take no write until a new map admits them. */
 inline admit_servers() {
@@ -68,20 +77,16 @@ inline admit_servers() {
 active proctype operator() {
   d_step {
     store.terms = 1; store.epoch = 1; store.stops = 1; store.agents_stops = 1;
-    store.agents_record = 1; record[0] = 1; note_map()
+    store.agents_record = 1; record[0] = 1; note_map(place); show_map()
   }
-  if
-  :: may_run_on = true
-  :: skip
-  fi;
 end:
   do
-  :: d_step { agent != stopped -> agent = stopped; stops_at_registration = 0 }
-  :: d_step { is_up -> is_up = false; has_stopped = true; controller_runs = may_run_on }
+  :: d_step { agent != stopped -> agent = stopped; is_attached = false }
+  :: d_step { is_up -> is_up = false }
   :: d_step { !is_up -> controller_runs = false }
   :: d_step { !is_up -> COPY(backup, store); has_backup = true }
   :: d_step { !controller_runs && agent == stopped && has_backup ->
-       COPY(store, backup); was_restored = true }
+       COPY(store, backup); was_restored = true; folder_is_copy = true }
   :: d_step { !is_up && controller_runs && maps < EPOCHS -> admit_servers() }
   :: d_step { !controller_runs && maps < EPOCHS ->
        controller_runs = true; term++; admit_servers();
@@ -89,39 +94,33 @@ end:
        store.stops++
 #endif
      }
-  :: d_step { agent == stopped -> empty_memory(); has_lost_memory = true }
-#ifdef WITHOUT_STOPPING_THE_CONTROLLER_OR_KEEPING_ONE_MEMORY
-  :: d_step { agent == stopped -> place = 1 - place; has_lost_memory = true }
-#else
-  :: d_step { agent == stopped && !may_run_on -> place = 1 - place; has_lost_memory = true }
+  :: d_step { agent == stopped -> record[place] = 0; served_epoch[place] = 0; served_term[place] = 0 }
+#ifndef WORKERS
+  :: d_step { agent == stopped -> place = 1 - place }
+  :: d_step { agent == stopped -> folder_is_copy = false }
 #endif
   :: d_step { agent == stopped && record[place] == 0 && records < RECORDS ->
        records++; record[place] = records }
   :: d_step { is_up && agent == stopped && record[place] != 0 ->
-       store.is_deleted = store.is_deleted || (HAS_STOPPED && (IS_DISPROVED || !IS_COMPLETE));
-       store.agents_record = record[place]; stops_at_registration = store.stops;
-       agent = registered;
-#ifdef WITHOUT_CONFIRMING
-       store.agents_stops = store.stops
-#endif
-     }
-  :: d_step { agent == registered -> note_map(); has_map = true; agent = noted }
+       store.is_deleted = store.is_deleted ||
+         (store.agents_stops != store.stops && (IS_DISPROVED || (WAS_PUT_BACK && !IS_COMPLETE)));
+       store.agents_record = record[place]; store.agents_stops = store.stops; agent = registered }
+  :: d_step { agent == registered ->
+       note_map(place); has_map = true; folder_is_copy = false; agent = serving }
   :: d_step { agent == serving && !has_map ->
        has_map = true;
 #ifndef WITHOUT_NOTING_EACH_MAP
-       note_map()
+       note_map(place);
+       if :: is_attached -> show_map() :: else fi
 #endif
      }
-  :: d_step { agent == noted && controller_runs ->
-#ifdef WITHOUT_CONFIRMING_ONLY_THE_REGISTRATIONS_RUN
-       stops_at_registration = store.stops;
+  :: d_step { agent == serving && controller_runs && !is_attached ->
+#if !defined(WORKERS) && !defined(WITHOUT_THE_PROGRAMS_MAP)
+       store.is_deleted = store.is_deleted || IS_UNDONE(PROGRAM);
 #endif
-       store.agents_stops = stops_at_registration; stops_at_registration = 0; agent = serving }
-#ifdef WITHOUT_NOTING_BEFORE_SERVING
-  :: d_step { agent == registered -> has_map = true; agent = noted }
-#endif
-  :: d_step { is_up && agent == serving && has_map && !store.is_deleted ->
+       is_attached = true; show_map() }
+  :: d_step { is_up && is_attached && has_map && !store.is_deleted ->
        assert(store.bytes == written); written = maps; store.bytes = maps }
-  :: d_step { store.is_deleted -> assert(was_restored || (has_stopped && has_lost_memory)) }
+  :: d_step { store.is_deleted -> assert(was_restored) }
   od
 }

@@ -64,7 +64,8 @@ bool is_written, is_undone;
 #else
 #define DISPROVES(s) (told_join[s] > joined[s])
 #endif
-#define CAN_HEAR(s) (is_undone || !HAS(RUNS_ON, s))
+/* One that ran on can serve only once its shard's other copy has been admitted. */
+#define CAN_HEAR(s) ((is_undone && ARE_TWO(named)) || !HAS(RUNS_ON, s))
 #define MAY_COMMIT (is_believed && epoch < EPOCHS)
 
 inline set_data(s, join) { seen_join[s] = join; DROP(witnesses, s); DROP(crashed, s) }

@@ -72,6 +72,7 @@ void ServerLinks::set_session(ServerId server, std::uint64_t session) {
 }
 
 void ServerLinks::on_map() {
+  leases_.note_served_map({maps_.epoch(), maps_.map().term()});
   leases_.routes.publish(maps_.map(), node_, timing_.retry_ns);
   servers_.resize(maps_.map().servers.size());
   permit_.on_map();

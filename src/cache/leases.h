@@ -6,6 +6,7 @@
 
 #include "cache/name_changes.h"
 #include "protocol/route_table.h"
+#include "protocol/served_map.h"
 
 namespace ff {
 
@@ -85,6 +86,19 @@ class LeaseTable {
   [[nodiscard]] bool has_permit(Nanos now) const { return now < permit_end(); }
   void set_permit_end(Nanos end) { permit_end_.store(end, std::memory_order_release); }
 
+  // The agent's newest map, for programs to show to its successor. It may be killed while it
+  // writes, so it alternates between two places.
+  [[nodiscard]] ServedMap served_map() const {
+    const auto& [epoch, term] = served_[newest_served_];
+    return {static_cast<Epoch>(epoch), term};
+  }
+  void note_served_map(const ServedMap& map) {
+    auto& [epoch, term] = served_[newest_served_ ^ 1];
+    epoch = map.epoch;
+    term = map.term;
+    newest_served_ ^= 1;
+  }
+
  private:
   struct alignas(8) Term {
     std::uint32_t number;
@@ -94,6 +108,8 @@ class LeaseTable {
 
   std::array<std::atomic<Term>, ClusterMap::kMaxShards> terms_;
   std::atomic<Nanos> permit_end_;
+  std::array<std::array<std::atomic<std::uint64_t>, 2>, 2> served_;
+  std::atomic<std::uint32_t> newest_served_;
 };
 
 }  // namespace ff

@@ -14,6 +14,12 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
     }
     steps_.back().call.restorations.push_back(
         {handle->number, handle->full_id, handle->writable, handle->is_owner});
+    Restoration& added = steps_.back().call.restorations.back();
+    added.size_bytes = handle->info().size_bytes;
+    added.placement = handle->info().placement_digest(added.size_bytes);
+    if (earlier != nullptr && handle->refusal == FF_OK)
+      handle->served = earlier->leases().served_map();
+    added.served = handle->served;
     steps_.back().handles.push_back(handle);
   }
   for (const JobCall& declaration : declarations) steps_.push_back({declaration});

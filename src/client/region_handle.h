@@ -33,6 +33,7 @@ struct RegionHandle {
   std::atomic<bool> is_closed = false;
   // Why the present agent would not open it again, or FF_OK.
   std::atomic<Status> refusal = FF_OK;
+  ServedMap served;  // As in Restoration. It needs a ForkGuard.
 
   // For hints: it was declared an index; some of its rows have been read as pieces.
   std::atomic<bool> is_index = false;

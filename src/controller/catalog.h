@@ -316,11 +316,10 @@ class Catalog {
   // Those that may be serving. A later start asks the catalog for all its jobs' rights.
   [[nodiscard]] std::vector<NodeId> nodes() const;
   [[nodiscard]] std::uint32_t incarnation(NodeId node) const;
-  // Takes `agent` only if its incarnation is higher. Returns whether it is the current one. Makes
+  // Takes `agent` only if its incarnation is higher. Returns its record if it is current. Makes
   // orphans of the node's hidden regions if a restore may have undone writes to them.
-  bool register_agent(AgentRecord agent, const ClusterMap& map, Edit& edit) const;
-  // The latest start has noted its term, and is about to serve.
-  void confirm_agent(NodeId node, Edit& edit) const;
+  std::optional<AgentRecord> register_agent(AgentRecord agent, const ClusterMap& map,
+                                            Edit& edit) const;
   // No cache of this start is read any more, and none of its writes is on its way. Does nothing if
   // there has been a later one.
   void end_agent(NodeId node, std::uint32_t incarnation, Edit& edit,

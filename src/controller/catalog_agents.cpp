@@ -23,28 +23,24 @@ std::uint32_t Catalog::incarnation(NodeId node) const {
   return found == agents_.end() ? 0 : found->second.incarnation;
 }
 
-bool Catalog::register_agent(AgentRecord agent, const ClusterMap& map, Edit& edit) const {
+std::optional<AgentRecord> Catalog::register_agent(AgentRecord agent, const ClusterMap& map,
+                                                   Edit& edit) const {
   if (agent.incarnation <= incarnation(agent.node)) {
-    return agents_.contains(agent.node) && agents_.at(agent.node).request == agent.request;
+    const bool is_repeat =
+        agents_.contains(agent.node) && agents_.at(agent.node).request == agent.request;
+    return is_repeat ? std::optional(agents_.at(agent.node)) : std::nullopt;
   }
   if (agent.incarnation > kMaxIncarnation) {
     fail(FF_LIMIT, "node {} has started too often: give it another id", agent.node);
   }
   const AgentRecord last = agents_.contains(agent.node) ? agents_.at(agent.node) : AgentRecord{};
-  agent.run = last.run;
-  agent.registered_in = counters_.run;
-  agent.deleted_below = may_have_lost_writes(last, agent.served, map, counters_.run)
+  agent.run = counters_.run;
+  agent.must_wait = last.incarnation != 0 && may_serve_on(last, agent);
+  agent.deleted_below = may_have_lost_writes(last, agent, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;
   edit[agent_key(agent.node)] = pack(agent);
-  return true;
-}
-
-void Catalog::confirm_agent(NodeId node, Edit& edit) const {
-  AgentRecord agent = agents_.at(node);
-  if (agent.run == agent.registered_in) return;
-  agent.run = agent.registered_in;
-  edit[agent_key(node)] = pack(agent);
+  return agent;
 }
 
 void Catalog::end_agent(NodeId node, std::uint32_t incarnation, Edit& edit,

@@ -1,22 +1,14 @@
 // Decides whether a restore may have undone writes to a node's private and unpublished regions.
 //
 // A restore is meant to take named regions back, but not what a running program has to itself. It
-// takes back etcd and every disk, so the one witness is the memory of the program's host. Where
-// that can't show that nothing was undone, the regions are deleted.
+// takes back etcd and every disk, so the witnesses are in the memory of the program's host: the
+// agent's record, which is judged here, and each process, which shows the next agent the last map
+// that it was served under. The regions are deleted on evidence, and never for the lack of it.
 #pragma once
 
-#include "protocol/cluster_map.h"
+#include "protocol/served_map.h"
 
 namespace ff {
-
-// A restored cluster gives out epochs again, but in a new term.
-struct ServedMap {
-  Epoch epoch = 0;
-  std::uint64_t term = 0;
-
-  FF_FIELDS(epoch, term)
-  bool operator==(const ServedMap&) const = default;
-};
 
 // What a node's host keeps in memory from one start of its agent to the next.
 struct ServedTerm {
@@ -26,30 +18,40 @@ struct ServedTerm {
   FF_FIELDS(record, map)
 };
 
+// What a start of an agent finds in its folder.
+struct FolderHistory {
+  std::uint32_t last_start = 0;  // The incarnation that registered from it last, or 0.
+  bool is_copy = false;          // Of the folder that that start had.
+
+  FF_FIELDS(last_start, is_copy)
+};
+
 struct AgentRecord {
   NodeId node = 0;
   std::uint32_t incarnation = 0;
   std::uint64_t request = 0;
-  ServedTerm served;  // As this start found it.
+  // As this start found them.
+  ServedTerm served;
+  FolderHistory folder;
 
   // The catalog fills in the rest.
-  // The last of the cluster's runs of which the node's host has noted a term. Each full stop ends
-  // a run. 0 before format 4.
+  // The cluster's run in which it registered. Each full stop ends a run. 0 before format 4.
   std::uint64_t run = 0;
-  RegionId deleted_below = 0;  // For the node's private and unpublished regions.
-  bool has_ended = false;      // And so has all that it served. No command waits for its word.
-  // The run that gave this start its first map. It becomes `run` once that map is noted.
-  std::uint64_t registered_in = 0;
+  RegionId deleted_below = 0;     // For the node's private and unpublished regions.
+  bool has_ended = false;         // And so has all that it served. No command waits for its word.
+  std::uint64_t unused = 0;       // Records of format 4 may have a number here.
   std::uint64_t lease_token = 0;  // See controller/lease_book.h.
   bool holds_nothing = false;     // It has ended, and no program had a sealed region open.
+  bool must_wait = false;         // For its predecessor's permit to end.
 
-  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, registered_in,
-            lease_token, holds_nothing)
+  FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, unused, lease_token,
+            holds_nothing, folder, must_wait)
 };
 
-// `last` is the node's latest start that the catalog knows, and `served` is what the next has
-// found.
-bool may_have_lost_writes(const AgentRecord& last, const ServedTerm& served, const ClusterMap& map,
+// `last` is the node's latest start that the catalog knows.
+bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, const ClusterMap& map,
                           std::uint64_t run);
+// Whether `last` may have ended elsewhere, or not at all, so that its programs can't be told.
+bool may_serve_on(const AgentRecord& last, const AgentRecord& next);
 
 }  // namespace ff

@@ -8,6 +8,7 @@
 #include "protocol/listing.h"
 #include "protocol/parcels.h"
 #include "protocol/region.h"
+#include "protocol/served_map.h"
 #include "protocol/snapshot_steps.h"
 #include "protocol/sync.h"
 
@@ -103,8 +104,12 @@ struct Restoration {
   FullRegionId region = 0;
   bool writable = false;
   bool is_owner = false;  // It is private or unpublished, and goes with this handle.
+  // As the process knows them: see RegionInfo::placement_digest.
+  std::uint64_t size_bytes = 0;
+  std::uint64_t placement = 0;
+  ServedMap served;  // The newest under which the process is known to have had it open.
 
-  FF_FIELDS(handle, region, writable, is_owner)
+  FF_FIELDS(handle, region, writable, is_owner, size_bytes, placement, served)
 };
 
 struct Restored {

@@ -83,6 +83,21 @@ struct RegionInfo {
     }
     return static_cast<ShardId>(hash % (hashed_shards != 0 ? hashed_shards : shard_count));
   }
+  // Of where its first bytes are. Growth leaves it as it is, unless a restore has undone some.
+  [[nodiscard]] std::uint64_t placement_digest(std::uint64_t bytes) const {
+    const std::uint64_t end = layout().blocks_for(bytes);
+    std::uint64_t digest = 0;
+    std::uint32_t begin = 0;
+    for (const Stretch& stretch : stretches) {
+      if (begin >= end) break;
+      for (const Slice& slice : stretch.slices) {
+        digest = mix(digest + (std::uint64_t{begin} << 32 | stretch.end));
+        digest = mix(digest + (std::uint64_t{slice.band} << 32 | slice.skipped));
+      }
+      begin = stretch.end;
+    }
+    return digest;
+  }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
             first_block_bytes, grant, stretches, hashed_shards, min_servers, hashed_as, state_of,
             extents)

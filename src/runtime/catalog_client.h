@@ -28,8 +28,9 @@ struct Registration {
   // The newest, and never one of a backup that the cluster has been restored from.
   ServedMap map;
   Sequence sequence = 0;
+  bool must_wait = false;  // As in AgentRecord.
 
-  FF_FIELDS(node, incarnation, held, cluster_id, holders, map, sequence)
+  FF_FIELDS(node, incarnation, held, cluster_id, holders, map, sequence, must_wait)
 };
 
 // See controller/lease_book.h.
@@ -78,11 +79,10 @@ class CatalogClient {
  public:
   virtual ~CatalogClient() = default;
 
-  // Comes before any other call. The incarnation is above `previous`, whatever the catalog recalls.
-  virtual Registration register_agent(NodeId node, std::uint32_t previous,
+  // Comes before any other call. The incarnation is above the folder's last, whatever the catalog
+  // recalls.
+  virtual Registration register_agent(NodeId node, const FolderHistory& folder,
                                       const ServedTerm& served) = 0;
-  // Comes once the host has noted the registration's term, and before any job is served.
-  virtual void confirm_agent() = 0;
   // See Catalog::end_agent. Tries each controller once.
   virtual void end_agent(bool holds_nothing) = 0;
   virtual TenantInfo authenticate(const std::string& credential) = 0;

@@ -11,10 +11,26 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A new file may get a deleted one's number, but not its time of birth.
+struct FileIdentity {
+  std::uint64_t inode = 0;
+  Nanos born_at = 0;  // 0 if the file system keeps none.
+
+  [[nodiscard]] bool differs_from(const FileIdentity& other) const {
+    return inode != other.inode || (born_at != 0 && other.born_at != 0 && born_at != other.born_at);
+  }
+};
+
 struct Content {
   std::uint64_t incarnation = 0;
-  std::uint64_t inode = 0;  // Of the file that was locked.
+  FileIdentity locked;
 };
+
+FileIdentity identity_of(const FileDescriptor& file) {
+  struct statx status {};
+  if (statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) < 0) return {};
+  return {status.stx_ino, status.stx_btime.tv_sec * kSecond + status.stx_btime.tv_nsec};
+}
 
 fs::path path_of(const fs::path& directory, NodeId node) {
   return directory / "run" / fmt::format("agent-{}.life", node);
@@ -22,7 +38,8 @@ fs::path path_of(const fs::path& directory, NodeId node) {
 
 Content read_content(const FileDescriptor& file) {
   Content content;
-  return pread(file.get(), &content, sizeof content, 0) == sizeof content ? content : Content{};
+  constexpr auto kLeastBytes = static_cast<ssize_t>(sizeof content - sizeof content.locked.born_at);
+  return pread(file.get(), &content, sizeof content, 0) >= kLeastBytes ? content : Content{};
 }
 
 // Earlier releases let every user open it, and whoever has can keep a lock on it.
@@ -53,14 +70,14 @@ LifeSign::LifeSign(const fs::path& directory, NodeId node) : path_(path_of(direc
   pulse_.emplace(directory, node);
 }
 
-std::uint32_t LifeSign::previous_incarnation() const {
-  return static_cast<std::uint32_t>(read_content(file_).incarnation);
+FolderHistory LifeSign::history() const {
+  const auto [incarnation, locked] = read_content(file_);
+  return {static_cast<std::uint32_t>(incarnation),
+          locked.inode != 0 && locked.differs_from(identity_of(file_))};
 }
 
 void LifeSign::record(std::uint32_t incarnation) const {
-  struct stat status {};
-  check_system(fstat(file_.get(), &status), path_.string());
-  const Content content{incarnation, status.st_ino};
+  const Content content{incarnation, identity_of(file_)};
   // The file only adds evidence, so a full disk must not stop the agent.
   std::ignore = pwrite(file_.get(), &content, sizeof content, 0);
   fdatasync(file_.get());
@@ -70,15 +87,15 @@ Life LifeSign::of(const fs::path& directory, NodeId node, std::uint32_t incarnat
   const FileDescriptor file(open(path_of(directory, node).c_str(), O_RDONLY | O_CLOEXEC));
   // Read before the lock is tested: whoever wrote it had the lock already.
   const Content content = read_content(file);
-  struct stat status {};
   struct flock lock {
     .l_type = F_RDLCK
   };
-  if (fstat(file.get(), &status) < 0 || fcntl(file.get(), F_OFD_GETLK, &lock) < 0) {
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) < 0) {
     return Life::kUnknown;
   }
   if (lock.l_type != F_UNLCK) return Life::kAlive;
-  const bool is_its = content.incarnation == incarnation && content.inode == status.st_ino;
+  const bool is_its =
+      content.incarnation == incarnation && !content.locked.differs_from(identity_of(file));
   return is_its ? Life::kEnded : Life::kUnknown;
 }
 

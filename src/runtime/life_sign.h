@@ -9,6 +9,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/types.h"
+#include "controller/restores.h"
 #include "runtime/pulse.h"
 
 namespace ff {
@@ -20,8 +21,7 @@ class LifeSign {
   // Throws if another process is this node's agent.
   LifeSign(const std::filesystem::path& directory, NodeId node);
 
-  // Of the last agent that registered from this directory, or 0.
-  [[nodiscard]] std::uint32_t previous_incarnation() const;
+  [[nodiscard]] FolderHistory history() const;
   void record(std::uint32_t incarnation) const;
 
   // What is certain about this start of the node's agent.

@@ -31,14 +31,14 @@ TEST(LifeSign, OnlyAFreeLockOnThatStartsOwnFileProvesItsEnd) {
   }
   EXPECT_EQ(LifeSign::of(host.path(), 3, 7), Life::kEnded);
   EXPECT_EQ(LifeSign::of(host.path(), 3, 8), Life::kUnknown) << "it has moved to another host";
-  EXPECT_EQ(LifeSign(host.path(), 3).previous_incarnation(), 7);
+  EXPECT_EQ(LifeSign(host.path(), 3).history().last_start, 7);
 }
 
 class MockCatalog : public CatalogClient {
  public:
-  MOCK_METHOD(void, confirm_agent, (), (override));
   MOCK_METHOD(void, end_agent, (bool), (override));
-  MOCK_METHOD(Registration, register_agent, (NodeId, std::uint32_t, const ServedTerm&), (override));
+  MOCK_METHOD(Registration, register_agent, (NodeId, const FolderHistory&, const ServedTerm&),
+              (override));
   MOCK_METHOD(TenantInfo, authenticate, (const std::string&), (override));
   MOCK_METHOD(RegionAnswers, create,
               (TenantId, const JobRef&, const std::vector<NewRegion>&, Nanos), (override));
@@ -462,7 +462,7 @@ TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
   NewRegion first{"", kFew * kBlockBytes, RegionKind::kPrivate};
   first.owner.link = call.link;
   const auto catalog = make_catalog_client(cluster->config());
-  catalog->register_agent(9, 0, {});
+  catalog->register_agent(9, {}, {});
   catalog->create(1, {1, call.job.incarnation, call.job.number, call.job.key}, {first}, kNever);
   restart(Role::kAgent, 1);
 

@@ -197,7 +197,7 @@ TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
   const Json writes_before = map_writes();
   const auto catalog = make_catalog_client(cluster->config());
   // Of a node that is heard. One that is silent for long is listed in the map, as absent.
-  const JobRef job{1, catalog->register_agent(1, 0, {}).incarnation, 1};
+  const JobRef job{1, catalog->register_agent(1, {}, {}).incarnation, 1};
   for (int round = 0; round < 650; ++round) {
     catalog->discard(
         job, catalog->create(1, job, {{"", 1, RegionKind::kPrivate}}, kNever).at(0).region.id,

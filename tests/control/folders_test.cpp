@@ -246,7 +246,7 @@ TEST_F(Folders, NoLockThatAnyUserCanTakeHoldsUpAStart) {
     .l_type = F_RDLCK
   };
   ASSERT_EQ(fcntl(file.get(), F_OFD_SETLK, &lock), 0);
-  EXPECT_EQ(LifeSign(directory, 0).previous_incarnation(), 5);
+  EXPECT_EQ(LifeSign(directory, 0).history().last_start, 5);
 
   const FileDescriptor folder(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
   ASSERT_EQ(flock(folder.get(), LOCK_SH), 0);

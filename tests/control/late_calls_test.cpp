@@ -174,10 +174,10 @@ TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
   up();
   store("data", 100);
   const auto earlier = make_catalog_client(cluster->config());
-  const JobRef job{9, earlier->register_agent(9, 0, {}).incarnation, 1};
+  const JobRef job{9, earlier->register_agent(9, {}, {}).incarnation, 1};
   const RegionId id =
       earlier->create(1, job, {{"table", 1, RegionKind::kSealed}}, kNever).at(0).region.id;
-  make_catalog_client(cluster->config())->register_agent(9, 0, {});
+  make_catalog_client(cluster->config())->register_agent(9, {}, {});
   EXPECT_THAT([&] { earlier->publish(job, {id}, 0, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
   EXPECT_THAT([&] { earlier->remove(1, {"data"}, false, clock_now() + kSecond); },

@@ -3,6 +3,7 @@
 
 #include "control/deployment_fixture.h"
 #include "known_issue.h"
+#include "protocol/permit.h"
 #include "runtime/agent/term_record.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/local/ports.h"
@@ -307,6 +308,17 @@ TEST_F(OldState, NorIfTheHostsSharedMemoryWasEmptied) {
   expect_refused(*own);
 }
 
+// A clean stop leaves just the same, if the agent then gets a new container and a new folder.
+TEST_F(OldState, NorOfAWorkersWriteIfTheAgentHasLostBothItsRecords) {
+  start_program();
+  back_up_and_restore_after([&] {
+    write(open_in_worker(), 0, 2);
+    empty_shared_memory();
+    ASSERT_TRUE(fs::remove(directory / "run/agent-0.life"));
+  });
+  expect_known_issue([&] { expect_refused(*own); });
+}
+
 TEST_F(OldState, NorIfItsAgentRanOnThroughTheBackup) {
   start_program();
   cluster->stop(Role::kController, 0);
@@ -383,6 +395,38 @@ TEST_F(OldState, NorDoesTheLossOfSharedMemoryWithoutAFullStop) {
   restart(Role::kController, 0);
   restart(Role::kAgent, 0);
   EXPECT_EQ(read(*own, 0), 1);
+}
+
+TEST_F(OldState, NorWithOne) {
+  start_program();
+  stop_and_start([&] { empty_shared_memory(); });
+  EXPECT_EQ(read(*own, 0), 1);
+}
+
+TEST_F(OldState, AProgramShowsARestoreThatNothingElseOnItsHostDoes) {
+  start_program();
+  back_up_and_restore_after([&] {
+    write(*own, 0, 2);
+    empty_shared_memory();
+    ASSERT_TRUE(fs::remove(directory / "run/agent-0.life"));
+  });
+  expect_refused(*own);
+}
+
+TEST_F(OldState, AHandleWhoseGrowthWasUndoneRefusesEveryCall) {
+  start_program("log", {.size_bytes = kBlockBytes});
+  back_up_and_restore_after([&] { own->grow(100 * kBlockBytes); });
+  EXPECT_THAT([&] { read(*own, 0); }, Fails(FF_NOT_FOUND, ""));
+  EXPECT_EQ(read(program->open("log"), 0), 1);
+}
+
+TEST_F(OldState, AnAgentWithAnotherFolderWaitsOutItsPredecessorsPermit) {
+  up();
+  const Nanos killed_at = clock_now();
+  cluster->kill(Role::kAgent, 0);
+  ASSERT_TRUE(fs::remove(directory / "run/agent-0.life"));
+  restart(Role::kAgent, 0);
+  EXPECT_GE(clock_now() - killed_at, kPermitNs);
 }
 
 TEST_F(OldState, TheRecordsOfTermsGoWithTheClusterUnlessAProgramLivesOn) {

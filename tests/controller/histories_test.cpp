@@ -18,12 +18,12 @@ constexpr int kSteps = 60;
 // One node with a program that outlives everything, and has private regions.
 class RestoredCluster {
  public:
-  // A controller that is left running during a backup counts no full stop. That is safe only if
-  // the agent never goes back to shared memory that it has had before.
-  RestoredCluster(std::uint64_t seed, bool leaves_controllers_running, bool holds_agents_up)
+  // A controller that is left running during a backup counts no full stop. If only new workers use
+  // the regions, no process can show a map, and the agent's record and folder must tell.
+  RestoredCluster(std::uint64_t seed, bool leaves_controllers_running, bool uses_new_workers)
       : random_(seed),
         leaves_controllers_running_(leaves_controllers_running),
-        holds_agents_up_(holds_agents_up) {
+        uses_new_workers_(uses_new_workers) {
     commit([&](Edit& edit) { catalog().add_tenant({.name = "t", .credential_hash = "t"}, edit); });
     start_controller();
   }
@@ -56,6 +56,7 @@ class RestoredCluster {
   struct Region {
     std::uint64_t bytes = 0;
     bool has_met_a_stop = false;
+    bool has_met_a_restore = false;
     bool may_be_deleted = false;
   };
 
@@ -75,10 +76,7 @@ class RestoredCluster {
       commit([&](Edit& edit) { catalog().note_full_stop(edit); });
     }
     auto& terms = stored_.map.terms;
-    if (terms.size() == kListedTerms) {
-      terms.erase(terms.begin());
-      is_memory_useless_ |= std::ranges::count(terms, memory_[place_].map.term, &Term::id) == 0;
-    }
+    if (terms.size() == kListedTerms && uses_new_workers_) terms.erase(terms.begin());
     terms.push_back({stored_.map.epoch + 1, random_() | 1});
     admit_servers();
   }
@@ -88,7 +86,10 @@ class RestoredCluster {
     for (const ServerId id : {0, 1}) stored_.map.servers[id].incarnation = running_[id];
     if (is_serving_) note_map();
   }
-  void note_map() { memory_[place_].map = {stored_.map.epoch, stored_.map.term()}; }
+  void note_map() {
+    memory_[place_].map = {stored_.map.epoch, stored_.map.term()};
+    if (programs_agent_ == incarnation_) programs_map_ = memory_[place_].map;
+  }
 
   void restart_server(std::size_t id) {
     running_[id] = random_() | 1;
@@ -97,7 +98,6 @@ class RestoredCluster {
 
   void stop_servers() {
     for (std::uint64_t& incarnation : running_) incarnation = random_() | 1;
-    has_stopped_ = true;
     for (auto& [id, region] : regions_) region.has_met_a_stop = true;
   }
 
@@ -107,6 +107,10 @@ class RestoredCluster {
     if (!backups_.empty() && random_.below(3) == 0) {
       stored_ = random_.below(2) == 0 ? backups_.back() : backups_[random_.below(backups_.size())];
       was_restored_ = true;
+      for (auto& [id, region] : regions_) region.has_met_a_restore = true;
+      folder_ = uses_new_workers_ || random_.below(2) == 0
+                    ? FolderHistory{catalog().incarnation(0), true}
+                    : FolderHistory{};
     } else if (leaves_controllers_running_ && random_.below(2) == 0) {
       return admit_servers();
     }
@@ -115,8 +119,7 @@ class RestoredCluster {
 
   // It is emptied, or the agent gets another container's.
   void lose_memory() {
-    is_memory_useless_ = true;
-    if (random_.below(2) == 0 || leaves_controllers_running_) memory_[place_] = {};
+    if (random_.below(2) == 0 || uses_new_workers_) memory_[place_] = {};
     place_ = random_.below(memory_.size());
   }
 
@@ -124,29 +127,33 @@ class RestoredCluster {
     ServedTerm& served = memory_[place_];
     if (served.record == 0) served.record = random_() | 1;
     commit([&](Edit& edit) {
-      catalog().register_agent({0, ++incarnation_, random_(), served}, stored_.map, edit);
+      catalog().register_agent({0, ++incarnation_, random_(), served, folder_}, stored_.map, edit);
     });
     for (auto& [id, region] : regions_) {
-      region.may_be_deleted |= was_restored_ || (has_stopped_ && is_memory_useless_);
+      region.may_be_deleted |= was_restored_ || served.map.is_undone_in(stored_.map);
     }
     // It may be killed between any two steps.
     if (random_.below(3) == 0) return;
     note_map();
     if (random_.below(5) == 0) return;
-    // Its second call may outlast a backup, and it may then be killed before it has a new map.
-    const bool is_held_up = holds_agents_up_ && random_.below(2) == 0;
-    if (is_held_up) {
-      stop_servers();
-      backups_.push_back(stored_);
-      start_controller();
-    }
-    commit([&](Edit& edit) { catalog().confirm_agent(0, edit); });
-    if (is_held_up) return;
+    folder_ = {incarnation_};
     is_serving_ = true;
-    is_memory_useless_ = was_restored_ = has_stopped_ = false;
+    was_restored_ = false;
+  }
+
+  void return_to_agent() {
+    if (std::exchange(programs_agent_, incarnation_) == incarnation_) return;
+    for (auto& [id, region] : regions_) {
+      if (!programs_map_.is_undone_in(stored_.map)) break;
+      const auto number = static_cast<RegionId>(id);
+      commit([&](Edit& edit) { catalog().discard(kJob, number, edit, Lifetime::kJob); });
+      region.may_be_deleted |= region.has_met_a_restore;
+    }
+    note_map();
   }
 
   void use_regions() {
+    if (!uses_new_workers_) return_to_agent();
     for (auto& [id, region] : regions_) {
       try {
         std::ignore = catalog().reopen(1, kJob, id);
@@ -168,7 +175,7 @@ class RestoredCluster {
 
   Random random_;
   bool leaves_controllers_running_;
-  bool holds_agents_up_;
+  bool uses_new_workers_;
   Stored stored_;
   std::vector<Stored> backups_;
   std::array<std::uint64_t, 2> running_{100, 101};  // The servers' incarnations.
@@ -177,20 +184,19 @@ class RestoredCluster {
   std::uint32_t incarnation_ = 0;
   bool is_serving_ = false;
   std::map<FullRegionId, Region> regions_;  // As the program knows them.
-
-  // What excuses a deletion at the agent's next start.
-  bool was_restored_ = false;
-  bool has_stopped_ = false;
-  bool is_memory_useless_ = false;
+  FolderHistory folder_;
+  std::uint32_t programs_agent_ = 0;
+  ServedMap programs_map_;
+  bool was_restored_ = false;  // Since the agent last served.
 };
 
 TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
   std::uint64_t refusals = 0;
   std::uint64_t reads_after_a_stop = 0;
-  for (std::uint64_t seed = 1; seed <= 3 * kSeeds; ++seed) {
-    const std::uint64_t third = (seed - 1) / kSeeds;
-    RestoredCluster cluster(seed, /*leaves_controllers_running=*/third == 1,
-                            /*holds_agents_up=*/third == 2);
+  for (std::uint64_t seed = 1; seed <= 4 * kSeeds; ++seed) {
+    const std::uint64_t quarter = (seed - 1) / kSeeds;
+    RestoredCluster cluster(seed, /*leaves_controllers_running=*/quarter % 2 == 0,
+                            /*uses_new_workers=*/quarter >= 2);
     for (int step = 0; step < kSteps; ++step) {
       cluster.step();
       ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
@@ -199,33 +205,6 @@ TEST(Histories, APrivateRegionNeverGoesBackAndIsOnlyDeletedWhereItMayHave) {
     reads_after_a_stop += cluster.reads_after_a_stop;
   }
   EXPECT_GT(std::min(refusals, reads_after_a_stop), 2 * kSeeds);
-}
-
-// Its host has noted no map of the new run, so that host's record proves nothing about it.
-TEST(Histories, AStartThatIsConfirmedOnlyAfterAFullStopDoesNotCountAsFollowingIt) {
-  const ClusterMap map{.epoch = 10, .terms = {{1, 11}}};
-  Catalog catalog;
-  Edit edit;
-  const auto commit = [&] {
-    for (const auto& [key, value] : std::exchange(edit, {})) catalog.apply(key, value);
-  };
-  const auto start = [&](std::uint32_t incarnation, std::uint64_t record) {
-    catalog.register_agent({0, incarnation, incarnation, {record, {10, 11}}}, map, edit);
-    const auto agent = unpack<AgentRecord>(edit.begin()->second.value());
-    commit();
-    return agent;
-  };
-  catalog.note_full_stop(edit);
-  commit();
-  ASSERT_EQ(start(1, 5).deleted_below, 0);
-  catalog.confirm_agent(0, edit);
-  commit();
-  ASSERT_EQ(start(2, 5).deleted_below, 0);
-  catalog.note_full_stop(edit);
-  commit();
-  catalog.confirm_agent(0, edit);
-  commit();
-  EXPECT_EQ(start(3, 6).deleted_below, catalog.next_region());
 }
 
 // A cluster that grows, and changes its secret, beside others that are given its etcd: a copy with
@@ -259,8 +238,9 @@ TEST(Histories, OnlyTheClusterThatTheRecordsListUsesThem) {
 TEST(Histories, AnUpgradeKeepsPrivateRegionsUnlessATermIsMissing) {
   const auto last = unpack<AgentRecord>(pack(std::tuple(0, 5, 99)));
   const ClusterMap map{.epoch = 10, .terms = {{1, 11}, {9, 12}}};
-  EXPECT_FALSE(may_have_lost_writes(last, {.record = 3}, map, 2));
-  EXPECT_TRUE(may_have_lost_writes(last, {3, {9, 13}}, map, 2));
+  EXPECT_FALSE(may_have_lost_writes(last, {.served = {3}}, map, 2));
+  EXPECT_FALSE(may_have_lost_writes(last, {.served = {3, {9, 12}}}, map, 2));
+  EXPECT_TRUE(may_have_lost_writes(last, {.served = {3, {9, 13}}}, map, 2));
 }
 
 }  // namespace

@@ -117,11 +117,15 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
                                            TermRecord& served, const StopSignal& stop_signal) {
   while (true) {
     try {
-      Registration registration =
-          catalog.register_agent(id, life.previous_incarnation(), served.found());
+      Registration registration = catalog.register_agent(id, life.history(), served.found());
       served.note(registration.map);
+      // Its word would count for its predecessor's programs, which read on while their permit
+      // lasts.
+      if (registration.must_wait) {
+        spdlog::info("waiting for the permit of this node's last agent, which had another folder");
+        if (stop_signal.wait_for(kPermitNs)) return std::nullopt;
+      }
       life.record(registration.incarnation);
-      catalog.confirm_agent();
       return registration;
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) throw;

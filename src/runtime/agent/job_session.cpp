@@ -321,6 +321,11 @@ class JobSession {
       if (all.at(at).status != FF_OK) continue;
       const Restoration& asked = wanted[at];
       RegionInfo& region = all[at].region;
+      if (region.size_bytes < asked.size_bytes ||
+          region.placement_digest(asked.size_bytes) != asked.placement) {
+        all[at] = {FF_NOT_FOUND, "a restore has undone the region's growth"};
+        continue;
+      }
       // Whoever seals a region must know of every write to it, also after a restart.
       region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
       opened(asked.handle, region, asked.is_owner, opening);
@@ -353,6 +358,22 @@ class JobSession {
     }
   }
 
+  // See controller/restores.h.
+  void discard_if_undone(const std::vector<Restoration>& wanted) {
+    const auto is_current = [&] { return node_.runtime.epoch() >= node_.registration.map.epoch; };
+    if (!wait_until(kSecond, is_current)) fail(FF_UNAVAILABLE, "the agent has no current map yet");
+    const MapPtr map = node_.runtime.map();
+    std::set<FullRegionId> undone;
+    for (const Restoration& each : wanted) {
+      if (each.served.is_undone_in(*map)) undone.insert(each.region);
+    }
+    if (undone.empty()) return;
+    for (const HiddenRegion& region : node_.catalog.hidden_regions(false)) {
+      if (undone.contains(region.id))
+        node_.catalog.discard(name_, static_cast<RegionId>(region.id), Lifetime::kJob);
+    }
+  }
+
   JobReply restore(const std::vector<Restoration>& wanted) {
     if (wanted.size() > kMaxRestorations) fail(FF_INVALID, "too many handles for one call");
     std::set<HandleId> seen;
@@ -361,6 +382,7 @@ class JobSession {
       if (!seen.insert(each.handle).second) fail(FF_INVALID, "the handle is in use");
       if (each.is_owner) signature_.own(each.region);
     }
+    discard_if_undone(wanted);
     JobReply reply;
     for (const RegionAnswer& found : reopen(wanted)) {
       const Restoration& asked = wanted.at(reply.restored.size());

@@ -84,8 +84,8 @@ TermRecord::TermRecord(const fs::path& directory, NodeId node) {
       fmt::format("{}/{}{:016x}{}", kSharedMemory, prefix_of(directory), found_.record, ending);
   file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (store(file_, found_)) return;
-  spdlog::warn("can't write {}, so programs will lose their private regions at a full stop: {}",
-               path.string(), std::generic_category().message(errno));
+  spdlog::warn("can't write {}, which helps to tell a restore from a full stop: {}", path.string(),
+               std::generic_category().message(errno));
   unlink(path.c_str());
   file_ = {};
   found_.record = 0;

@@ -37,21 +37,18 @@ class RemoteCatalog final : public CatalogClient {
   RemoteCatalog(const ClusterConfig& config, std::function<MapPtr()> node_map)
       : controllers_(config), node_map_(std::move(node_map)) {}
 
-  Registration register_agent(NodeId node, std::uint32_t previous,
+  Registration register_agent(NodeId node, const FolderHistory& folder,
                               const ServedTerm& served) override {
     // No agent is ever given 0, so the first answer only says which number is next.
-    AgentRecord agent{node, 0, random_id(), served};
+    AgentRecord agent{node, 0, random_id(), served, folder};
     for (;;) {
       const Json reply = controllers_.call("/agent/register", {{"agent", pack(agent)}});
       if (reply.contains("registration")) {
         return start_ = unpack<Registration>(reply["registration"].get<std::string>());
       }
-      agent.incarnation = std::max(reply.at("incarnation").get<std::uint32_t>(), previous) + 1;
+      agent.incarnation =
+          std::max(reply.at("incarnation").get<std::uint32_t>(), folder.last_start) + 1;
     }
-  }
-
-  void confirm_agent() override {
-    call("/agent/confirm", {{"node", start_.node}, {"incarnation", start_.incarnation}});
   }
 
   void end_agent(bool holds_nothing) override {

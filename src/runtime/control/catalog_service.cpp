@@ -49,10 +49,11 @@ RegionInfo leased(RegionInfo region, const Json& request, const State& state, Ed
 Json register_agent(const Json& request, const State& state, Edit& edit) {
   const auto agent = packed<AgentRecord>(request, "agent");
   const Catalog& catalog = state.catalog;
-  if (!catalog.register_agent(agent, *state.map, edit))
-    return {{"incarnation", catalog.incarnation(agent.node)}};
+  const std::optional<AgentRecord> record = catalog.register_agent(agent, *state.map, edit);
+  if (!record) return {{"incarnation", catalog.incarnation(agent.node)}};
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
+  registration.must_wait = record->must_wait;
   registration.sequence = state.sequence;
   registration.map = Ledger::map_since_own_term(state, edit);
   if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
@@ -60,11 +61,6 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
     registration.holders = holds->second.holders;
   }
   return {{"registration", pack(registration)}};
-}
-
-Json confirm_agent(const Json& request, const State& state, Edit& edit) {
-  state.catalog.confirm_agent(request.at("node"), edit);
-  return {};
 }
 
 Json end_agent(const Json& request, const State& state, Edit& edit) {
@@ -440,7 +436,6 @@ bool does_harm_if_late(Call call) {
 }
 
 constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
-    {"/agent/confirm", confirm_agent},
     {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
     {"/agent/hold", hold_regions},

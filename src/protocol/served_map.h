@@ -1,0 +1,23 @@
+#pragma once
+
+#include "protocol/cluster_map.h"
+
+namespace ff {
+
+// Names a map under which a node has served. A restored cluster gives out epochs again, but in a
+// new term.
+struct ServedMap {
+  Epoch epoch = 0;  // 0: none is known.
+  std::uint64_t term = 0;
+
+  // `map` is no older than any that was stored when this one was last served. Servers that have
+  // saved for a backup take no write until a later map admits them, so a restore that undoes a
+  // write also undoes the map under which it was made.
+  [[nodiscard]] bool is_undone_in(const ClusterMap& map) const {
+    return epoch > map.epoch || map.disowns(epoch, term);
+  }
+  FF_FIELDS(epoch, term)
+  bool operator==(const ServedMap&) const = default;
+};
+
+}  // namespace ff
