@@ -25,6 +25,8 @@ class JobPort {
   virtual void wake(std::atomic<std::uint32_t>& /*word*/) {}
   // Whether the program has stopped waiting for this write. See LeaseTable::writes_end.
   [[nodiscard]] virtual bool is_given_up(std::uint64_t /*token*/) const { return false; }
+  // Whether the process that made this write is known to have ended. It may make a system call.
+  [[nodiscard]] virtual bool has_ended(std::uint64_t /*token*/) const { return false; }
   // The write is about to end, though servers may apply it until LeaseTable::writes_end.
   virtual void cut_short(std::uint64_t /*token*/) {}
   // Whether no more operations will come from this Operation::caller.

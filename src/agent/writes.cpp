@@ -192,6 +192,8 @@ void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos 
 }
 
 void Writes::send(Pending& write, Part& part) {
+  // Its successor may have written since. The part stays blocked until `vouch` ends the write.
+  if (write.job->port.has_ended(write.operation.token)) return leave_window(write, part);
   const ServerId server = part.server;
   const ServerLinks& servers = node_.servers;
   const OpenRegion& open = *write.job->region_of(write.operation.key);
@@ -302,8 +304,10 @@ void Writes::vouch(Nanos now) {
   node_.servers.put_off_writes_end(now + lease_ns);
   for (auto write = pending_.begin(); write != pending_.end();) {
     const Pending& each = write->second;
+    const JobPort& port = each.job->port;
+    const std::uint64_t token = each.operation.token;
     const bool is_given_up =
-        !each.parts.empty() && each.job->port.is_given_up(each.operation.token);
+        !each.parts.empty() && (port.is_given_up(token) || port.has_ended(token));
     write = is_given_up ? wind_up(write, FF_TIMEOUT) : std::next(write);
   }
 }

@@ -78,6 +78,7 @@ class ScriptedJob : JobPort {
   Attachment& attachment() { return job_; }
 
   Nanos timeout_ns = 2 * kSecond;
+  bool is_killed = false;
 
  private:
   void complete(std::uint64_t token, ff_status status, Bytes data) override {
@@ -88,6 +89,7 @@ class ScriptedJob : JobPort {
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override {
     return given_up_.contains(token);
   }
+  [[nodiscard]] bool has_ended(std::uint64_t /*token*/) const override { return is_killed; }
 
   ScriptedCluster& cluster_;
   Host& host_;

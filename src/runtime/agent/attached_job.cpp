@@ -103,6 +103,24 @@ bool AttachedJob::is_given_up(std::uint64_t token) const {
   return rings.is_given_up(token % (1U << kTimeShift));
 }
 
+void AttachedJob::add_member(MemberId member, const LocalSocket& socket) {
+  const std::scoped_lock lock(members_mutex_);
+  members_[member] = &socket;
+}
+
+void AttachedJob::remove_member(MemberId member) {
+  const std::scoped_lock lock(members_mutex_);
+  members_.erase(member);
+}
+
+// The socket closes before anyone can learn of the end. Its session may notice much later.
+bool AttachedJob::has_ended(std::uint64_t token) const {
+  const MemberId member = rings.owner_of(token % (1U << kTimeShift));
+  const std::scoped_lock lock(members_mutex_);
+  const auto found = members_.find(member);
+  return found == members_.end() ? member != 0 : found->second->has_hung_up();
+}
+
 void AttachedJob::cut_short(std::uint64_t token) { rings.give_up(token % (1U << kTimeShift)); }
 
 void AttachedJob::complete(std::uint64_t token, ff_status status, Bytes data) {

@@ -3,10 +3,12 @@
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <set>
 
 #include "agent/agent.h"
 #include "agent/planner.h"
+#include "base/local_socket.h"
 #include "base/shared_memory.h"
 #include "base/warmer.h"
 #include "runtime/agent/desk_keeper.h"
@@ -34,11 +36,16 @@ class AttachedJob final : public JobPort {
 
   [[nodiscard]] BlockCache make_cache(bool protect);
 
+  // Thread-safe. The socket must last until the member is removed.
+  void add_member(MemberId member, const LocalSocket& socket);
+  void remove_member(MemberId member);
+
   // These need the host's lock.
   void start(Agent& agent, const RingRequest& request, Nanos now);
   void lend_to_rows(Agent& agent, Nanos now);
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
+  [[nodiscard]] bool has_ended(std::uint64_t token) const override;
   void wake(std::atomic<std::uint32_t>& word) override;
   void cut_short(std::uint64_t token) override;
   [[nodiscard]] bool has_left(std::uint64_t caller) const override {
@@ -100,6 +107,8 @@ class AttachedJob final : public JobPort {
   // Callers whose call has a part that came too late. That may come again, after the last part.
   std::set<std::uint64_t> out_of_order_;
   std::atomic<std::size_t> outstanding_ = 0;
+  mutable std::mutex members_mutex_;
+  std::map<MemberId, const LocalSocket*> members_;
 };
 
 }  // namespace ff

@@ -165,6 +165,7 @@ JobTable::Member::Member(JobTable& table, const TenantInfo& tenant, const Attach
   }
   serial_ = ++table.last_serial_;
   table.sockets_[serial_] = &socket;
+  entry_->job->add_member(id_, socket);
 }
 
 void JobTable::Member::enter(const TenantInfo& tenant, const JobRef& name, const AttachCall& call) {
@@ -194,6 +195,7 @@ JobTable::Entry& JobTable::start_job(const TenantInfo& tenant, JobRef name,
 
 // The channels are freed in the same hold of the lock as the member is, so nobody joins between.
 JobTable::Member::~Member() {
+  entry_->job->remove_member(id_);
   std::unique_lock lock(table_.mutex_);
   if (has_abandoned_channels_) vacate_channels(lock);
   if (!table_.is_winding_down_) table_.bookings_.remove(booking_);

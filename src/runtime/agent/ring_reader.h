@@ -45,6 +45,10 @@ class RingReader {
   [[nodiscard]] bool is_given_up(std::uint32_t token) const {
     return (channels_[token / kTickets].given_up >> token % kTickets & 1) != 0;
   }
+  // 0 if its thread has given the channel back.
+  [[nodiscard]] MemberId owner_of(std::uint32_t token) const {
+    return rings().owners[token / kTickets];
+  }
   void give_up(std::uint32_t token) {
     channels_[token / kTickets].given_up |= std::uint64_t{1} << token % kTickets;
   }
