@@ -22,14 +22,11 @@ class Balancer {
   Balancer(const ClusterMap& map, const Holdings& holdings, std::uint64_t reserved_blocks)
       : epoch_(map.epoch),
         servers_(map.servers),
-        placement_(map.servers, map.shards, holdings),
+        placement_(map.servers, map.shards, holdings, reserved_blocks),
         taken_(map.servers.size()),
         busy_(busy_groups(map)),
         emptying_(busy_.size()),
-        hosts_have_room_(room_for_two_copies(map.servers) >= reserved_blocks),
-        misses_data_(std::ranges::any_of(map.shards, misses_data)),
-        reserved_per_shard_(static_cast<double>(reserved_blocks) /
-                            static_cast<double>(map.shards.size())) {
+        misses_data_(std::ranges::any_of(map.shards, misses_data)) {
     for (std::size_t id = 0; id < servers_.size(); ++id) {
       if (servers_[id].draining && placement_.load(static_cast<ServerId>(id)) > 0)
         emptying_[servers_[id].group] = true;
@@ -78,9 +75,7 @@ class Balancer {
 
   // A host that is too small for a copy of everything takes only shards that have room to grow.
   bool can_keep_promises(ServerId to) const {
-    return hosts_have_room_ ||
-           (placement_.copies(to) + 1) * reserved_per_shard_ <=
-               Room::kCrowded * static_cast<double>(servers_[to].capacity_blocks);
+    return placement_.promised_with_one_more(to) <= Room::kCrowded;
   }
 
   bool move(ShardId id, ShardConfig& shard, ServerId from, ServerId keeper) {
@@ -113,9 +108,7 @@ class Balancer {
   std::vector<int> taken_;
   std::vector<bool> busy_;      // By group.
   std::vector<bool> emptying_;  // Those with a draining server that still has copies.
-  bool hosts_have_room_;
   bool misses_data_;
-  double reserved_per_shard_;
 };
 
 // Gives servers to the shards from `first` on. They are empty, so both copies are full at once.

@@ -5,7 +5,8 @@
 namespace ff {
 
 Placement::Placement(const std::vector<ServerEntry>& servers,
-                     const std::vector<ShardConfig>& shards, const Holdings& holdings)
+                     const std::vector<ShardConfig>& shards, const Holdings& holdings,
+                     std::uint64_t reserved_blocks)
     : servers_(servers),
       domains_(servers),
       room_(servers, shards, holdings),
@@ -15,6 +16,8 @@ Placement::Placement(const std::vector<ServerEntry>& servers,
   const auto capacity = [](const ServerEntry& server) {
     return static_cast<double>(std::max<std::uint64_t>(server.capacity_blocks, 1));
   };
+  if (reserved_blocks != 0 && room_for_two_copies(servers) < reserved_blocks)
+    reserved_per_shard_ = static_cast<double>(reserved_blocks) / static_cast<double>(shards.size());
   double total = 0;
   for (const ServerEntry& server : servers) total += capacity(server);
   for (const ServerEntry& server : servers) {
@@ -43,9 +46,14 @@ void Placement::count(ShardId id, const ShardConfig& shard, int change) {
   shared_[shard.backup * servers_.size() + shard.primary] += change;
 }
 
+double Placement::promised_with_one_more(ServerId server) const {
+  return (copies_[server] + 1) * reserved_per_shard_ /
+         static_cast<double>(std::max<std::uint64_t>(servers_[server].capacity_blocks, 1));
+}
+
 ServerId Placement::partner_for(ShardId id, GroupId group, ServerId keeper) const {
   ServerId best = kNoServer;
-  std::tuple<bool, int, double, bool, double, double, double> best_cost;
+  std::tuple<bool, double, int, double, bool, double, double, double> best_cost;
   // Measured against the usual number in common, sharing can't outweigh load by more than a copy or
   // two.
   const double usual = std::max(1.0, copies_[keeper] / static_cast<double>(servers_.size()));
@@ -55,6 +63,7 @@ ServerId Placement::partner_for(ShardId id, GroupId group, ServerId keeper) cons
     if (!servers_[server].takes_copies() || !room_.fits(id, server)) continue;
     const double fullness = room_.fullness_with(id, server);
     const std::tuple cost{servers_[server].draining,
+                          std::max(promised_with_one_more(server), kUsableTenths / 10.0),
                           domains_.closeness(keeper, server),
                           std::max(fullness, Room::kFull),
                           servers_[server].group != group,

@@ -15,7 +15,7 @@ class Placement {
  public:
   // `servers` must outlive it. A shard with no primary is not counted.
   Placement(const std::vector<ServerEntry>& servers, const std::vector<ShardConfig>& shards,
-            const Holdings& holdings);
+            const Holdings& holdings, std::uint64_t reserved_blocks = 0);
 
   void add(ShardId id, const ShardConfig& shard) { count(id, shard, 1); }
   void remove(ShardId id, const ShardConfig& shard) { count(id, shard, -1); }
@@ -25,6 +25,7 @@ class Placement {
   // host, then one that is not full, and only then one of the shard's group, which thus borrows
   // room when it must. Among those it takes the least crowded, then one that is lightly loaded and
   // shares few shards with `keeper`, so that a dead server's load spreads over its whole group.
+  // If the hosts are too small to keep all that is reserved apart, room to grow comes before that.
   [[nodiscard]] ServerId partner_for(ShardId id, GroupId group, ServerId keeper) const;
   [[nodiscard]] const Room& room() const { return room_; }
 
@@ -32,7 +33,9 @@ class Placement {
   [[nodiscard]] double load(ServerId server, int more = 0) const {
     return (copies_[server] + more) * scale_[server];
   }
-  [[nodiscard]] int copies(ServerId server) const { return copies_[server]; }
+  // The part of the server that regions could fill if it took one more copy. 0 if the hosts have
+  // room to keep all copies apart.
+  [[nodiscard]] double promised_with_one_more(ServerId server) const;
   [[nodiscard]] int primaries(ServerId server) const { return primaries_[server]; }
   // The same within the shard's band, since a region may have no other. All are 0 in a cluster of
   // one group, whose regions have every band.
@@ -58,6 +61,7 @@ class Placement {
   const std::vector<ServerEntry>& servers_;
   Domains domains_;
   Room room_;
+  double reserved_per_shard_ = 0;
   std::vector<InBand> in_band_;  // For each band and server.
   std::vector<double> scale_;
   std::vector<int> copies_;

@@ -18,13 +18,14 @@ enum class Return : std::uint8_t { kNone, kResumed, kGone };
 class Repairer {
  public:
   Repairer(const ClusterMap& map, const ClusterMap& next, std::vector<Return> returns,
-           std::vector<ServerId> present, const News& news, const Holdings& holdings)
+           std::vector<ServerId> present, const News& news, const Holdings& holdings,
+           std::uint64_t reserved_blocks)
       : map_(map),
         next_(next),
         news_(news),
         returns_(std::move(returns)),
         present_(std::move(present)),
-        placement_(next.servers, next.shards, holdings) {}
+        placement_(next.servers, next.shards, holdings, reserved_blocks) {}
 
   ShardConfig repair(ShardId id, const ShardConfig& old, bool filled) {
     placement_.remove(id, old);
@@ -283,7 +284,8 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   // There is no way back, and writes wait wherever a second copy doesn't fit.
   if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
   note_eras(next, news);
-  Repairer repairer(map, next, std::move(returns), std::move(present), news, holdings);
+  Repairer repairer(map, next, std::move(returns), std::move(present), news, holdings,
+                    reserved_blocks);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;

@@ -97,6 +97,16 @@ TEST(PromisedRoom, ASmallSecondHostTakesOnlyShardsThatCanGrow) {
   EXPECT_EQ(count_on_one_host(settle(map, {}, evenly(map, 0), kSmall / 2)), 0);
 }
 
+TEST(PromisedRoom, SoItDoesWhenADeathIsRepaired) {
+  constexpr std::uint64_t kSmall = kCapacityBlocks / 2;
+  ClusterMap map = on_hosts("aaaa");
+  const std::uint64_t reserved = room_blocks(map);
+  map = settle(map, joining(4, "b", kSmall), evenly(map, 0), reserved);
+  map = settle(map, {.up = {{0, false}}}, evenly(map, 0), reserved);
+  EXPECT_LE(holdings_of(map, evenly(map, 0))[4].size() * reserved / map.shards.size(), kSmall);
+  EXPECT_LE(most_held(map, evenly(map, reserved)), kCapacityBlocks / 32 * 31);
+}
+
 TEST(PromisedRoom, ACrowdedServerSheds) {
   ClusterMap map = on_hosts("abcdef");
   std::vector<std::uint32_t> sizes;
