@@ -12,6 +12,11 @@ namespace {
 // So that a file that grows from nothing gets few stretches.
 constexpr std::uint64_t kLeastGrownBlocks = 8 * std::uint64_t{kExtentBlocks};
 
+// With more, its copies lie in so many shards that balancing can spread them.
+constexpr std::uint64_t kMostPiledExtents = 32;
+// A pile counts once it takes this part of a server. Smaller ones fit in what is kept back.
+constexpr std::uint64_t kLeastPilePart = 64;
+
 template <typename Counts>
 void adjust(Counts& counts, const typename Counts::key_type& key, std::int64_t change) {
   if ((counts[key] += change) == 0) counts.erase(key);
@@ -41,6 +46,12 @@ void Sites::count(TenantId tenant, const RegionInfo& region, std::int64_t sign) 
     adjust(listed_, region.shards, blocks);
   } else if (region.stretches.empty()) {
     adjust(hashed_, region.hashed_shards, blocks);
+  }
+  if (region.hashed_as != 0 && region.shards.empty() &&
+      region.blocks() <= kMostPiledExtents * region.extents.blocks) {
+    for (std::uint32_t block = 0; block < region.blocks(); ++block) {
+      adjust(piled_, region.shard_of(block, region.hashed_shards), sign);
+    }
   }
   // A stretch counts whole, since the region grows into it with no further choice.
   std::uint32_t begin = 0;
@@ -90,8 +101,25 @@ std::vector<double> Sites::blocks_by_band(const ClusterMap& map) const {
   return blocks;
 }
 
+std::map<ShardId, std::int64_t> Sites::large_piles(const ClusterMap& map) const {
+  std::map<ShardId, std::int64_t> large;
+  for (const auto& [shard, blocks] : piled_) {
+    const ServerEntry& primary = map.servers[map.shards[shard].primary];
+    if (std::cmp_greater(blocks, primary.capacity_blocks / kLeastPilePart)) large[shard] = blocks;
+  }
+  return large;
+}
+
 ServerShares Sites::server_shares(const ClusterMap& map) const {
-  ServerShares shares(map, blocks_by_band(map));
+  const auto piles = large_piles(map);
+  std::int64_t spread = reserved_;
+  for (const auto& [shard, blocks] : piles) spread -= blocks;
+  std::vector<double> by_band = blocks_by_band(map);
+  for (double& blocks : by_band) {
+    if (!piles.empty()) blocks *= static_cast<double>(spread) / static_cast<double>(reserved_);
+  }
+  ServerShares shares(map, by_band);
+  for (const auto& [shard, blocks] : piles) shares.add(blocks, {shard});
   for (const auto& [shards, blocks] : listed_) shares.add(blocks, shards);
   return shares;
 }
@@ -127,7 +155,7 @@ void Sites::place(TenantId tenant, RegionInfo& region, const SiteWish& wish,
     const auto end = static_cast<std::uint32_t>(std::max<std::uint64_t>(blocks, 1));
     region.stretches = {{end, slice(tenant, end, wish.min_servers, map)}};
   }
-  if (listed_.empty()) return;
+  if (is_even(map)) return;
   const ServerShares shares = server_shares(map);
   if (shares.has_room(blocks, shards_of(region, map))) return;
   region.shards = shares.spare_full_servers(
@@ -150,8 +178,14 @@ void Sites::place_like(RegionInfo model, RegionInfo& region, std::uint64_t size_
     fail(FF_INVALID, "the optimizer's state is not placed like its table");
   }
   require_room(blocks - region.blocks(), map);
-  if (!listed_.empty()) {
-    server_shares(map).require_room(blocks - region.blocks(), shards_of(model, map));
+  if (!is_even(map)) {
+    std::vector<ShardId> shards = shards_of(model, map);
+    if (const std::uint32_t extents = extents_in(region, blocks); extents <= kMostPiledExtents) {
+      shards.resize(extents);
+      for (std::uint32_t at = 0; at < extents; ++at)
+        shards[at] = model.shard_of_extent(at, map.shards.size());
+    }
+    server_shares(map).require_room(blocks - region.blocks(), shards);
   }
   region.size_bytes = size_bytes;
   region.hashed_as = model.hashed_id();

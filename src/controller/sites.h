@@ -41,6 +41,11 @@ class Sites {
   void require_room(std::uint64_t blocks, const ClusterMap& map) const;
   // Of the regions that list no shards.
   [[nodiscard]] std::vector<double> blocks_by_band(const ClusterMap& map) const;
+  [[nodiscard]] std::map<ShardId, std::int64_t> large_piles(const ClusterMap& map) const;
+  // If not, the cluster's room says too little about a single server's.
+  [[nodiscard]] bool is_even(const ClusterMap& map) const {
+    return listed_.empty() && large_piles(map).empty();
+  }
   [[nodiscard]] ServerShares server_shares(const ClusterMap& map) const;
   [[nodiscard]] std::vector<Slice> slice(TenantId tenant, std::uint64_t blocks,
                                          std::size_t min_servers, const ClusterMap& map) const;
@@ -51,6 +56,8 @@ class Sites {
   std::map<std::pair<TenantId, BandId>, std::int64_t> tenants_;
   std::map<std::uint32_t, std::int64_t> hashed_;  // By RegionInfo::hashed_shards.
   std::map<std::vector<ShardId>, std::int64_t> listed_;
+  // Of small regions that are placed like another, and so pile up in its few shards.
+  std::map<ShardId, std::int64_t> piled_;
 
   mutable std::optional<Survey> survey_;
 };

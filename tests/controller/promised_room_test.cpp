@@ -177,6 +177,19 @@ TEST_F(AdmissionTest, APinnedRegionKeepsNoMoreFromOthersThanItsSize) {
   expect_room_on_each_server();
 }
 
+TEST_F(AdmissionTest, CopiesOfASmallRegionTakeNoRoomThatAnotherWasPromised) {
+  create(kExtentBlocks);
+  NewRegion copy{"", std::uint64_t{kExtentBlocks} * kBlockBytes, RegionKind::kPrivate};
+  copy.like.region = catalog.regions().begin()->second.info.full_id();
+  create(room_blocks(map) / 2);
+  const auto copy_until_refused = [&] {
+    for (;; commit()) catalog.create({{}, copy, 1, {0, 1, 1}, ++request}, map, edit);
+  };
+  EXPECT_THAT(copy_until_refused, Fails(FF_FULL, "is full"));
+  EXPECT_GT(catalog.regions().size(), 1000);
+  expect_room_on_each_server();
+}
+
 TEST_F(AdmissionTest, ATenantTakesNoMoreRoomThanItsQuotaCounts) {
   for (int region = 0; region < 100; ++region) create(1);
   EXPECT_EQ(catalog.reserved_blocks() * kBlockBytes, catalog.used_bytes(1));
