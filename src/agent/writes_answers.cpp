@@ -1,12 +1,11 @@
 // The part of Writes that takes the servers' answers, and decides what is sent again.
 #include "agent/writes.h"
+#include "protocol/making_room.h"
 
 namespace ff {
 namespace {
 
 constexpr std::uint8_t kMostRetriesApart = 16;
-// Time for the controllers to notice a crowded server, and to move some of its shards.
-constexpr Nanos kLeasesToMakeRoom = 4;
 
 ff_status status_of(Reason reason) {
   switch (reason) {
@@ -40,8 +39,7 @@ void Writes::resend_later(Pending& write, Part part, Nanos now) {
 
 bool Writes::awaits_room(Pending& write, Nanos now) {
   const ClusterMap& map = node_.map();
-  if (map.copies == 1 || map.servers.size() <= map.copies) return false;  // No shard can move.
-  const Nanos patience_ns = kLeasesToMakeRoom * node_.options.timing.lease_ns;
+  const Nanos patience_ns = time_to_make_room_ns(map, node_.options.timing);
   // If the map stays as it is for so long, no room is being made, and later writes needn't wait.
   if (std::exchange(full_in_, map.epoch) != map.epoch) room_due_by_ = now + patience_ns;
   // The refusal must still reach the program before its timeout.

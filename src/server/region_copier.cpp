@@ -1,5 +1,7 @@
 #include "server/region_copier.h"
 
+#include "protocol/making_room.h"
+
 namespace ff {
 namespace {
 
@@ -70,7 +72,11 @@ void RegionCopier::note_refusal(Task& task, Reason reason, Nanos now) const {
   task.not_before = now + replica_.options.timing.retry_ns;
   if (reason == Reason::kDeleted) task.status = FF_NOT_FOUND;
   if (reason == Reason::kLost) task.status = FF_DATA_LOST;
-  if (reason == Reason::kFull) task.status = FF_FULL;
+  if (reason == Reason::kFull) {
+    const Nanos patience_ns = time_to_make_room_ns(replica_.map(), replica_.options.timing);
+    task.awaits_room_until = std::min(task.awaits_room_until, now + patience_ns);
+    if (now >= task.awaits_room_until) task.status = FF_FULL;
+  }
   if (reason == Reason::kCorrupt) task.status = FF_CORRUPT;
   if (reason == Reason::kInDoubt) task.status = FF_UNAVAILABLE;
 }

@@ -40,6 +40,7 @@ class RegionCopier {
     std::vector<Batch> refused;  // They must be written again.
     std::size_t flights = 0;
     Nanos not_before = 0;
+    Nanos awaits_room_until = kNever;
     ff_status status = FF_OK;
 
     [[nodiscard]] bool has_more() const { return copy < order.copies.size() || !refused.empty(); }
