@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "control/control_fixture.h"
+#include "control/deployment_fixture.h"
 #include "fails.h"
 #include "runtime/control/operator_client.h"
 
@@ -12,7 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-class DisksTest : public ControlTest {
+class DisksTest : public DeploymentTest {
  protected:
   DisksTest() { up(); }
 
@@ -43,6 +43,19 @@ class DisksTest : public ControlTest {
     cluster->wait_healthy();
   }
 };
+
+TEST_F(DisksTest, AServerThatHasBecomeTooSmallForItsSealedBlocksRefusesToStart) {
+  const fairfetch::Region region =
+      attach().create("large", {.size_bytes = 16 << 20, .kind = FF_REGION_SEALED});
+  for (std::uint64_t block = 0; block < (16 << 20) / kBlockBytes; ++block) write(region, block, 1);
+  region.seal();
+  OperatorClient(cluster->config()).sync();
+  cluster->stop(Role::kController, 0);
+  cluster->stop(Role::kServer, 0);
+  change_config([](ClusterConfig& config) { config.servers[0].capacity_blocks = 1024; });
+  cluster->start(Role::kServer, 0);
+  EXPECT_TRUE(logs("logs/server-0.log", "more blocks than the server's capacity"));
+}
 
 TEST_F(DisksTest, ASealedRegionOutlivesEveryServerAndDeletingItFreesTheDisks) {
   store("writable", 7);

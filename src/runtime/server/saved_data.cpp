@@ -339,13 +339,23 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
   server.resume(start.server.incarnation, std::make_shared<ClusterMap>(start.server.map),
                 start.server.unjoined, start.server.coverage);
   server.witness(start.server.mark);
+  const auto refuse = [] { fail(FF_FULL, "it holds more blocks than the server's capacity"); };
+  std::uint64_t omitted = 0;
   read_blocks(
       reader, start, [](ShardId, BlockKey) { return true; },
       [&](ShardId shard, const BlockCopy& block) {
-        if (!server.restore(shard, block))
-          fail(FF_FULL, "it holds more blocks than the server's capacity");
+        if (!server.restore(shard, block)) refuse();
       },
-      [&](Omission omission) { server.archive().add(std::move(omission)); });
+      [&](Omission omission) {
+        for (const auto& [first, count] : omission.runs) omitted += count;
+        server.archive().add(std::move(omission));
+      });
+  // With the capacity that it had, it must start whatever it was waiting to load.
+  const auto& servers = start.server.map.servers;
+  const std::uint64_t room = server.store().room();
+  if (omitted > room && id < servers.size() &&
+      server.store().size() + room < servers[id].capacity_blocks)
+    refuse();
 }
 
 SavedOrigin read_origin(std::istream& in, ServerId id) {
