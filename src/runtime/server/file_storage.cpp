@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 constexpr int kThreads = 4;
 // A twentieth of the disk is left free, and this much at most: etcd and the logs may be on it too.
 constexpr std::uintmax_t kMostSpareBytes = std::uintmax_t{1} << 30;
+constexpr std::uintmax_t kMostSpareInodes = std::uintmax_t{1} << 16;
 
 [[noreturn]] void raise(int error) { throw std::system_error(error, std::generic_category()); }
 
@@ -52,9 +53,9 @@ std::size_t transfer(const FileDescriptor& file, std::span<std::byte> bytes, Cal
 }
 
 void write_file(const fs::path& path, const FileBytes& bytes) {
-  const fs::space_info space = fs::space(path.parent_path());
-  const std::uintmax_t spare = std::min(space.capacity / 20, kMostSpareBytes);
-  if (space.capacity != 0 && space.available < spare + bytes.size()) raise(ENOSPC);
+  struct statvfs disk {};
+  checked(statvfs(path.parent_path().c_str(), &disk));
+  if (!has_room_for_file(disk, bytes.size())) raise(ENOSPC);
   const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
   if (transfer(file, bytes.span(), write) != bytes.size()) raise(ENOSPC);
 }
@@ -71,6 +72,17 @@ std::uint64_t identity_of(const fs::path& folder) {
 }
 
 }  // namespace
+
+bool has_room_for_file(const struct statvfs& disk, std::uintmax_t bytes) {
+  // A file system with no fixed total gives 0.
+  const auto leaves_enough = [](std::uintmax_t total, std::uintmax_t free, std::uintmax_t needed,
+                                std::uintmax_t most_spare) {
+    return total == 0 || free >= std::min(total / 20, most_spare) + needed;
+  };
+  return leaves_enough(disk.f_blocks * disk.f_frsize, disk.f_bavail * disk.f_frsize, bytes,
+                       kMostSpareBytes) &&
+         leaves_enough(disk.f_files, disk.f_favail, 1, kMostSpareInodes);
+}
 
 FileBytes read_whole_file(const fs::path& path) {
   const FileDescriptor file = open_file(path, O_RDONLY);

@@ -1,6 +1,8 @@
 // A server's folder of sealed data, on a real file system.
 #pragma once
 
+#include <sys/statvfs.h>
+
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
@@ -35,5 +37,8 @@ class FileStorage final : public Storage {
   std::vector<DiskResult> results_;
   std::vector<std::jthread> threads_;
 };
+
+// Whether a new file would leave others their share of the bytes and of the inodes.
+bool has_room_for_file(const struct statvfs& disk, std::uintmax_t bytes);
 
 }  // namespace ff
