@@ -52,6 +52,10 @@ class Answers : public testing::Test {
 TEST_F(Answers, ThePieceOfAGapIsAskedForAgain) {
   answer(2, 0);
   EXPECT_EQ(status, FF_PENDING);
+  Desk& desk = (*library.desks)[0];
+  const ParcelHead again = desk.parcels[0].head;
+  ASSERT_EQ(again.pieces, 1);
+  ASSERT_EQ(pieces_in(std::span(desk.room).subspan(again.pieces_at))[0].block, 2);
   answer(0, 0);
   EXPECT_EQ(status, FF_OK);
   EXPECT_EQ(out, kBlocks);
