@@ -11,6 +11,7 @@ an operator's word was taken as proof that they had ended. The same word took th
 **Fix.** The map has a number, `in_force`, and no server of such a shard is fenced until it covers the change. The controller raises it when every node has confirmed
 the map or lost its permit. Only a successor in the same folder now takes over a vote. A permit needs more than half of the voters, so that half of them can end it.
 The first attempt left it to each reader to look at the permit, and 6 of 574 simulated trials failed. The agent now shows no lease that outlasts its permit.
+Then 6 of 2,191 failed, in which the node wrote a region that was made after the reset, and so read as zeros. The catalog now refuses that node.
 
 | option | outcome |
 |---|---|

@@ -328,6 +328,11 @@ void check_caller(const Json& request, const State& state) {
     fail(FF_UNAVAILABLE,
          "the cluster has been restored since the node's agent started: restart it");
   }
+  // It could write a new region to replaced servers, and that loss would read as zeros.
+  if (request.contains("map_epoch") && request.at("map_epoch") < state.map->epoch &&
+      request.at("map_epoch") < state.map->awaited_epoch()) {
+    fail(FF_UNAVAILABLE, "the node's agent has yet to hear that servers were replaced");
+  }
   if (request.contains("incarnation")) {
     state.catalog.require_current(request.at("node"), request.at("incarnation"));
   }

@@ -184,6 +184,8 @@ void Programs::load(Thread& thread, Nanos now) {
   Job& job = *thread.job;
   if (!job.attachment->agent_is_running()) return;
   if (!job.loading) {
+    // The catalog refuses such a node.
+    if (job.attachment->agent().map()->epoch < stage_.cluster.map().awaited_epoch()) return;
     job.loading = stage_.create_region(RegionKind::kSealed);
     job.attachment->open(*job.loading);
   }
