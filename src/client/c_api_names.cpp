@@ -1,7 +1,8 @@
 // The C ABI's calls on names: listing, renaming and unlinking.
 #include <cstring>
 
-#include "client/c_api.h"
+#include "client/c_api_rows.h"
+#include "client/c_api_sync.h"
 
 namespace {
 
@@ -68,9 +69,19 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
   return ff::guarded([&] {
     ff::require(job, from, to);
     ff::check_length(to, "region's name");
-    job->client.link().call(
-        {.verb = ff::JobVerb::kRename, .name = from, .replace = replace != 0, .new_name = to},
-        job->client.call_deadline());
+    const ff::JobCall call{
+        .verb = ff::JobVerb::kRename, .name = from, .replace = replace != 0, .new_name = to};
+    while (true) {  // Another region may have got the old name meanwhile.
+      try {
+        job->client.link().call(call, job->client.call_deadline());
+        return;
+      } catch (const ff::Error& error) {
+        if (error.status() != FF_PENDING) throw;
+      }
+      const std::unique_ptr<ff_region, void (*)(ff_region*)> moved(
+          ff::add_region(job, {.verb = ff::JobVerb::kOpen, .name = from}), ff_close);
+      if (moved->handle->kind == ff::RegionKind::kSealed) ff::sync_successor(*moved);
+    }
   });
 }
 

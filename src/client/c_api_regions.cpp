@@ -2,6 +2,7 @@
 #include "client/c_api_regions.h"
 
 #include "client/c_api_rows.h"
+#include "client/c_api_sync.h"
 #include "client/forks.h"
 
 using ff::add_region;
@@ -123,12 +124,30 @@ ff::JobReply ask_to_publish(std::span<ff_region* const> regions, const ff::JobCa
   }
 }
 
+void seal_and_sync(const ff_region* region) {
+  if (region->handle->kind != RegionKind::kSealed) return;
+  doubt_publication(region);
+  check_publishable(*region);
+  ff::sync_successor(*region);
+}
+
+// For a region that is to replace a synced one.
+ff::JobReply publish_from_disk(ff_region* region) {
+  try {
+    seal_and_sync(region);
+    return ask_to_publish({&region, 1}, publication(*region));
+  } catch (const ff::Error& error) {
+    return {static_cast<std::uint32_t>(error.status()), error.what()};
+  }
+}
+
 std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
                                        std::vector<ff::JobCall> calls) {
   std::vector<ff::JobReply> replies =
       ask_to_publish(regions, {.verb = JobVerb::kEach, .parts = std::move(calls)}).parts;
   for (std::size_t at = 0; at < regions.size(); ++at) {
-    if (replies.at(at).status == FF_UNAVAILABLE) doubt_publication(regions[at]);
+    if (replies.at(at).status == FF_PENDING) replies[at] = publish_from_disk(regions[at]);
+    if (replies[at].status == FF_UNAVAILABLE) doubt_publication(regions[at]);
     if (replies[at].status == FF_OK)
       note_publication(*regions[at]->handle, std::move(replies[at].region));
   }
@@ -189,7 +208,14 @@ void ff::publish_all(std::span<ff_region* const> regions) {
     call.snapshot.targets.push_back(region->handle->number);
     infos.push_back(region->handle->info());
   }
-  const Epoch epoch = ask_to_publish(regions, call).region.sealed_epoch;
+  Epoch epoch = 0;
+  try {
+    epoch = ask_to_publish(regions, call).region.sealed_epoch;
+  } catch (const Error& error) {
+    if (error.status() != FF_PENDING) throw;
+    std::ranges::for_each(regions, seal_and_sync);
+    epoch = ask_to_publish(regions, call).region.sealed_epoch;
+  }
   for (std::size_t at = 0; at < regions.size(); ++at) {
     note_publication(*regions[at]->handle, as_published(std::move(infos[at]), epoch));
   }

@@ -1,6 +1,7 @@
 // The C ABI's calls that wait for the servers' disks.
+#include "client/c_api_sync.h"
+
 #include "base/clock.h"
-#include "client/c_api.h"
 
 namespace {
 
@@ -13,6 +14,16 @@ void await_disks(ff::ClientJob& job, ff::HandleId handle) {
 }
 
 }  // namespace
+
+void ff::sync_successor(const ff_region& region) {
+  try {
+    await_disks(region.job->client, region.handle->number);
+  } catch (const Error& error) {
+    fail(error.status(),
+         "'{}' must be on disk before it replaces a synced region, so nothing was replaced: {}",
+         region.handle->name, error.what());
+  }
+}
 
 ff_status ff_sync(ff_job* job) {
   return ff::guarded([&] {

@@ -119,9 +119,11 @@ struct TenantRecord {
   std::uint64_t quota_bytes = 0;    // 0: no limit.
   std::vector<RegionGrant> grants;  // To others, on this tenant's regions.
   std::uint64_t lost_credentials = 0;
-  std::uint64_t lost_grants = 0;  // Before format 5. Catalog::losses adds the later ones.
+  std::uint64_t lost_grants = 0;   // Before format 5. Catalog::losses adds the later ones.
+  std::uint32_t synced_seals = 0;  // How many seals there were when it last began a sync.
 
-  FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants, lost_credentials, lost_grants)
+  FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants, lost_credentials, lost_grants,
+            synced_seals)
 };
 
 // Whether the grant may leave its grantee with less. If so, then so may a repeat of it.
@@ -152,6 +154,9 @@ struct Renaming {
   FF_FIELDS(from, to, replace, request)
 };
 
+// How far a sync of one sealed region alone has got.
+enum class Syncing : std::uint8_t { kUnasked, kAsked, kDone };
+
 struct RegionRecord {
   RegionInfo info;
   NewRegion spec;
@@ -167,9 +172,10 @@ struct RegionRecord {
   std::uint64_t renamed_by = 0;  // The request of its last Renaming.
   bool is_unlinked = false;      // It counts as replaced, though by nothing, and has no lineage.
   std::uint32_t seal_count = 0;  // As in SealNumber.
+  Syncing syncing = Syncing::kAsked;  // Releases that kept no record of syncs may have had one.
 
   FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
-            renamed_by, is_unlinked, seal_count)
+            renamed_by, is_unlinked, seal_count, syncing)
   // What it counts for towards the limits on regions. A long name takes as much memory as the rest.
   [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
   [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
@@ -293,6 +299,11 @@ class Catalog {
   [[nodiscard]] bool has_intent() const { return intent_.has_value(); }
   // While there is one, this is the only operation allowed. It takes the next step.
   void pursue_intent(Edit& edit) const;
+  // A sync begins: of one region, of all a tenant's, or with neither of all. From now on these are
+  // replaced only by a region that has been synced itself, and until then that gives FF_PENDING.
+  // A hidden region is sealed for the purpose.
+  void begin_sync(TenantId tenant, RegionId region, Epoch map_epoch, Edit& edit) const;
+  void end_sync(RegionId region, Edit& edit) const;
   // The region takes the new name as a publication would, and loses the old as in a deletion.
   // Returns whether that may take a right from a grantee.
   bool rename(const Renaming& renaming, Edit& edit) const;
@@ -364,8 +375,9 @@ class Catalog {
     std::uint64_t run = 1;     // See AgentRecord.
     std::uint32_t seals = 0;
     TenantCounts late_ids;  // How many of the second half of the regions' ids each has taken.
+    std::uint32_t synced_seals = 0;  // As in TenantRecord, for operators' syncs.
 
-    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids)
+    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids, synced_seals)
   };
   struct Holdings {
     std::uint64_t blocks = 0;
@@ -419,6 +431,8 @@ class Catalog {
   RegionId take_region_id(TenantId owner, Counters& counters) const;
   void require_places(TenantId owner, std::size_t places) const;
   void require_quota(TenantId owner, std::uint64_t blocks) const;
+  void seal(RegionRecord& region, Epoch map_epoch, Edit& edit) const;
+  void require_as_safe(const RegionRecord& next, const RegionRecord& old) const;
   void require_free_name(const RegionRecord& region) const;
   [[nodiscard]] const Holdings& holdings(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantWeight> weights() const;

@@ -151,6 +151,7 @@ void Catalog::take_name(RegionRecord& region, Edit& edit) const {
   region.lineage = region.info.id;
   const RegionRecord* present = named(region.tenant, region.spec.name);
   if (present == nullptr) return;
+  require_as_safe(region, *present);
   RegionRecord old = *present;
   old.replaced = true;
   region.lineage = old.lineage;

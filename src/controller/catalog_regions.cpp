@@ -155,12 +155,7 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
   take_name(region, edit);
   region.spec.owner = {};  // No process owns it any more, and this is most of its record.
   region.published = true;
-  region.info = as_published(region.info, map_epoch);
-  if (region.info.kind == RegionKind::kSealed) {
-    Counters counters = counters_;
-    region.seal_count = ++counters.seals;
-    edit[std::string(kCountersKey)] = pack(counters);
-  }
+  seal(region, map_epoch, edit);
   edit[region_key(id)] = pack(region);
   return region.info;
 }

@@ -133,6 +133,10 @@ class JobSession {
         return refresh(handle(call.handle));
       case JobVerb::kSync: {
         const RegionId region = call.handle != 0 ? handle(call.handle).region : 0;
+        if (region != 0 && handle(call.handle).is_owner) {  // This seals it.
+          job_.threads->locked(
+              [&](Agent& agent, Nanos /*now*/) { agent.end_loading(state_, region); });
+        }
         return {.sync = node_.catalog.sync(tenant_.id, region, call.sync_up_to)};
       }
       case JobVerb::kList:

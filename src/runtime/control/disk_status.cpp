@@ -37,10 +37,16 @@ std::vector<Seal> seals_in(const Ledger::State& state, const Edit* edit) {
   return seals;
 }
 
-Json sync_state(const Json& request, const Ledger::State& state, Edit& /*edit*/) {
+Json sync_state(const Json& request, const Ledger::State& state, Edit& edit) {
   const RegionId only = request.value("region", RegionId{0});
   const TenantId tenant = request.value("tenant", TenantId{0});
   const auto& regions = state.catalog.regions();
+  if (request.value("up_to", SealNumber{0}) == 0) {
+    state.catalog.begin_sync(tenant, only, state.map->epoch, edit);
+    if (regions.contains(only) && regions.at(only).info.sealed_epoch == 0) {
+      return pack(SyncState{.obstacle = "the region is being sealed"});
+    }
+  }
   // Servers hear of no seal that has been deleted.
   const SealNumber asked = request.value("up_to", SealNumber{0});
   DiskBook::Goal goal{state.feed->seals.latest(asked != 0 ? asked : ~SealNumber{0})};
@@ -50,7 +56,7 @@ Json sync_state(const Json& request, const Ledger::State& state, Edit& /*edit*/)
     if (only != 0) return id == only;
     // Readers may hold a lost version for long after it has been loaded again.
     const RegionRecord& region = regions.at(id);
-    return !region.replaced && (tenant == 0 || region.tenant == tenant);
+    return region.published && !region.replaced && (tenant == 0 || region.tenant == tenant);
   };
   if (only != 0) {
     const auto seal = state.feed->seals.find(only);
@@ -60,6 +66,7 @@ Json sync_state(const Json& request, const Ledger::State& state, Edit& /*edit*/)
   }
   SyncState sync = state.feed->disks.judge(goal, *state.map, clock_now());
   if (sync.lost != 0) sync.obstacle = describe_loss(state.catalog, sync.lost);
+  if (only != 0 && sync.is_done()) state.catalog.end_sync(only, edit);
   return pack(sync);
 }
 

@@ -1,0 +1,70 @@
+"""A name that has been synced keeps a version on disk, however it is replaced."""
+
+import json
+import os
+import signal
+
+import numpy as np
+import pytest
+from harness import FAIRFETCH, local_cluster, output, wait_for
+
+import fairfetch
+
+OLD, NEW = np.arange(1000), -np.arange(4_000_000)
+
+
+@pytest.fixture
+def job():
+    with local_cluster(), fairfetch.Job(timeout_ms=60_000) as attached:
+        yield attached
+
+
+def servers():
+    processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
+    return [each["pid"] for each in processes if each["role"] == "server"]
+
+
+def cut_power(pids):
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_for(lambda: not servers())
+    output(FAIRFETCH, "cluster", "up")
+
+
+def by_store(job):
+    job.store("name", OLD[::-1], replace=True)  # Nobody syncs this one.
+    job.store("name", NEW, replace=True)
+
+
+def by_snapshot(job):
+    job.snapshot({"name": job.store("live", NEW, writable=True)}, replace=True)
+
+
+def by_renaming(job):
+    job.store("next", NEW)
+    job.rename("next", "name", replace=True)
+
+
+@pytest.mark.parametrize("sync, replace", [
+    (lambda job: job.sync(), by_store),
+    (lambda job: job.open("name").sync(), by_snapshot),
+    (lambda job: output(FAIRFETCH, "sync"), by_renaming),
+])
+def test_a_power_cut_just_after_it_leaves_the_new_version(job, sync, replace):
+    job.store("name", OLD)
+    sync(job)
+    pids = servers()
+    replace(job)
+    cut_power(pids)
+    with fairfetch.Job(timeout_ms=60_000) as reader:
+        assert np.array_equal(reader.table("name")[:], NEW)
+
+
+def test_it_stays_if_its_successor_cannot_reach_the_disks(job):
+    job.store("name", OLD).region.sync()
+    successor = job.create("name", OLD.nbytes, "sealed", replace=True)
+    successor.scatter(0, -OLD)
+    cut_power(servers())
+    with pytest.raises(fairfetch.Error, match="lost"):
+        successor.seal()
+    assert np.array_equal(job.table("name")[:], OLD)
