@@ -1,6 +1,7 @@
 """Tables are made empty or from chunks, grow, take NumPy's indexes, and travel between nodes."""
 
 import ast
+import contextlib
 import copy
 import gc
 import operator
@@ -260,3 +261,11 @@ def test_a_header_is_read_though_something_else_parses_meanwhile(job):
     finally:
         gc.set_threshold(*thresholds)
         gc.callbacks.remove(parse_too)
+
+
+@pytest.mark.xfail(strict=True, reason="numpy.add.at ignores an array's read-only flag")
+def test_a_write_that_ignores_the_flag_is_stored_or_refused(job):
+    table = job.empty("rows", (8, 4), "f4")
+    with contextlib.suppress(TypeError, ValueError):
+        np.add.at(table[3], [0], 1)
+        assert table[3, 0] == 1
