@@ -11,13 +11,13 @@
 
 namespace ff {
 
-// A job's hold on another tenant's region, which waits for the catalog to say if it is still
-// granted.
+// A job's hold on a region, which waits for the catalog to say if it still exists and is granted.
 struct Suspension {
   JobId job = 0;
   TenantId tenant = 0;
   FullRegionId region = 0;
   std::uint64_t lost_grants = 0;  // As in the GrantSeen that is out of date.
+  std::uint32_t doubts = 0;       // As in OpenRegion.
 };
 
 class Agent final : public Machine {
@@ -69,6 +69,8 @@ class Agent final : public Machine {
   // Every region that such a job has open, or opens later, gives FF_DENIED.
   [[nodiscard]] bool is_expelled(const Job& job) const;
   [[nodiscard]] bool has_permit(Nanos now) const { return node_.servers.leases().has_permit(now); }
+  // A call that may yet delete these has failed. Those that can be written are suspended.
+  void doubt(std::span<const RegionId> regions, Nanos now);
   std::vector<Suspension> suspensions();
   // With what the catalog has answered since to an opening of that region by that tenant.
   void end_suspension(const Suspension& asked, Status status, const RegionInfo& region, Nanos now);

@@ -28,8 +28,9 @@ void Agent::apply_losses(Job& job, OpenRegion& open, Nanos now) {
   const RegionId region = open.info.id;
   if (is_expelled(job)) cut_off(job, region, FF_DENIED, now);
   const std::optional<GrantSeen>& grant = open.info.grant;
-  const bool is_in_doubt = open.refusal == FF_OK && grant &&
-                           grant->lost_grants < node_.map().losses_of(job.tenant).grants;
+  const bool may_be_revoked =
+      grant && grant->lost_grants < node_.map().losses_of(job.tenant).grants;
+  const bool is_in_doubt = open.refusal == FF_OK && (may_be_revoked || open.doubts != 0);
   if (std::exchange(open.is_suspended, is_in_doubt) == is_in_doubt) return;
   entitle(job, region);
   if (!is_in_doubt) return retry_blocked(now);
@@ -51,13 +52,25 @@ void Agent::take_grant(Job& job, OpenRegion& open, const GrantSeen& grant) {
   writes_.forbid(job, open.info.id, FF_READ_ONLY);
 }
 
+void Agent::doubt(std::span<const RegionId> regions, Nanos now) {
+  for (auto& [id, job] : node_.jobs) {
+    for (const RegionId region : regions) {
+      const auto open = job.regions.find(region);
+      if (open == job.regions.end() || open->second.is_sealed()) continue;
+      ++open->second.doubts;
+      apply_losses(job, open->second, now);
+    }
+  }
+}
+
 std::vector<Suspension> Agent::suspensions() {
   std::vector<Suspension> found;
   if (!may_have_suspended_) return found;
   for (const auto& [id, job] : node_.jobs) {
     for (const auto& [region, open] : job.regions) {
       if (!open.is_suspended) continue;
-      found.push_back({id, job.tenant, open.info.full_id(), open.info.grant.value().lost_grants});
+      found.push_back({id, job.tenant, open.info.full_id(),
+                       open.info.grant.value_or(GrantSeen{}).lost_grants, open.doubts});
     }
   }
   may_have_suspended_ = !found.empty();
@@ -72,9 +85,13 @@ void Agent::end_suspension(const Suspension& asked, Status status, const RegionI
   if (found == job->second.regions.end()) return;
   OpenRegion& open = found->second;
   // A program may have opened it meanwhile, under a grant that this answer does not know.
-  if (!open.is_suspended || open.info.grant.value().lost_grants != asked.lost_grants) return;
+  if (!open.is_suspended || open.doubts != asked.doubts ||
+      open.info.grant.value_or(GrantSeen{}).lost_grants != asked.lost_grants) {
+    return;
+  }
   if (status != FF_OK) return cut_off(job->second, open.info.id, status, now);
-  take_grant(job->second, open, region.grant.value());
+  open.doubts = 0;
+  if (region.grant) take_grant(job->second, open, *region.grant);
   apply_losses(job->second, open, now);
 }
 

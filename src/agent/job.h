@@ -51,7 +51,8 @@ struct OpenRegion {
   bool has_unknown_write = false;
   bool is_read_as_rows = false;
   ff_status refusal = FF_OK;   // Why the job has been cut off from it.
-  bool is_suspended = false;   // Its grant may have ended. Calls wait.
+  bool is_suspended = false;   // It, or its grant, may have ended. Calls wait.
+  std::uint32_t doubts = 0;    // Failed calls that may delete it, since the catalog last answered.
   std::uint64_t grown_to = 0;  // Its size by the news, if that is above the one in `info`.
 
   [[nodiscard]] bool is_in_use() const { return refusal == FF_OK && !is_suspended; }

@@ -167,6 +167,7 @@ void Catalog::review_version(RegionId id) {
 
 void Catalog::apply_holds(NodeId node, const std::optional<std::string>& value) {
   if (const auto old = holds_.extract(node)) {
+    for (const RegionId id : old.mapped().doubted) doubted_.extract(id);
     for (const RegionId id : old.mapped().regions) {
       if (--holders_[id] == 0) holders_.erase(id);
       review_version(id);
@@ -174,6 +175,7 @@ void Catalog::apply_holds(NodeId node, const std::optional<std::string>& value) 
   }
   if (!value) return;
   const HoldRecord& record = holds_[node] = unpack<HoldRecord>(*value);
+  doubted_.insert(record.doubted.begin(), record.doubted.end());
   for (const RegionId id : record.regions) {
     ++holders_[id];
     review_version(id);

@@ -13,6 +13,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/error.h"
 #include "controller/lease_book.h"
 #include "controller/receipts.h"
 #include "controller/restores.h"
@@ -201,8 +202,17 @@ struct HoldRecord {
   std::uint64_t sequence = 0;
   std::vector<RegionId> regions;
   std::vector<Holder> holders;  // A region that none of them has is held for whoever may return.
+  // The catalog adds these once the agent has gone. Its programs may live and have them open, or
+  // the host may never return. So they stay until their room is needed.
+  std::vector<RegionId> doubted;
 
-  FF_FIELDS(node, incarnation, sequence, regions, holders)
+  FF_FIELDS(node, incarnation, sequence, regions, holders, doubted)
+};
+
+// No other tenant's room would help.
+class OverQuota : public Error {
+ public:
+  explicit OverQuota(const std::string& message) : Error(FF_FULL, message) {}
 };
 
 // Hidden regions that get their names at one moment, which is when this is committed. Their records
@@ -353,6 +363,14 @@ class Catalog {
   // Gives up the node's holds on replaced regions, unless its agent has started again.
   void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
                    const std::set<RegionId>& spared = {}) const;
+  // These become the node's `doubted` versions, unless its agent has started again.
+  void doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions,
+                   Edit& edit) const;
+  // Removes a version that stays only because it is doubted: one of that owner's, or with 0 of any.
+  void give_up_a_version(TenantId owner, Edit& edit, const LeaseBook& leases) const;
+  // Whether that owner, or with 0 any, has a version of which the nodes have yet to say if they
+  // hold it, or a region between the two steps of a plain creation.
+  [[nodiscard]] bool has_undecided_room(TenantId owner) const;
   // The replaced regions that are held only for tenants that may no longer read them.
   [[nodiscard]] std::set<RegionId> unreadable_versions() const;
 
@@ -393,6 +411,7 @@ class Catalog {
   void index(const RegionRecord& region);
   void unindex(const RegionRecord& region);
   void review_version(RegionId id);
+  [[nodiscard]] bool is_doubted(RegionId version) const;
   [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
   // One that the job has made, or null.
   [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;
@@ -461,6 +480,7 @@ class Catalog {
   std::map<std::uint64_t, RegionId> requests_;
   std::map<TenantId, Holdings> holdings_;
   std::map<RegionId, std::size_t> holders_;  // How many nodes, if any.
+  std::multiset<RegionId> doubted_;
   Sites sites_;
   std::size_t places_ = 0;
 };

@@ -6,6 +6,7 @@ namespace ff {
 namespace {
 
 constexpr std::uint32_t kMaxIncarnation = (1 << 24) - 1;
+constexpr std::size_t kMostHoldersBytes = 512 << 10;
 
 }  // namespace
 
@@ -108,6 +109,44 @@ void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
   if (std::erase_if(record.regions, lapses) > 0) edit[holds_key(record.node)] = pack(record);
 }
 
+void Catalog::doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions,
+                          Edit& edit) const {
+  if (incarnation != this->incarnation(node) || versions.empty()) return;
+  HoldRecord record = holds_.contains(node) ? holds_.at(node) : HoldRecord{node};
+  const auto is_listed = [&](RegionId id) { return versions.contains(id); };
+  for (Holder& holder : record.holders) std::erase_if(holder.regions, is_listed);
+  std::erase_if(record.regions, is_listed);
+  for (const RegionId id : record.doubted) {
+    if (is_replaced(id)) versions.insert(id);
+  }
+  record.doubted.assign(versions.begin(), versions.end());
+  edit[holds_key(node)] = pack(record);
+}
+
+bool Catalog::is_doubted(RegionId version) const { return doubted_.contains(version); }
+
+void Catalog::give_up_a_version(TenantId owner, Edit& edit, const LeaseBook& leases) const {
+  const auto found = std::ranges::find_if(loose_versions_, [&](RegionId id) {
+    return is_doubted(id) && (owner == 0 || regions_.at(id).tenant == owner) &&
+           !leases.may_be_held(id);
+  });
+  if (found != loose_versions_.end()) remove(*found, edit);
+}
+
+bool Catalog::has_undecided_room(TenantId owner) const {
+  const auto is_undecided = [&](RegionId id) {
+    const RegionRecord& region = regions_.at(id);
+    const NewRegion& spec = region.spec;
+    const bool is_plain = spec.kind == RegionKind::kShared && !spec.hidden && !spec.replace;
+    return (owner == 0 || region.tenant == owner) &&
+           (region.published ? !is_doubted(id) : is_plain);
+  };
+  return std::ranges::any_of(loose_versions_, is_undecided) ||
+         std::ranges::any_of(hidden_, [&](const auto& node) {
+           return std::ranges::any_of(node.second, is_undecided);
+         });
+}
+
 void Catalog::add_holds(NodeId node, std::uint32_t incarnation, const std::vector<Holder>& holders,
                         Edit& edit) const {
   require_current(node, incarnation);
@@ -120,6 +159,8 @@ void Catalog::add_holds(NodeId node, std::uint32_t incarnation, const std::vecto
     record.regions.insert(record.regions.end(), holder.regions.begin(), holder.regions.end());
   }
   record.regions = ids_in(runs_of(record.regions));
+  // It must fit in a commit. The host's file still says who has them.
+  if (pack(record.holders).size() > kMostHoldersBytes) record.holders.clear();
   edit[holds_key(node)] = pack(record);
 }
 
@@ -154,7 +195,8 @@ void Catalog::sweep_orphans(Edit& edit, const LeaseBook& leases) const {
   };
   for (auto id = loose_versions_.begin(); id != loose_versions_.end() && edit.size() < kMaxEdit;
        ++id) {
-    if (!leases.may_be_held(*id) || is_orphan(regions_.at(*id))) remove(*id, edit);
+    if (!(is_doubted(*id) || leases.may_be_held(*id)) || is_orphan(regions_.at(*id)))
+      remove(*id, edit);
   }
   sweep(loose_states_, next_region());
   for (const auto& [node, ids] : hidden_) {

@@ -132,9 +132,9 @@ void Catalog::require_quota(TenantId owner_id, std::uint64_t blocks) const {
   const TenantRecord& owner = tenant(owner_id);
   const Holdings& held = holdings(owner_id);
   if (owner.quota_bytes != 0 && (held.blocks + blocks) * kBlockBytes > owner.quota_bytes) {
-    fail(FF_FULL, "{} would take tenant '{}' past its quota: it uses {} of {}",
-         format_blocks(blocks), owner.name, format_blocks(held.blocks),
-         format_size(owner.quota_bytes));
+    throw OverQuota(fmt::format("{} would take tenant '{}' past its quota: it uses {} of {}",
+                                format_blocks(blocks), owner.name, format_blocks(held.blocks),
+                                format_size(owner.quota_bytes)));
   }
 }
 

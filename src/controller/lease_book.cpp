@@ -117,6 +117,13 @@ void LeaseBook::heard(NodeId node, Sequence confirmed, Sequence settled) {
   while (!own.entries.empty() && own.entries.front().sequence <= confirmed) own.forget_first();
 }
 
+void LeaseBook::note_unheld(NodeId node, std::set<RegionId> versions) {
+  const std::lock_guard lock(mutex_);
+  std::set<RegionId>& unheld = nodes_[node].unheld;
+  unheld.merge(versions);
+  std::erase_if(unheld, [&](RegionId id) { return !replaced_.contains(id); });
+}
+
 CatalogNews LeaseBook::news(NodeId node, Sequence heard, Sequence floor) const {
   const std::lock_guard lock(mutex_);
   CatalogNews news{.from = sequence_, .to = sequence_};
@@ -184,7 +191,7 @@ bool LeaseBook::recall(const Concerns& concerns, std::span<const NodeId> nodes,
 // The replacement may have been decided on, and not committed yet.
 bool LeaseBook::may_hold(const Node& node, RegionId version) const {
   const auto replaced = replaced_.find(version);
-  return node.standing.may_hold &&
+  return node.standing.may_hold && !node.unheld.contains(version) &&
          (replaced == replaced_.end() || node.settled < replaced->second) &&
          (!node.leases.is_collected || node.leases.regions.contains(version));
 }

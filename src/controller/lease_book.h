@@ -76,6 +76,8 @@ class LeaseBook {
   // The node acts on all changes up to `confirmed`. The catalog has its holds on all versions that
   // were replaced up to `settled`.
   void heard(NodeId node, Sequence confirmed, Sequence settled);
+  // The node's agent is silent, and its host shows that it holds none of these replaced versions.
+  void note_unheld(NodeId node, std::set<RegionId> versions);
   // For a node that has heard so much, and must have heard up to `floor`.
   [[nodiscard]] CatalogNews news(NodeId node, Sequence heard, Sequence floor) const;
 
@@ -115,6 +117,7 @@ class LeaseBook {
     Sequence confirmed = 0;
     Sequence settled = 0;
     Sequence awaited = 0;
+    std::set<RegionId> unheld;
   };
 
   [[nodiscard]] const Log& log_of(const Node& node) const {

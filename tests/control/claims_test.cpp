@@ -234,6 +234,15 @@ class ClaimsTest : public ControlTest {
     restart(Role::kController, 0);
   }
   std::size_t regions() { return OperatorClient(cluster->config()).regions().size(); }
+  bool gets_a_versions_room(std::uint64_t used_blocks) {
+    OperatorClient(cluster->config())
+        .set_tenant("default", {.quota_bytes = used_blocks * kBlockBytes});
+    const fairfetch::Job job = attach();
+    const ff_region_options options{kFew * kBlockBytes, FF_REGION_PRIVATE};
+    ff_region* region = nullptr;
+    return wait_until(kPatience,
+                      [&] { return ff_create(job.get(), "", &options, &region) == FF_OK; });
+  }
   void let_reapers_look() {
     std::this_thread::sleep_for(std::chrono::nanoseconds(4 * cluster->config().timing.lease_ns));
   }
@@ -294,7 +303,7 @@ TEST_F(ClaimsTest, AVersionThatWasClosedWhileTheControllersWereAwayGoesLater) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndGoesWithOneThatHasVanished) {
+TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilItsRoomIsNeeded) {
   up();
   publish(attach(), 100);
   const fairfetch::Region reader = attach(1).open("table");
@@ -312,9 +321,32 @@ TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndGoesWithOneThatHasVanished) {
   // As from another host, nothing proves its death, so its private region stays.
   fs::remove(directory / "run" / "agent-1.life");
   cluster->kill(Role::kAgent, 1);
-  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() < 3; }));
   let_reapers_look();
+  let_reapers_look();
+  EXPECT_EQ(regions(), 3);
+  EXPECT_TRUE(gets_a_versions_room(2 * kFew + 1));
   EXPECT_EQ(regions(), 2);
+}
+
+TEST_F(ClaimsTest, AnAgentThatWasPausedForLongKeepsAndFreesVersionsAfterwards) {
+  up();
+  publish(attach(), 100);
+  std::optional reader = attach(1).open("table");
+  set_reap_after(kMillisecond);
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  restart_controller();
+  publish(attach(), 200);
+  publish(attach(), 300);
+  // Only its file can show that it does not hold the second.
+  EXPECT_TRUE(wait_until(2 * kPatience, [&] { return regions() == 2; }));
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_EQ(read(*reader, 5), 105);
+  reader.reset();
+  ASSERT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+  const fairfetch::Region later = attach(1).open("table");
+  publish(attach(), 400);
+  let_reapers_look();
+  EXPECT_EQ(read(later, 5), 305);
 }
 
 TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
@@ -350,7 +382,8 @@ TEST_F(ClaimsTest, AVanishedNodesVersionGoesThoughEveryServerIsNewerThanTheContr
   ASSERT_EQ(regions(), 2);
   fs::remove(directory / "run" / "agent-1.life");  // As from another host.
   cluster->kill(Role::kAgent, 1);
-  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+  EXPECT_TRUE(gets_a_versions_room(2 * kFew));
+  EXPECT_EQ(regions(), 1);
 }
 
 TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {

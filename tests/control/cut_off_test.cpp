@@ -4,6 +4,7 @@
 #include "control/deployment_fixture.h"
 #include "controller/enforcement.h"
 #include "protocol/permit.h"
+#include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/control/operator_client.h"
@@ -435,7 +436,14 @@ TEST_F(CutOffTest, NorIfItsHoldOnAReplacedVersionHasLapsed) {
   fs::remove(directory / "run" / "agent-1.life");  // As from another host.
   const ClusterConfig config = cut_off_all_but({0, 1, 2});
   const OperatorClient operators(config);
-  ASSERT_TRUE(wait_until(kPatience, [&] { return operators.status().value("regions", 0) == 1; }));
+  const std::uint64_t used_bytes = operators.tenants().at(0).at("used_bytes");
+  operators.set_tenant("default", {.quota_bytes = used_bytes});
+  const auto catalog = make_catalog_client(config);
+  catalog->register_agent(9, {}, {});
+  catalog->end_agent(true);
+  ASSERT_TRUE(succeeds_in_time([&] {
+    catalog->create(1, {9}, {{"", 1, RegionKind::kPrivate}}, kNever).front().check();
+  }));
   ASSERT_TRUE(
       succeeds_in_time([&] { operators.grant("default", "table", "guest", Permission::kNone); }));
   expect_nothing_served(table);

@@ -64,9 +64,12 @@ class LateCallTest : public DeploymentTest {
     body = client.Post(path, {{kNonceHeader, nonce}}, body, kBinary)->body;
     return Json::from_msgpack(decrypt(secret, reply_context(nonce), body).value_or(""));
   }
-  // The path to etcd fails with the commit on it. Leaves the controller dead.
   void hold_up_a_commit() {
     up();
+    hold_up([&] { EXPECT_THAT([&] { cluster->add_tenant("late"); }, Fails(FF_UNAVAILABLE, "")); });
+  }
+  // The path to etcd fails with the change's commit on it. Leaves the controller dead.
+  void hold_up(const std::function<void()>& change) {
     patient = cluster->config();
     patient.timing = patient.timing.slowed(20);
     EtcdClient store(patient);
@@ -74,9 +77,9 @@ class LateCallTest : public DeploymentTest {
     httplib::Server path;
     path.Post("/v3/(.*)", [&](const httplib::Request& request, httplib::Response& reply) {
       const std::lock_guard lock(mutex);
-      const bool adds_tenant =
-          request.body.find(absl::Base64Escape("/fairfetch/tenant/2")) != std::string::npos;
-      if (held.is_null() && adds_tenant) held = Json::parse(request.body);
+      const bool is_change =
+          request.body.find(absl::Base64Escape("/fairfetch/receipts/0")) != std::string::npos;
+      if (held.is_null() && is_change) held = Json::parse(request.body);
       if (held.is_null())
         reply.set_content(store.call(request.matches[1], Json::parse(request.body)).dump(),
                           "application/json");
@@ -92,10 +95,12 @@ class LateCallTest : public DeploymentTest {
     change_config(
         [&](ClusterConfig& config) { config.etcd = {fmt::format("http://127.0.0.1:{}", port)}; });
     restart(Role::kController, 0);
-    EXPECT_THAT([&] { cluster->add_tenant("late"); }, Fails(FF_UNAVAILABLE, ""));
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      change();
+      const std::lock_guard lock(mutex);
+      return !held.is_null();
+    }));
     cluster->kill(Role::kController, 0);
-    const std::lock_guard lock(mutex);
-    ASSERT_FALSE(held.is_null());
   }
   bool lands() { return EtcdClient(patient).call("kv/txn", held).value("succeeded", false); }
 
@@ -208,6 +213,37 @@ TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed) {
   hold_up_a_commit();
   const bool has_landed = lands();
   expect_known_issue([&] { EXPECT_FALSE(has_landed); });
+}
+
+TEST_F(LateCallTest, NoWriteIsAcknowledgedWhileItsNodesDeletionMayYetLand) {
+  up();
+  store("data", 100);
+  const fairfetch::Job job = impatient_job();
+  const fairfetch::Region region = job.open("data");
+  hold_up([&] { EXPECT_EQ(ff_delete(job.get(), "data"), FF_UNAVAILABLE); });
+  resume_agent(job);
+  EXPECT_THROW(write(region, 0, 1), Error);
+  change_config([&](ClusterConfig& config) { config.etcd = patient.etcd; });
+  restart(Role::kController, 0);
+  EXPECT_TRUE(succeeds_in_time([&] { write(region, 0, 2); }));
+  EXPECT_FALSE(lands());
+}
+
+TEST_F(LateCallTest, AfterAChangeInDoubtNoNameIsOpenedFromMemory) {
+  up();
+  store("data", 100);
+  std::optional<fairfetch::Job> job;
+  ASSERT_TRUE(succeeds_in_time([&] {
+    job.emplace(
+        ff_job_options{.directory = directory.c_str(), .cache_blocks = 16, .timeout_ms = 1000});
+  }));
+  ff_region* region = nullptr;
+  hold_up([&] {
+    std::ignore = ff_open(job->get(), "data", &region);
+    EXPECT_EQ(ff_delete(job->get(), "data"), FF_UNAVAILABLE);
+  });
+  ASSERT_TRUE(lands());
+  EXPECT_EQ(ff_open(job->get(), "data", &region), FF_UNAVAILABLE);
 }
 
 TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceTheCatalogIsSeenWithoutIt) {

@@ -1,9 +1,11 @@
 // A controller's proposal that is overtaken by maps which only follow the catalog.
 #include "runtime/control/map_keeper.h"
 
+#include "base/pack.h"
 #include "control/control_fixture.h"
 #include "controller/maps.h"
 #include "controller/transitions.h"
+#include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {
@@ -76,6 +78,21 @@ TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
   ledger.peek([&](const Ledger::State& state) {
     EXPECT_FALSE(state.stored_map.has_same_servers_as(base->epoch));
   });
+}
+
+TEST_F(MapKeeperTest, ACommitChangesARegionOnceAtMost) {
+  up();
+  store("data", 100);
+  const auto renaming = [&](const std::string& from, const std::string& to) {
+    return Json{{"renaming", pack(Renaming{{1, from, 1}, to, false, to.size()})}};
+  };
+  ControllerClient(cluster->config())
+      .change("/region/rename",
+              {{"each", {renaming("data", "between"), renaming("between", "final")}}});
+  ClusterConfig patient = cluster->config();
+  patient.timing = patient.timing.slowed(20);
+  EXPECT_THAT(EtcdClient(patient).read({{kLogPrefix, "~m"}}),
+              testing::Contains(testing::Pair(testing::_, testing::HasSubstr("between"))));
 }
 
 }  // namespace

@@ -49,8 +49,7 @@ TEST_F(PublishAllTest, OneNameThatIsTakenLeavesAllHidden) {
 TEST_F(PublishAllTest, NobodySeesTheFirstNameNewAndThenTheLastOld) {
   constexpr std::uint64_t kGenerations = 4;
   up(3);
-  const fairfetch::Job job = attach();
-  publish_all(stage(job, 1, /*replace=*/1));
+  publish_all(stage(attach(), 1, /*replace=*/1));
   const std::jthread reader([&](const std::stop_token& stop) {
     const auto catalog = make_catalog_client(cluster->config());
     catalog->prefer(1);
@@ -63,7 +62,7 @@ TEST_F(PublishAllTest, NobodySeesTheFirstNameNewAndThenTheLastOld) {
     }
   });
   for (std::uint64_t next = 2; next <= kGenerations; ++next) {
-    publish_all(stage(job, next, /*replace=*/1));
+    publish_all(stage(attach(), next, /*replace=*/1));
     EXPECT_EQ(generation(attach(1), kCount - 1), next);
   }
 }

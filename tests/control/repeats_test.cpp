@@ -59,6 +59,21 @@ TEST_F(RepeatsTest, AGrantDoesNotUndoALaterRevocation) {
   EXPECT_EQ(operators.tenants().at(0).at("grants").size(), 0);
 }
 
+TEST_F(RepeatsTest, ARivalCreationIsRefusedTheNameAndNotTheRoom) {
+  up();
+  OperatorClient(cluster->config()).set_tenant("default", {.quota_bytes = kBlockBytes});
+  const auto create = [&](std::uint64_t request) {
+    const RegionRecord draft{.spec = {"state", 1}, .tenant = 1, .creator = {9}, .request = request};
+    const ClusterConfig& config = cluster->config();
+    return admin_call(config.controllers[0].admin, config.secret, "/region/create",
+                      {{"draft", pack(draft)}}, kPatience);
+  };
+  const auto first = unpack<RegionInfo>(create(1).get<std::string>());
+  const std::jthread rival([&] { EXPECT_THAT([&] { create(2); }, Fails(FF_EXISTS, "")); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(200));  // A later rival passes too.
+  call(0, "/region/publish", {{"job", pack(JobRef{9})}, {"epoch", 1}, {"id", first.id}});
+}
+
 TEST_F(RepeatsTest, AnUnlinkThatTheCatalogRefusesFails) {
   up();
   const fairfetch::Job job = attach();

@@ -1,6 +1,7 @@
 #include "controller/catalog.h"
 
 #include <cmath>
+#include <numeric>
 
 #include "base/pack.h"
 #include "base/table.h"
@@ -272,6 +273,31 @@ TEST_F(CatalogTest, HoldsOutliveARestartAndLapseOnlyForReplacedVersions) {
   sweep();
   EXPECT_FALSE(exists(old));
   EXPECT_THAT(catalog.holds().at(0).regions, testing::ElementsAre(next));
+}
+
+TEST_F(CatalogTest, ADoubtedVersionGoesOnlyForRoomThatItWouldGive) {
+  const RegionId old = new_version();
+  hold({0, 1, 1, {old}});
+  new_version();
+  catalog.doubt_holds(0, 1, {old}, edit);
+  commit();
+  sweep();
+  catalog.give_up_a_version(kBob, edit, LeaseBook());
+  commit();
+  EXPECT_TRUE(exists(old));
+  EXPECT_FALSE(catalog.has_undecided_room(kAnn));
+  catalog.give_up_a_version(kAnn, edit, LeaseBook());
+  commit();
+  EXPECT_FALSE(exists(old));
+}
+
+TEST_F(CatalogTest, ADeadAgentsHoldsFitInACommitHoweverManyProcessesItHad) {
+  std::vector<RegionId> versions(4000);
+  std::iota(versions.begin(), versions.end(), 100'000);
+  catalog.add_holds(0, 1, std::vector<Holder>(100, {kAnn, {}, versions}), edit);
+  EXPECT_LT(edit.at("holds/0").value().size(), 1 << 20);
+  commit();
+  EXPECT_EQ(catalog.holds().at(0).regions, versions);
 }
 
 TEST_F(CatalogTest, MoreVersionsThanFitInOneEditAreSweptLater) {

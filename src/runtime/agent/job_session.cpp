@@ -9,6 +9,7 @@
 #include "base/pack.h"
 #include "runtime/agent/session_snapshots.h"
 #include "runtime/control/wait_until.h"
+#include "runtime/http/admin_client.h"
 #include "runtime/log_topic.h"
 
 namespace ff {
@@ -100,7 +101,7 @@ class JobSession {
     member_.abandon_channels();
   }
 
-  JobReply answer(const JobCall& call) {
+  JobReply answer(const JobCall& call) try {
     if (call.verb != JobVerb::kClose && call.verb != JobVerb::kStats) check_not_expelled();
     switch (call.verb) {
       case JobVerb::kCreate:
@@ -156,6 +157,11 @@ class JobSession {
                 .predictor_bytes = job_.predictor_bytes};
     }
     fail(FF_INVALID, "unknown call");
+  } catch (const ChangeInDoubt& doubt) {
+    doubt_names();
+    job_.threads->locked([&](Agent& agent, Nanos now) { agent.doubt(doubt.regions, now); });
+    if (call.verb == JobVerb::kGrow) handle(call.handle).may_have_grown = true;
+    throw;
   }
 
  private:
@@ -167,7 +173,13 @@ class JobSession {
     bool has_pinned = false;
     bool is_returning = false;   // Its process has yet to rely on this connection.
     bool has_published = false;  // Its process may not have heard of that, and ask again.
+    bool may_have_grown = false;
   };
+
+  // The tenant's next openings go to a controller, which settles what became of a change.
+  void doubt_names() const {
+    node_.runtime.leases().on_changes({{{1, tenant_.id, ChangeKind::kNewFolder}}}, 0);
+  }
 
   [[nodiscard]] JobReply describe(RegionInfo region) const { return {.region = std::move(region)}; }
 
@@ -479,6 +491,7 @@ class JobSession {
     try {
       ask(all, intent);
     } catch (const Error& error) {
+      if (error.status() == FF_UNAVAILABLE) doubt_names();
       for (RegionAnswer& answer : all) {
         if (answer.status == FF_OK) answer = {error.status(), error.what()};
       }
@@ -516,16 +529,17 @@ class JobSession {
   }
 
   // Growth is enforced as a deletion is, so a node with a permit has heard of it.
-  JobReply refresh(const Handle& own) {
+  JobReply refresh(Handle& own) {
     const auto known = job_.threads->locked([&](Agent& agent, Nanos now) {
       const OpenRegion& open = state_.regions.at(own.region);
       const bool is_sure = agent.has_permit(now) || open.info.kind == RegionKind::kPrivate;
       return is_sure && open.grown_to <= open.info.size_bytes ? std::optional(open.info)
                                                               : std::nullopt;
     });
-    if (known) return describe(*known);
+    if (known && !own.may_have_grown) return describe(*known);
     const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);
     found.check();
+    own.may_have_grown = false;
     return update(found.region);
   }
 

@@ -15,7 +15,7 @@ void reopen(TenantId tenant, const std::vector<Suspension>& all, AgentThreads& t
       regions.push_back(each.region);
     }
   }
-  // Only published regions can be granted, and those belong to no job.
+  // Only published regions are suspended, and those belong to no job.
   const RegionAnswers answers = catalog.reopen(tenant, JobRef{}, regions);
   for (const Suspension& each : all) {
     const RegionAnswer& answer = answers.at(places.at(each.region));
@@ -25,10 +25,11 @@ void reopen(TenantId tenant, const std::vector<Suspension>& all, AgentThreads& t
   }
 } catch (const std::exception& error) {
   static LogTopic failures(spdlog::level::warn);
-  failures.write(fmt::format("tenant {} has lost a grant, and its calls on others' regions wait "
-                             "until a controller says which: {}",
-                             tenant, error.what()),
-                 clock_now());
+  failures.write(
+      fmt::format("tenant {} may have lost a grant or a region, and its calls on those wait "
+                  "until a controller says which: {}",
+                  tenant, error.what()),
+      clock_now());
 }
 
 }  // namespace

@@ -118,16 +118,13 @@ class RemoteCatalog final : public CatalogClient {
     const Json resolved =
         call("/region/resolve", {{"tenant", tenant}, {"each", each_with("name", names)}});
     Json calls = Json::array();
-    std::uint64_t receipts = 0;
     for (const Json& each : resolved) {
-      if (each.is_object()) continue;
-      calls.push_back(Json::object({{"lineage", each.at(0)}}));
-      receipts = each.at(1);
+      if (each.is_array()) calls.push_back(Json::object({{"lineage", each.at(0)}}));
     }
     const Json found = calls.empty()
                            ? Json()
                            : change_once("/region/remove", {{"unlinks", unlinks}, {"each", calls}},
-                                         receipts, deadline);
+                                         resolved, deadline);
     RegionAnswers answers(names.size());
     for (std::size_t at = 0, next = 0; at < names.size(); ++at) {
       const Json& reply = resolved.at(at).is_object() ? resolved[at] : found.at(next++);
@@ -142,10 +139,13 @@ class RemoteCatalog final : public CatalogClient {
 
   void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
               Nanos deadline) override {
-    const Json resolved = call("/region/resolve", {{"tenant", tenant}, {"name", from}});
-    const Renaming renaming{unpack<Lineage>(resolved.at(0).get<std::string>()), to, replace,
+    const Json resolved = call(
+        "/region/resolve",
+        {{"tenant", tenant}, {"each", each_with("name", std::array{from, replace ? to : from})}});
+    if (resolved.at(0).is_object()) answer_in(resolved[0]).check();
+    const Renaming renaming{unpack<Lineage>(resolved[0].at(0).get<std::string>()), to, replace,
                             random_id()};
-    change_once("/region/rename", {{"renaming", pack(renaming)}}, resolved.at(1), deadline);
+    change_once("/region/rename", {{"renaming", pack(renaming)}}, resolved, deadline);
   }
 
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,
@@ -233,10 +233,23 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.change(path, addressed(std::move(request)), deadline, was_repeated);
   }
 
-  Json change_once(const std::string& path, Json request, std::uint64_t receipts,
+  // `resolved` has the catalog's answers on the names concerned, of which it knows one at least.
+  Json change_once(const std::string& path, Json request, const Json& resolved,
                    Nanos deadline) const {
     request["incarnation"] = start_.incarnation;
-    return controllers_.change_once(path, addressed(std::move(request)), receipts, deadline);
+    std::uint64_t receipts = 0;
+    std::vector<RegionId> regions;
+    for (const Json& each : resolved) {
+      if (each.is_object()) continue;
+      receipts = each.at(1);
+      regions.push_back(each.at(2));
+    }
+    try {
+      return controllers_.change_once(path, addressed(std::move(request)), receipts, deadline);
+    } catch (ChangeInDoubt& doubt) {
+      doubt.regions = std::move(regions);
+      throw;
+    }
   }
 
   ControllerClient controllers_;

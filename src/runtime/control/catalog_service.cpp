@@ -1,6 +1,7 @@
 #include "runtime/control/catalog_service.h"
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/clock.h"
 #include "base/local_socket.h"
@@ -58,6 +59,7 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
   registration.map = Ledger::map_since_own_term(state, edit);
   if (const auto holds = catalog.holds().find(agent.node); holds != catalog.holds().end()) {
     registration.held = holds->second.regions;
+    std::ranges::copy(holds->second.doubted, std::back_inserter(registration.held));
     registration.holders = holds->second.holders;
   }
   return {{"registration", pack(registration)}};
@@ -154,7 +156,8 @@ Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
   const Lineage lineage = state.catalog.resolve_own(
       tenant.is_string() ? named_tenant(request, "tenant", state).id : tenant.get<TenantId>(),
       request.at("name"));
-  return Json::array({pack(lineage), state.catalog.receipts().count()});
+  return Json::array({pack(lineage), state.catalog.receipts().count(),
+                      state.catalog.region(lineage.owner, lineage.name).info.id});
 }
 
 Json count_receipts(const Json& /*request*/, const State& state, Edit& /*edit*/) {
@@ -496,19 +499,50 @@ Json answer_each(std::vector<Json> replies, std::span<const Ledger::Outcome> out
   return replies;
 }
 
-Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
-           const Enforcer& enforcer) try {
-  // A caller that waited for a failing etcd would give up first, and never learn the cause.
-  if (const std::string problem = ledger.read_problem(); !problem.empty()) {
-    throw Error(FF_UNAVAILABLE, problem);
+// Why a region was refused its room.
+struct Shortage {
+  TenantId owner = 0;  // Whose room would help. 0: anybody's.
+  bool may_pass = false;
+
+  static std::optional<Shortage> behind(const Error& error, const Json& request,
+                                        const State& state) {
+    if (error.status() != FF_FULL && error.status() != FF_LIMIT) return std::nullopt;
+    TenantId owner = 0;
+    if (error.status() == FF_LIMIT || dynamic_cast<const OverQuota*>(&error) != nullptr) {
+      owner = request.contains("draft") ? packed<RegionRecord>(request, "draft").tenant
+                                        : request.at("tenant").get<TenantId>();
+    }
+    return Shortage{owner, error.status() == FF_FULL && state.catalog.has_undecided_room(owner)};
   }
+
+  // False if it is no use to ask again.
+  bool relieve(Ledger& ledger, Nanos patient_until) const {
+    if (may_pass && clock_now() < patient_until) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
+      return true;
+    }
+    return ledger.update([&](const State& state, Edit& edit) {
+      state.catalog.give_up_a_version(owner, edit, *state.leases);
+    });
+  }
+};
+
+bool needs_room(Call call) { return call == create_region || call == grow_region; }
+
+Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
+            Audience& audience) {
   const std::vector<Json> calls = calls_in(request);
   std::vector<Json> replies(calls.size());
-  Audience audience;
+  std::optional<Shortage> shortage;
   const auto decide = [&](std::size_t at, const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
-    replies[at] = decide_once(call, calls[at], at, state, edit, audience);
+    try {
+      replies[at] = decide_once(call, calls[at], at, state, edit, audience);
+    } catch (const Error& error) {
+      if (needs_room(call) && !shortage) shortage = Shortage::behind(error, calls[at], state);
+      throw;
+    }
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty() && clock_now() >= deadline) {
@@ -519,14 +553,28 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   decisions.reserve(calls.size());
   for (std::size_t at = 0; at < calls.size(); ++at)
     decisions.emplace_back(std::bind_front(decide, at));
-  const bool places = call == create_region || call == grow_region;
-  if (places) enforcer.await_suspects((deadline - clock_now()) / 2);
-  const auto outcomes = ledger.update_each(decisions, does_harm_if_late(call));
-  if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
+  const Nanos patient_until = deadline - (deadline - clock_now()) / 2;
+  std::vector<Ledger::Outcome> outcomes;
+  do {
+    shortage.reset();
+    outcomes = ledger.update_each(decisions, does_harm_if_late(call));
+    if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
+  } while (shortage && shortage->relieve(ledger, patient_until));
   const bool is_single = !request.contains("each");
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
-  Json reply = is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
-  if (places) enforcer.await_room();
+  return is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
+}
+
+Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
+           const Enforcer& enforcer) try {
+  // A caller that waited for a failing etcd would give up first, and never learn the cause.
+  if (const std::string problem = ledger.read_problem(); !problem.empty()) {
+    throw Error(FF_UNAVAILABLE, problem);
+  }
+  if (needs_room(call)) enforcer.await_suspects((deadline - clock_now()) / 2);
+  Audience audience;
+  Json reply = commit(call, request, deadline, ledger, keeper, audience);
+  if (needs_room(call)) enforcer.await_room();
   if (call == publish_all) ledger.update([](const State&, Edit&) {});  // It carries that out.
   if (call == hold_regions) {
     ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));

@@ -1,6 +1,7 @@
 #include "runtime/control/ledger.h"
 
 #include "base/clock.h"
+#include "controller/catalog_keys.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/disk_status.h"
 #include "runtime/control/wait_until.h"
@@ -51,6 +52,14 @@ void require_memory() {
 void check_roll_call(bool is_needed, const MapPtr& map, Provenance& provenance,
                      const auto& read_again) {
   if (is_needed && !provenance.check_vouched_for(map)) read_again();
+}
+
+// Nodes learn what has happened from whole commits, and must be told of each step of a region's
+// life.
+bool share_a_region(const Edit& edit, const Edit& earlier) {
+  return std::ranges::any_of(edit, [&](const auto& change) {
+    return region_in_key(change.first) != 0 && earlier.contains(change.first);
+  });
 }
 
 void refuse_all(const auto& calls, const char* reason) {
@@ -205,6 +214,7 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
       call.error = std::current_exception();
       edit.clear();
     }
+    if (share_a_region(edit, merged)) break;
     call.changed = !edit.empty();
     if (call.changed && call.is_announced && !has_announcement()) {
       ++count;

@@ -9,7 +9,6 @@
 #include "base/error.h"
 #include "base/parallel.h"
 #include "protocol/permit.h"
-#include "runtime/agent/holds_file.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/life_sign.h"
 
@@ -28,6 +27,24 @@ std::optional<NodeId> node_named(std::string_view peer) {
   NodeId node = 0;
   const bool is_number = std::from_chars(peer.begin(), peer.end(), node).ec == std::errc{};
   return is_number ? std::optional(node) : std::nullopt;
+}
+
+std::set<RegionId> unsettled_versions(const Ledger::State& state, NodeId node) {
+  std::set<RegionId> versions;
+  for (const RegionId id : state.catalog.replaced_versions()) {
+    if (state.leases->may_hold(node, id)) versions.insert(id);
+  }
+  return versions;
+}
+
+std::set<RegionId> still_held(const std::vector<Holder>& holders, const Roll& roll) {
+  std::set<RegionId> spared;
+  for (const auto& [tenant, process, regions] : holders) {
+    for (const RegionId id : regions) {
+      if (std::set processes{process}; roll.is_held(tenant, id, processes)) spared.insert(id);
+    }
+  }
+  return spared;
 }
 
 }  // namespace
@@ -56,15 +73,15 @@ bool Reaper::look(Nanos now) {
     const auto& [node, incarnation] = agent;
     const Stake stake = stake_of(node);
     const Life life = LifeSign::of(config_.directory, node, incarnation);
-    const auto settle = [&] { return stake.is_unsettled && settle_for(agent); };
+    const auto settle = [&] { return stake.is_unsettled && answer_for(agent.first); };
     if (life == Life::kEnded) {
-      changed |= settle();
+      changed |= stake.is_unsettled && settle_for(agent);
       if (has_lasted(agent, ended_before, ended_for_)) changed |= reap_dead(agent, stake);
     } else if (life == Life::kAlive && stake.is_absent) {
       changed |= settle();
     } else if (hears_well && (stake.has_replaced ? !may_be_linked(node) : stake.is_absent) &&
                has_lasted(agent, unlinked_before, unlinked_for_) && stake.has_replaced) {
-      changed |= life == Life::kAlive ? settle() : lapse_holds(agent);
+      changed |= life == Life::kAlive ? settle() : doubt_holds(agent, /*has_vanished=*/true);
     }
   }
   return changed;
@@ -117,12 +134,16 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   const Roll roll(config_.directory, agent.first);
   std::vector<HiddenRegion> left;
   std::vector<Holder> holders;
+  std::set<RegionId> unnamed;  // The record had no room for their processes.
   ledger_.peek([&](const Ledger::State& state) {
     // A later start's regions may not be on the roll yet.
     if (state.catalog.incarnation(agent.first) != agent.second) return;
     left = state.catalog.hidden_regions(agent.first);
     const auto& holds = state.catalog.holds();
-    if (holds.contains(agent.first)) holders = holds.at(agent.first).holders;
+    if (!holds.contains(agent.first)) return;
+    const HoldRecord& record = holds.at(agent.first);
+    holders = record.holders;
+    if (holders.empty()) unnamed.insert(record.regions.begin(), record.regions.end());
   });
   std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region); });
   left.resize(std::min(left.size(), Catalog::kMaxEdit));
@@ -137,22 +158,49 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
                        agent.first),
            discard);
   if (!stake.has_replaced) return changed;
-  std::set<RegionId> spared;
-  for (const auto& [tenant, process, regions] : holders) {
-    for (const RegionId id : regions) {
-      if (std::set processes{process}; roll.is_held(tenant, id, processes)) spared.insert(id);
-    }
+  const auto entries = read_holds(agent.first);
+  if (!entries && stake.is_unsettled) return doubt_holds(agent, /*has_vanished=*/false) || changed;
+  for (const auto& [slot, entry] : entries.value_or(HoldsFile::Entries{})) {
+    if (unnamed.contains(entry.region))
+      holders.push_back({entry.tenant, entry.process, {entry.region}});
   }
-  return lapse_holds(agent, spared) || changed;
+  return lapse_holds(agent, still_held(holders, roll)) || changed;
 } catch (const std::runtime_error& error) {
   spdlog::debug("can't read the roll of agent {}: {}", agent.first, error.what());
   return false;
 }
 
-bool Reaper::settle_for(const Start& agent) {
+std::optional<HoldsFile::Entries> Reaper::read_holds(NodeId node) const {
   std::uint64_t cluster_id = 0;
   ledger_.peek([&](const Ledger::State& state) { cluster_id = state.map->cluster_id; });
-  const auto entries = HoldsFile::read(config_.directory, agent.first, cluster_id);
+  return HoldsFile::read(config_.directory, node, cluster_id);
+}
+
+// Its agent lives, so only that may write its record. Until then it may hold what its file lists.
+bool Reaper::answer_for(NodeId silent) {
+  std::set<RegionId> unheld;
+  ledger_.peek([&](const Ledger::State& state) { unheld = unsettled_versions(state, silent); });
+  const auto entries = read_holds(silent);
+  if (!entries) return false;
+  for (const auto& [slot, entry] : *entries) unheld.erase(entry.region);
+  if (unheld.empty()) return false;
+  ledger_.feed()->leases.note_unheld(silent, std::move(unheld));
+  return true;
+}
+
+bool Reaper::doubt_holds(const Start& agent, bool has_vanished) {
+  return settle(agent, [&](const Ledger::State& state, Edit& edit) {
+    const Catalog& catalog = state.catalog;
+    std::set<RegionId> versions = unsettled_versions(state, agent.first);
+    if (const auto record = catalog.holds().find(agent.first);
+        has_vanished && record != catalog.holds().end())
+      versions.insert(record->second.regions.begin(), record->second.regions.end());
+    catalog.doubt_holds(agent.first, agent.second, std::move(versions), edit);
+  });
+}
+
+bool Reaper::settle_for(const Start& agent) {
+  const auto entries = read_holds(agent.first);
   if (!entries) return false;
   return settle(agent, [&](const Ledger::State& state, Edit& edit) {
     std::map<std::pair<TenantId, Owner>, std::vector<RegionId>> by_process;

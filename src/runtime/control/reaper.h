@@ -2,8 +2,8 @@
 //
 // Private regions can't be replaced, so they go only when the agent's own host proves its death,
 // and that of their owners.
-// A replaced version has a successor, and goes too when no controller or server has a link to its
-// holders, or none of them has been allowed to read it for as long.
+// A replaced version goes too when none of its holders has been allowed to read it for as long. If
+// no controller or server has a link to them, it goes only once its room is needed.
 //
 // A dead or long silent agent can't say which replaced versions its node holds, so its host's file
 // is read instead.
@@ -11,6 +11,7 @@
 // It also records a proved death once the agent's permit has run out, so that no command waits.
 #pragma once
 
+#include "runtime/agent/holds_file.h"
 #include "runtime/control/ledger.h"
 
 namespace ff {
@@ -56,8 +57,12 @@ class Reaper {
   void note_deaths(Nanos now);
   bool reap_unreadable(Nanos step);
   bool settle_for(const Start& agent);
+  bool answer_for(NodeId silent);
+  [[nodiscard]] std::optional<HoldsFile::Entries> read_holds(NodeId node) const;
+  // Doubts the versions that the node may hold, and those that it is known to if it `has_vanished`.
+  bool doubt_holds(const Start& agent, bool has_vanished);
   bool reap_dead(const Start& agent, const Stake& stake);
-  bool lapse_holds(const Start& agent, const std::set<RegionId>& spared = {});
+  bool lapse_holds(const Start& agent, const std::set<RegionId>& spared);
   // Once the decision is committed, the node's record counts as complete. False if that fails.
   bool settle(const Start& agent, const Ledger::Decision& decide);
   bool reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit);

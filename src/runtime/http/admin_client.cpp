@@ -169,8 +169,9 @@ Json ControllerClient::change(const std::string& path, const Json& request, Nano
     if (error.status() == FF_UNAVAILABLE && attempts.is_any_sent) {
       is_in_doubt_ = true;
       if (attempts.causes.size() < controllers_.size()) settle();
-      if (!std::string_view(error.what()).starts_with(kChangeIsMade))
-        fail(FF_UNAVAILABLE, "{}; the change may have taken effect, or may yet", error.what());
+      const bool is_made = std::string_view(error.what()).starts_with(kChangeIsMade);
+      throw ChangeInDoubt(fmt::format(
+          "{}{}", error.what(), is_made ? "" : "; the change may have taken effect, or may yet"));
     }
     throw;
   }

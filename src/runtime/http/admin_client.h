@@ -21,6 +21,14 @@ class Stranger : public Error {
   explicit Stranger(const std::string& message) : Error(FF_DENIED, message) {}
 };
 
+// A change has been sent, and nothing says that it is in force, or that it never will be.
+class ChangeInDoubt : public Error {
+ public:
+  explicit ChangeInDoubt(const std::string& message) : Error(FF_UNAVAILABLE, message) {}
+
+  std::vector<RegionId> regions;  // Those whose names it is known to take, if it takes effect.
+};
+
 // Throws what the handler threw, Stranger, or FF_UNAVAILABLE if there is no answer in time. The
 // call may then still take effect.
 Json admin_call(const std::string& address, const std::string& secret, const std::string& path,
