@@ -6,6 +6,7 @@
 #include "base/pack.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
+#include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/node_holds.h"
 #include "runtime/control/operator_client.h"
@@ -243,6 +244,20 @@ class ClaimsTest : public ControlTest {
     return wait_until(kPatience,
                       [&] { return ff_create(job.get(), "", &options, &region) == FF_OK; });
   }
+  // The agent crashes, and the version is replaced before its reader has come back.
+  ff_status read_after_losing(const std::vector<std::string>& files) {
+    up();
+    publish(attach(), 100);
+    const fairfetch::Region reader = attach(1).open("table");
+    cluster->kill(Role::kAgent, 1);
+    for (const std::string& file : files) fs::remove(directory / file);
+    restart(Role::kAgent, 1);
+    publish(attach(), 200);
+    publish(attach(), 300);
+    // Once the second version has gone, the node has spoken of the first too.
+    EXPECT_TRUE(wait_until(kPatience, [&] { return regions() < 3; }));
+    return ff_read(reader.get(), 5, Stamped().words.data());
+  }
   void let_reapers_look() {
     std::this_thread::sleep_for(std::chrono::nanoseconds(4 * cluster->config().timing.lease_ns));
   }
@@ -423,6 +438,15 @@ TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   EXPECT_EQ(read(*reader, 5), 105);
   reader.reset();
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
+  EXPECT_EQ(read_after_losing({"agent-1.holds"}), FF_OK);
+}
+
+TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
+  const ff_status status = read_after_losing({"agent-1.holds", "agent-1.roll-1"});
+  expect_known_issue([&] { EXPECT_EQ(status, FF_OK); });
 }
 
 TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {

@@ -189,6 +189,12 @@ TEST_F(NamesTest, ADeletedRegionIsNotFoundAfterItsAgentHasRestarted) {
   EXPECT_EQ(ff_sync_region(region.get()), FF_NOT_FOUND);
 }
 
+TEST_F(NamesTest, ADeletedRegionHasNoSizeToRefresh) {
+  const auto region = attach().create("log", {1});
+  ASSERT_EQ(ff_delete(attach(1).get(), "log"), FF_OK);
+  EXPECT_EQ(ff_refresh(region.get()), FF_NOT_FOUND);
+}
+
 TEST_F(NamesTest, EachOfManyRegionsHasItsOwnOutcome) {
   constexpr std::size_t kCount = 300;
   constexpr std::size_t kBad = 200;

@@ -533,8 +533,9 @@ class JobSession {
     const auto known = job_.threads->locked([&](Agent& agent, Nanos now) {
       const OpenRegion& open = state_.regions.at(own.region);
       const bool is_sure = agent.has_permit(now) || open.info.kind == RegionKind::kPrivate;
-      return is_sure && open.grown_to <= open.info.size_bytes ? std::optional(open.info)
-                                                              : std::nullopt;
+      return is_sure && open.is_in_use() && open.grown_to <= open.info.size_bytes
+                 ? std::optional(open.info)
+                 : std::nullopt;
     });
     if (known && !own.may_have_grown) return describe(*known);
     const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);

@@ -33,6 +33,9 @@ NodeHolds::NodeHolds(CatalogClient& catalog, const Registration& registration, c
   for (const auto& [slot, entry] : file_.take_inherited()) {
     processes_of({entry.region, entry.tenant})[entry.process].slot = slot;
   }
+  if (holds_.empty()) {  // The file may have been lost.
+    for (const Version& version : roll.locked_regions()) presence(version, {});
+  }
   for (const auto& [tenant, process, regions] : registration.holders) {
     for (const RegionId region : regions) presence({region, tenant}, process);
   }

@@ -50,6 +50,24 @@ bool is_locked(const FileDescriptor& file, off_t byte) {
   return fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
 }
 
+// The kernel shows any one lock of a range. A process could lock them all, so there is a limit.
+std::vector<RegionId> regions_locked_in(const FileDescriptor& file) {
+  std::vector<RegionId> found;
+  std::vector<std::pair<off_t, off_t>> unseen{
+      {hold_byte(1), hold_byte(std::numeric_limits<RegionId>::max())}};
+  while (!unseen.empty() && found.size() < kMaxRegionsPerTenant) {
+    const auto [first, end] = unseen.back();
+    unseen.pop_back();
+    flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first, .l_len = end - first};
+    if (first == end || fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
+      continue;
+    const off_t byte = std::max(first, lock.l_start);
+    found.push_back(static_cast<RegionId>(byte - hold_byte(0)));
+    unseen.insert(unseen.end(), {{byte + 1, end}, {first, byte}});
+  }
+  return found;
+}
+
 FileDescriptor open_file(const std::filesystem::path& path, int flags = 0) {
   return FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | flags, 0600));
 }
@@ -202,6 +220,19 @@ bool Roll::has_ended(const HiddenRegion& region) const {
 
 bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {
   return may_be_locked(path_of(tenant), kBookings + booking);
+}
+
+std::set<std::pair<RegionId, TenantId>> Roll::locked_regions() const {
+  std::set<std::pair<RegionId, TenantId>> all;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [id, path] : paths_) {
+    const std::string& stem =
+        (path.native().starts_with(stem_.native()) ? stem_ : heirs_stem_).native();
+    const auto tenant =
+        static_cast<TenantId>(std::strtoul(path.c_str() + stem.size(), nullptr, 10));
+    for (const RegionId region : regions_locked_in(open_file(path))) all.emplace(region, tenant);
+  }
+  return all;
 }
 
 // Heirs come last, since one takes its lock while its parent still has its own.

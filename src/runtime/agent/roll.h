@@ -59,6 +59,8 @@ class Roll {
   // Whether a process or an heir of the tenant may have the region open. `processes` had it
   // when last known, which counts if their files are lost. It is brought up to date.
   [[nodiscard]] bool is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const;
+  // The regions that have a lock of their own, with the tenants whose processes or heirs have it.
+  [[nodiscard]] std::set<std::pair<RegionId, TenantId>> locked_regions() const;
 
  private:
   [[nodiscard]] std::filesystem::path path_of(TenantId tenant) const;
