@@ -72,15 +72,14 @@ std::uint64_t room_in_whole_shards(const ClusterMap& map, const Members& members
   return (largest + 1) * shards - 1;
 }
 
-// How far hashing may take a server past its share of so many blocks: three standard deviations.
+}  // namespace
+
 std::uint64_t unevenness(std::uint64_t share, std::uint64_t blocks) {
   if (share >= blocks) return 0;
   const double part = static_cast<double>(share) / static_cast<double>(blocks);
   return static_cast<std::uint64_t>(
       3 * std::sqrt(static_cast<double>(share * kExtentBlocks) * (1 - part)));
 }
-
-}  // namespace
 
 std::string format_room(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
 

@@ -16,6 +16,9 @@ constexpr std::uint64_t usable_blocks(const ServerEntry& server) {
 
 std::string format_room(std::uint64_t blocks);
 
+// How far hashing may take a server past its share of so many blocks: three standard deviations.
+std::uint64_t unevenness(std::uint64_t share, std::uint64_t blocks);
+
 // Whether the server may be counted on to hold copies.
 constexpr bool stays(const ServerEntry& server) { return server.up && !server.draining; }
 // Whether those that stay are on several.

@@ -460,7 +460,8 @@ class ControllerMachine final : public Controller {
     if (!repaired_ || !news.empty()) {
       ClusterMap known = *map_;
       known.deleted = feed_.deletions.all();
-      auto next = std::make_shared<ClusterMap>(repair(known, news, holdings_, reserved));
+      const std::uint64_t sealed = feed_.seals.blocks();
+      auto next = std::make_shared<ClusterMap>(repair(known, news, holdings_, reserved, sealed));
       if (next->epoch != epoch()) return next;
       repaired_ = std::ranges::none_of(map_->servers, [](const ServerEntry& server) {
         return server.forgotten && server.incarnation != 0;

@@ -28,6 +28,7 @@ class Placement {
   // If the hosts are too small to keep all that is reserved apart, room to grow comes before that.
   [[nodiscard]] ServerId partner_for(ShardId id, GroupId group, ServerId keeper) const;
   [[nodiscard]] const Room& room() const { return room_; }
+  Room& room() { return room_; }
 
   // The server's copies, plus `more`, scaled to a server of average capacity.
   [[nodiscard]] double load(ServerId server, int more = 0) const {

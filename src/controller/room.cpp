@@ -1,5 +1,7 @@
 #include "controller/room.h"
 
+#include "controller/capacity.h"
+
 namespace ff {
 namespace {
 
@@ -51,10 +53,34 @@ void Room::count(ShardId id, const ShardConfig& shard, int change) {
   }
 }
 
+void Room::keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t sealed_blocks) {
+  const auto is_up = [&](ServerId server) { return server != kNoServer && servers_[server].up; };
+  std::vector<ShardId> loading;
+  std::size_t stranded = 0;
+  for (std::size_t id = 0; id < shards.size(); ++id) {
+    const ShardConfig& shard = shards[id];
+    const bool has_copy = is_up(shard.primary) || (is_up(shard.backup) && !shard.filling) ||
+                          std::ranges::any_of(shard.bases, is_up);
+    stranded += has_copy ? 0 : 1;
+    if (!has_copy || shard.lost_below != 0) loading.push_back(static_cast<ShardId>(id));
+  }
+  const std::size_t takers = std::ranges::count_if(servers_, stays);
+  if (loading.empty() || takers == 0) return;
+  const std::size_t shards_each = (loading.size() + takers - 1) / takers;
+  const std::uint64_t share = sealed_blocks * shards_each / shards.size();
+  const std::uint64_t blocks = (share + unevenness(share, sealed_blocks)) / shards_each;
+  kept_ = static_cast<std::int64_t>((stranded + takers - 1) / takers * blocks);
+  for (const ShardId id : loading) {
+    count(id, shards[id], -1);
+    shards_[id].blocks = std::max(shards_[id].blocks, static_cast<std::int64_t>(blocks));
+    count(id, shards[id], 1);
+  }
+}
+
 bool Room::fits(ShardId id, ServerId server) const {
   const Holding held = holding(id, server);
   const bool has_all = held.blocks >= shards_[id].blocks;
-  return !held.is_short && (has_all || fullness_with(id, server) <= 1);
+  return !held.is_short && (has_all || fullness_with(id, server) + part_of(server, kept_) <= 1);
 }
 
 double Room::fullness_with(ShardId id, ServerId server) const {

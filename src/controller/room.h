@@ -27,6 +27,10 @@ class Room {
        const Holdings& holdings);
 
   void count(ShardId id, const ShardConfig& shard, int change);
+  // First copies go before second ones. A shard that has lost all its copies gets its sealed blocks
+  // back from the disks, so room is kept for those, also while its servers are only down. Every
+  // shard must be counted.
+  void keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t sealed_blocks);
   // For a shard that is not counted.
   [[nodiscard]] bool fits(ShardId id, ServerId server) const;
   // The part of the server's capacity that would then be taken.
@@ -58,6 +62,7 @@ class Room {
   std::vector<Reports> shards_;
   std::vector<std::int64_t> taken_;    // By server.
   std::vector<std::int64_t> leaving_;  // What bases take, besides.
+  std::int64_t kept_ = 0;              // On each server, for shards that are on none.
 };
 
 // The shards that lack a second copy, or can't complete one, only because no server has room.

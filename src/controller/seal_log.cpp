@@ -49,12 +49,14 @@ void SealLog::restart(std::vector<Seal> all) {
   const std::lock_guard lock(mutex_);
   seals_.swap(fresh.seals_);
   numbers_.swap(fresh.numbers_);
+  blocks_ = fresh.blocks_;
 }
 
 void SealLog::add(std::vector<Seal> seals) {
   const std::lock_guard lock(mutex_);
   for (Seal& seal : seals) {
     const SealNumber number = numbers_[seal.region()] = seal.number;
+    blocks_ = blocks_ - seals_[number].blocks + seal.blocks;
     seals_[number] = std::move(seal);
   }
 }
@@ -62,8 +64,15 @@ void SealLog::add(std::vector<Seal> seals) {
 void SealLog::remove(std::span<const RegionId> regions) {
   const std::lock_guard lock(mutex_);
   for (const RegionId region : regions) {
-    if (const auto number = numbers_.extract(region)) seals_.erase(number.mapped());
+    if (const auto number = numbers_.extract(region)) {
+      blocks_ -= seals_.extract(number.mapped()).mapped().blocks;
+    }
   }
+}
+
+std::uint64_t SealLog::blocks() const {
+  const std::lock_guard lock(mutex_);
+  return blocks_;
 }
 
 std::optional<Seal> SealLog::find(RegionId region) const {

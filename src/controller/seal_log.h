@@ -23,6 +23,7 @@ class SealLog {
   void add(std::vector<Seal> seals);
   void remove(std::span<const RegionId> regions);
 
+  [[nodiscard]] std::uint64_t blocks() const;  // Of all together.
   [[nodiscard]] std::optional<Seal> find(RegionId region) const;
   // The highest of a live region, up to this one. 0 if there is none.
   [[nodiscard]] SealNumber latest(SealNumber up_to) const;
@@ -33,6 +34,7 @@ class SealLog {
   mutable std::mutex mutex_;
   absl::btree_map<SealNumber, Seal> seals_;
   absl::btree_map<RegionId, SealNumber> numbers_;
+  std::uint64_t blocks_ = 0;
 };
 
 }  // namespace ff

@@ -19,13 +19,17 @@ class Repairer {
  public:
   Repairer(const ClusterMap& map, const ClusterMap& next, std::vector<Return> returns,
            std::vector<ServerId> present, const News& news, const Holdings& holdings,
-           std::uint64_t reserved_blocks)
+           std::uint64_t reserved_blocks, std::uint64_t sealed_blocks)
       : map_(map),
         next_(next),
         news_(news),
         returns_(std::move(returns)),
         present_(std::move(present)),
-        placement_(next.servers, next.shards, holdings, reserved_blocks) {}
+        placement_(next.servers, next.shards, holdings, reserved_blocks) {
+    if (room_for_two_copies(next.servers) < reserved_blocks) {
+      placement_.room().keep_for_loads(next.shards, sealed_blocks);
+    }
+  }
 
   ShardConfig repair(ShardId id, const ShardConfig& old, bool filled) {
     placement_.remove(id, old);
@@ -108,7 +112,7 @@ class Repairer {
     if (backup_full && (shard.primary_gone || (!up(shard.primary) && up(shard.backup)))) {
       promote_backup(shard);
     } else if (shard.primary_gone && shard.bases.empty()) {
-      reset(shard);
+      reset(id, shard);
     } else if (shard.backup != kNoServer && !up(shard.backup) && up(shard.primary) &&
                !shard.primary_gone) {
       drop_backup(shard);
@@ -174,17 +178,19 @@ class Repairer {
   }
 
   // A forgotten primary has no successor. Lone copies stay together.
-  ServerId primary_after_reset(const ShardConfig& shard) const {
+  ServerId primary_after_reset(ShardId shard_id, const ShardConfig& shard) const {
     if (!next_.servers[shard.primary].forgotten) return shard.primary;
     return std::ranges::min(present_, {}, [&](ServerId id) {
-      return std::tuple(next_.servers[id].draining, next_.servers[id].group != shard.group,
+      const double fullness = next_.copies > 1 ? placement_.room().fullness_with(shard_id, id) : 0;
+      return std::tuple(next_.servers[id].draining, std::max(fullness, Room::kFull),
+                        next_.servers[id].group != shard.group,
                         next_.copies > 1 ? placement_.load(id, 1) : 0);
     });
   }
 
-  void reset(ShardConfig& shard) const {
+  void reset(ShardId id, ShardConfig& shard) const {
     shard = {.epoch = shard.epoch,
-             .primary = primary_after_reset(shard),
+             .primary = primary_after_reset(id, shard),
              .reset_epoch = next_.epoch,
              .lost_below = std::numeric_limits<RegionId>::max(),
              .eras = eras_after_reset(shard, next_),
@@ -274,7 +280,7 @@ bool is_news(const Recovery& recovery, const ClusterMap& map) {
 }
 
 ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings,
-                  std::uint64_t reserved_blocks) {
+                  std::uint64_t reserved_blocks, std::uint64_t sealed_blocks) {
   ClusterMap next = map;
   next.epoch = map.epoch + 1;
   std::vector<Return> returns = admit(next, news);
@@ -285,7 +291,7 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
   if (next.copies == 1 && can_add_second_copies(next, reserved_blocks)) next.copies = 2;
   note_eras(next, news);
   Repairer repairer(map, next, std::move(returns), std::move(present), news, holdings,
-                    reserved_blocks);
+                    reserved_blocks, sealed_blocks);
   for (std::size_t id = 0; id < next.shards.size(); ++id) {
     const auto report = news.filled.find(static_cast<ShardId>(id));
     const bool filled = report != news.filled.end() && report->second == map.shards[id].epoch;

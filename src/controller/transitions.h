@@ -42,8 +42,9 @@ ClusterMap first_map(std::uint64_t cluster_id, std::vector<ServerEntry> servers,
 
 // The map with the news applied, and every shard repaired as far as it can be. Its epoch is one
 // higher, unless nothing changed. Second copies begin once there is room for all that is reserved.
+// They leave room for the sealed part of that to come back from the disks.
 ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdings = {},
-                  std::uint64_t reserved_blocks = 0);
+                  std::uint64_t reserved_blocks = 0, std::uint64_t sealed_blocks = 0);
 
 // The map with its servers regrouped, or else with one round of moves that empty draining servers,
 // part copies that share a rack or host, bring copies into their shard's group, and even out the
