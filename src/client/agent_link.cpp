@@ -371,7 +371,12 @@ bool AgentLink::restore(Nanos until) {
     try {
       if ((attempt_ || connect()) && advance(until)) return true;
     } catch (const Error& error) {
-      if (error.status() != FF_UNAVAILABLE) {
+      // A system call that fails, such as `socket`, gives FF_INTERNAL.
+      const bool is_shortage =
+          error.status() == FF_LIMIT || error.status() == FF_FULL || error.status() == FF_INTERNAL;
+      if (is_shortage && report_shortage_ != nullptr) {
+        report_shortage_(error.what());
+      } else if (error.status() != FF_UNAVAILABLE) {
         fail(FF_UNAVAILABLE, "the agent at {} won't take the job back: {}",
              identity_.socket().string(), error.what());
       }

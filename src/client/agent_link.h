@@ -55,6 +55,9 @@ class AgentLink {
   // One that is newer than `lost`, or null if none is ready by `until`, which may be in the past.
   // Throws FF_UNAVAILABLE if waiting is of no use.
   std::shared_ptr<Attachment> replace(const Attachment* lost, Nanos until);
+  // From now on, a call that lacks the descriptors or memory to attach again keeps trying until its
+  // deadline, and tells `report` why after each try. Call it before other threads use the job.
+  void outwait_shortages(void (*report)(const char* cause)) { report_shortage_ = report; }
   // A call has come to its deadline with no agent.
   void note_vain_wait() const;
   // For calls that never wait: throws once no agent has listened for a whole timeout.
@@ -84,6 +87,7 @@ class AgentLink {
   [[noreturn]] void fail_silent() const;
 
   JobIdentity identity_;  // It changes only in the constructor.
+  void (*report_shortage_)(const char* cause) = nullptr;
 
   mutable std::mutex mutex_;
   std::condition_variable turn_ended_;

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "base/clock.h"
+#include "client/c_api.h"
 #include "mapping/readable.h"
 #include "mapping/signal_block.h"
 #include "protocol/job_control.h"
@@ -27,6 +28,12 @@ void check_size_limit() {
   }
 }
 
+void report_shortage(const char* cause) {
+  static std::atomic<bool> has_said = false;
+  if (has_said.exchange(true)) return;
+  ::dprintf(STDERR_FILENO, "fairfetch: paging waits until it can follow its agent: %s\n", cause);
+}
+
 }  // namespace
 
 Budget::Budget(std::uint64_t local_pages)
@@ -45,7 +52,9 @@ fairfetch::Job attach_for_paging(ff_job_options options, const Budget& budget) {
   options.prefetch = FF_PREFETCH_OFF;
   // A failed read ends the program, so it waits out the whole timeout for a stopped agent too.
   if (options.timeout_ms == 0) options.timeout_ms = kDefaultTimeoutMs;
-  return fairfetch::Job(options);
+  fairfetch::Job job(options);
+  job.get()->client.link().outwait_shortages(report_shortage);
+  return job;
 }
 
 // The threads start now, while a lack of them is only an error.

@@ -2,11 +2,13 @@
 
 import contextlib
 import os
+import resource
 import signal
 import subprocess
 import time
 from typing import Iterator
 
+import pytest
 from harness import BIN, FAIRFETCH, attempt, first, local_cluster, output
 from test_run import FAR_PROGRAM, RUN, start_waiting
 from test_run import pytestmark as needs_privilege
@@ -54,6 +56,30 @@ def test_an_agents_crash_only_delays_it() -> None:
         os.kill(server, signal.SIGCONT)
         while attempt(FAIRFETCH, "cluster", "start", "agent", 0).returncode != 0:
             assert program.poll() is None  # The old one may not have gone yet.
+
+
+def restart_agent_of_a_program_with_no_descriptors(pid: int) -> "tuple[int, int]":
+    """Returns the limits that it had."""
+    output(FAIRFETCH, "cluster", "stop", "agent", 0)
+    limits = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, limits[1]))
+    output(FAIRFETCH, "cluster", "start", "agent", 0)
+    return limits
+
+
+def test_a_passing_lack_of_descriptors_only_delays_it() -> None:
+    with mapping_program("rewrites") as program:
+        limits = restart_agent_of_a_program_with_no_descriptors(program.pid)
+        assert b"waits until it can follow its agent" in program.stderr.readline()
+        resource.prlimit(program.pid, resource.RLIMIT_NOFILE, limits)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an agent is reached by descriptors")
+def test_a_lasting_lack_of_descriptors_does_not_end_it() -> None:
+    with mapping_program("rewrites") as program:
+        restart_agent_of_a_program_with_no_descriptors(program.pid)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            program.wait(60)
 
 
 @needs_privilege
