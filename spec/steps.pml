@@ -6,7 +6,7 @@
  * version of the row's block is its weight, and its debts are a set of numbers.
  *
  * Checked: each step builds on the state that the step before it left, and a step is acknowledged
- * only once no reader of the state can miss it.
+ * only once no reader of the state can miss it. Nor can one miss a step that a failure has left.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
  */
 #define STEPS 4
@@ -16,7 +16,7 @@
 
 byte row, committed_row, debts, backups_debts, due;
 byte state, committed_state, acknowledged;
-byte epoch;
+byte epoch, inherited;
 
 active proctype steps() {
 end:
@@ -37,7 +37,7 @@ end:
   od
 }
 
-/* For a step whose commit has ended, or for its retry at a new primary. */
+/* For a step whose commit has ended, or for the arrears of a new primary. */
 active [2] proctype payment() {
   byte step, value, begun_in;
 end:
@@ -70,6 +70,16 @@ end:
   od
 }
 
+active proctype reader() {
+end:
+  atomic {
+#ifndef WITHOUT_WITHHOLDING_ARREARS
+    (debts & UP_TO(inherited)) == 0 ->
+#endif
+    assert(committed_state >= inherited)
+  }
+}
+
 active proctype failures() {
 end:
   do
@@ -78,6 +88,7 @@ end:
        epoch++;
        do :: row > committed_row -> row-- :: break od;
        committed_row = row;
+       inherited = row;
        due = 0;
 #ifdef WITHOUT_DEBTS_TRAVELLING
        backups_debts = 0;

@@ -45,6 +45,7 @@ struct Block {
   bool is_damaged : 1 = false;       // It is known to fail its checksum.
   bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
   bool was_unseen : 1 = false;       // This backup has said so: see Replicated.
+  bool is_owed : 1 = false;          // It lacks the state of a step: see Arrears.
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
   [[nodiscard]] bool written() const { return epoch != 0; }
@@ -64,8 +65,16 @@ struct Block {
   }
   void mark_damaged() {
     is_damaged = true;
+    show_suspicion();
+  }
+  void set_owed(bool owed) {
+    is_owed = owed;
+    show_suspicion();
+  }
+  [[nodiscard]] bool is_suspect() const { return is_damaged || is_owed; }
+  void show_suspicion() {
     BlockState next = state;
-    next.is_suspect = 1;
+    next.is_suspect = is_suspect() ? 1 : 0;
     state.store(next, std::memory_order_release);
   }
 

@@ -139,7 +139,7 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
 
   state.is_changing = 0;
   state.has_sums = keeps_sums ? 1 : 0;
-  state.is_suspect = block.is_damaged ? 1 : 0;
+  state.is_suspect = block.is_suspect() ? 1 : 0;
   state.unsettled |= touched.value_or(kAllSectors);
   block.state.store(state, std::memory_order_release);
   block.is_lent = false;

@@ -12,6 +12,7 @@
 
 #include "base/block_copy.h"
 #include "protocol/replication_messages.h"
+#include "protocol/write_messages.h"
 
 namespace ff {
 
@@ -21,8 +22,14 @@ struct DebtHead {
   std::uint32_t block = 0;
   std::uint64_t sequence = 0;  // Of the block's version that made it.
   RegionId state = 0;
-  std::uint32_t length = 0;
-  std::int64_t offset = 0;  // In the state's region.
+  std::uint16_t length = 0;
+  std::uint16_t state_block_bytes = 0;  // 0 in what release 0.3.0 saved.
+  std::int64_t offset = 0;              // In the state's region.
+
+  // As far as a payment needs it. See StateLayout for the first block.
+  [[nodiscard]] RegionShape state_shape(std::size_t first_block_bytes) const {
+    return {UINT64_MAX, state_block_bytes, static_cast<std::uint32_t>(first_block_bytes)};
+  }
 };
 
 struct Debt {
@@ -79,6 +86,10 @@ class BlockDebts {
       const Owed& owed = owed_[place];
       for (Bytes rest = owed.debts; const auto debt = take_debt(rest);) visit(owed.shard, *debt);
     }
+  }
+  template <typename Visit>
+  void for_each_debtor(Visit visit) const {
+    for (const auto& [key, place] : places_) visit(owed_[place].shard, key);
   }
   // Starts loading what the other calls will need.
   void expect(BlockKey key) const { places_.prefetch(key); }

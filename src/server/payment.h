@@ -6,8 +6,9 @@
 namespace ff {
 
 struct Payment {
-  std::uint64_t step = 0;  // The task that made the commit, and is answered only after this.
-  Paid paid;               // By rising block.
+  // The task that made the commit, and is answered only after this. 0 for arrears.
+  std::uint64_t step = 0;
+  Paid paid;  // By rising block.
   bool has_begun = false;
 
   // Patches that set all that is due now, for a state of this shape. Patches that had waited could

@@ -197,7 +197,8 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   const std::size_t noted = record.blocks.size();
   walk_.run(replica_, write.region, all, admits, visit);
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
-  replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
+  if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.
+    replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
 }
 
@@ -310,7 +311,9 @@ void PrimaryWrites::on_mend(Mend mend, Nanos now) {
   const bool is_from_copy = mend.full_epoch == mend.epoch;
   if (!is_from_copy && !commits_.has_room()) return mender_.ask_again(mend.shard, mend.block.key);
   if (block->commit != kNoCommit) commits_.bring_up_to_date(mend.block, *block, buffer_);
-  if (!mender_.take(mend, *block) || (is_from_copy && !block->doubtful)) return;
+  if (!mender_.take(mend, *block)) return;
+  arrears_.note(mend.shard, mend.block.key);
+  if (is_from_copy && !block->doubtful) return;
   // The backup may have the damage too.
   if (block->commit != kNoCommit || commit_again(mend.block.key, mend.shard, *block, now)) {
     mender_.note_passed_on(mend.shard, mend.block.key);
@@ -327,6 +330,7 @@ bool PrimaryWrites::on_salvage(const Salvage& salvage, Nanos now) {
   if (!can_commit(shard, epoch, now)) return false;
   Block& block = replica_.store.at(shard, key);
   if (!block.written() && !salvaging_.store(salvage)) return false;
+  arrears_.note(shard, key);
   if (block.doubtful && block.commit == kNoCommit && !mender_.objection_to(shard, key, block)) {
     commit_again(key, shard, block, now);
     conclude(now);
@@ -357,11 +361,18 @@ void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
     if (commit.task == 0) return;
     staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kInDoubt});
   });
+  if (old.epoch != replica_.maps.epoch()) arrears_.note_all();
+  arrears_not_before_ = now;
+  arrears_gap_ns_ = 0;
   conclude(now);
 }
 
 void PrimaryWrites::wake(BlockKey key, Block& block) {
   block.is_awaited = false;
+  if (!block.doubtful && arrears_.has(key)) {
+    replica_.store.debts().make_due(key, block.sequence);
+    arrears_not_before_ = 0;
+  }
   const auto waiters = waiting_.extract(key);
   for (const Waiter& waiter : waiters.mapped()) {
     is_write(waiter.transfer) ? woken_writes_.push_back(waiter.transfer.task)
@@ -387,7 +398,8 @@ void PrimaryWrites::answer_if_done(std::uint64_t task) {
     const std::uint64_t step = staged.payment->step;
     end_payment(staged);
     staged_.erase(found);
-    return answer_if_done(step);
+    if (step != 0) answer_if_done(step);
+    return;
   }
   Written& answer = staged.answer;
   answer.id = staged.write.write.id;
@@ -459,6 +471,7 @@ void PrimaryWrites::advance(Nanos now) {
     commits_.advance(now);
     conclude(now);
   }
+  if (now >= arrears_due()) pay_arrears(now);
   if (now < next_review_) return;
   next_review_ = kNever;
   review_writes(now);

@@ -3,6 +3,7 @@
 // wait for them. Nothing waits here for longer than its agent does.
 #pragma once
 
+#include "server/arrears.h"
 #include "server/commits.h"
 #include "server/patch_walk.h"
 #include "server/payment.h"
@@ -55,7 +56,9 @@ class PrimaryWrites {
   void on_map(const ClusterMap& old, Nanos now);
 
   void advance(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return std::min(commits_.next_due(), next_review_); }
+  [[nodiscard]] Nanos next_due() const {
+    return std::min({commits_.next_due(), next_review_, arrears_due()});
+  }
 
  private:
   static bool is_write(const Transfer& transfer) { return transfer.kind == TransferKind::kWrite; }
@@ -114,6 +117,13 @@ class PrimaryWrites {
   // Gives it the patches that are due now. False if there are none, and it may then have ended.
   bool renew_payment(std::uint64_t task, Staged& staged);
   void end_payment(const Staged& ended);
+  [[nodiscard]] Nanos arrears_due() const {
+    return arrears_.empty() || arrears_under_way_ != 0 ? kNever : arrears_not_before_;
+  }
+  void pay_arrears(Nanos now);
+  // Else it sets about making them so.
+  bool are_due(const Arrears::Account& account, Nanos now);
+  void stage_arrears(const Arrears::Account& account, Epoch epoch);
   void answer_if_done(std::uint64_t task);
   void wake(BlockKey key, Block& block);
   // Answers for the commits that have ended, and goes on with whatever waited for them.
@@ -131,6 +141,11 @@ class PrimaryWrites {
   Resume resume_;
   Commits commits_;
   Stepper stepper_{replica_, mender_};
+  Arrears arrears_{replica_};
+  std::size_t arrears_under_way_ = 0;  // Payments.
+  Nanos arrears_not_before_ = 0;
+  Nanos arrears_gap_ns_ = 0;  // It grows while the map stays the same.
+  std::uint64_t last_arrears_id_ = 0;
   absl::flat_hash_map<std::uint64_t, Staged> staged_;  // By Transfer::task.
   absl::flat_hash_map<TenantId, std::size_t> staged_bytes_;
   absl::btree_map<BlockKey, std::vector<Waiter>> waiting_;

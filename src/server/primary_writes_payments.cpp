@@ -11,7 +11,7 @@ void PrimaryWrites::stage_payment(const Commits::Commit& commit) {
   Payment payment{commit.task, {commit.region, stepping.state}};
   payment.paid.blocks.reserve(commit.entries.size());
   for (const Commits::Entry& entry : commit.entries) {
-    if (entry.block == nullptr) {  // Its next primary pays, when the agent tries again.
+    if (entry.block == nullptr) {  // Its next primary pays.
       step.answer.refusals.push_back({entry.number, Reason::kInDoubt});
       continue;
     }
@@ -56,15 +56,18 @@ bool PrimaryWrites::renew_payment(std::uint64_t task, Staged& staged) {
 
 void PrimaryWrites::end_payment(const Staged& ended) {
   const Paid& paid = ended.payment->paid;
-  Staged& step = staged_.at(ended.payment->step);
-  --step.commits;
+  Staged* step = ended.payment->step != 0 ? &staged_.at(ended.payment->step) : nullptr;
+  step != nullptr ? --step->commits : --arrears_under_way_;
   replica_.store.debts().expect(paid);
   absl::btree_map<ServerId, std::vector<PaidBlock>> by_backup;
   for (const PaidBlock& block : paid.blocks) {
     if (!ended.answer.refusals.empty()) {
-      step.answer.refusals.push_back({block.head.block, Reason::kInDoubt});
+      if (step == nullptr) continue;
+      step->answer.refusals.push_back({block.head.block, Reason::kInDoubt});
+      arrears_.note(block.head.shard, {paid.region, block.head.block});
     } else if (const ShardConfig* shard = replica_.config(block.head.shard, block.head.epoch)) {
       replica_.store.debts().drop_paid({paid.region, block.head.block}, paid.state, block.sequence);
+      if (arrears_.has({paid.region, block.head.block})) arrears_not_before_ = 0;
       if (shard->backup != kNoServer) by_backup[shard->backup].push_back(block);
     }
   }
@@ -72,6 +75,55 @@ void PrimaryWrites::end_payment(const Staged& ended) {
     replica_.network.send(replica_.link_to(backup), ended.lane,
                           Paid{paid.region, paid.state, std::move(blocks)});
   }
+}
+
+void PrimaryWrites::pay_arrears(Nanos now) {
+  constexpr Nanos kTriesPerLease = 4;
+  const Timing& timing = replica_.options.timing;
+  arrears_gap_ns_ =
+      std::min(std::max(2 * arrears_gap_ns_, timing.retry_ns), timing.lease_ns / kTriesPerLease);
+  arrears_not_before_ = now + arrears_gap_ns_;
+  for (const Arrears::Account& account : arrears_.review()) {
+    const Epoch epoch = replica_.map().shards[account.shard].epoch;
+    if (can_commit(account.shard, epoch, now) && are_due(account, now))
+      stage_arrears(account, epoch);
+  }
+  conclude(now);
+}
+
+// It waits for a doubtful block as a read does, so that writes can't keep it doubtful for ever.
+bool PrimaryWrites::are_due(const Arrears::Account& account, Nanos now) {
+  const auto& [shard, key, last] = account;
+  BlockDebts& debts = replica_.store.debts();
+  Block& block = replica_.store.at(shard, key);
+  if (!block.doubtful) debts.make_due(key, block.sequence);
+  for (Bytes rest = debts.due(key); const auto debt = take_debt(rest);) {
+    if (debt->head.sequence >= last.sequence) return true;
+  }
+  if (block.doubtful && (block.commit != kNoCommit || !mender_.objection_to(shard, key, block)))
+    await_commit({.kind = TransferKind::kReferral}, key, shard, now);
+  return false;
+}
+
+// It writes as a RegionCopier does, in a slot of its own. A payment may be applied twice, so
+// nothing needs the record of the one before.
+void PrimaryWrites::stage_arrears(const Arrears::Account& account, Epoch epoch) {
+  const auto& [shard, key, last] = account;
+  const Epoch map_epoch = replica_.maps.epoch();
+  last_arrears_id_ = std::max(last_arrears_id_ + 1, std::uint64_t{map_epoch} << 32);
+  const WriteId id{last_arrears_id_, std::numeric_limits<decltype(WriteId::slot)>::max(),
+                   static_cast<NodeId>(~replica_.options.id)};
+  const Paid paid{key.region, last.state, {{{key.block, epoch, shard}, last.sequence}}};
+  ++arrears_under_way_;
+  woken_writes_.push_back(next_task_);
+  staged_[next_task_++] = {
+      .link = kOwnLink,
+      .stage = Stage::kHeld,  // There is no agent to tell.
+      .write = {.write = id,
+                .map_epoch = map_epoch,
+                .region = last.state,
+                .shape = last.state_shape(replica_.options.block_bytes_of(last.state))},
+      .payment = std::make_unique<Payment>(Payment{.paid = paid})};
 }
 
 }  // namespace ff

@@ -54,6 +54,10 @@ void Referrals::decide(const Case& each, Nanos now) {
   };
   if (replica_.stood_in_for.contains(shard)) return refuse_damaged(Reason::kCorrupt);
   if (Block* block = replica_.store.find(shard, key)) {
+    if (block->is_owed && !block->is_damaged) {
+      const bool is_lost = !block->written() && replica_.map().shards[shard].is_lost(key.region);
+      return refuse(each, is_lost ? Reason::kLost : Reason::kRetry);
+    }
     const bool is_doubtful = part.sealed_epoch == 0 && block->doubtful;
     // A base may have a sound copy, which settling this one would outrank.
     if (each.item.looks_damaged || block->is_damaged ||

@@ -42,7 +42,8 @@ bool has_sound_stepping(const Write& write, const ServerOptions& options) {
   }
   if (terms.state_bytes() == 0) return state == 0;
   return state != 0 && state != write.region && extents.is_sound() &&
-         fits(shape, options.block_bytes_of(state));
+         fits(shape, options.block_bytes_of(state)) &&
+         shape.first_block_bytes == options.block_bytes_of(state);
 }
 
 std::size_t state_bytes_for(const Write& write, std::size_t patch_bytes) {
@@ -197,7 +198,8 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
     owe({.block = key.block,
          .sequence = block.sequence + 1,
          .state = stepping.state,
-         .length = static_cast<std::uint32_t>(terms.state_bytes()),
+         .length = static_cast<std::uint16_t>(terms.state_bytes()),
+         .state_block_bytes = static_cast<std::uint16_t>(stepping.state_shape.block_bytes),
          .offset = *offset++});
   });
   return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_};

@@ -89,6 +89,26 @@ TEST_F(Steps, TheStateIsOwedUntilTheRowIsCommitted) {
   EXPECT_EQ(debt_bytes(), 0);
 }
 
+// The new epoch abandons the second step's commit, and nobody tries that step again.
+TEST_F(Steps, NoReaderOfAStateMissesAStepThatAFailureHasLeft) {
+  const auto steps_read = [&]() -> std::optional<float> {
+    const Answer& answer =
+        read(gather_of(kStates.region, std::array{piece_at(kStates.block)}, session, 2));
+    return answer.has(0) ? std::optional(read_head<float>(answer.bytes)) : std::nullopt;
+  };
+  step();
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  tell(kWriter, update_to(lone_map(2, /*shard_epoch=*/2)));
+  tell(kWriter, Renew{.map_epoch = 2, .node = 1});
+  tell(kSharer, Renew{.map_epoch = 2, .node = 2});
+  EXPECT_NE(steps_read(), 1);
+  confirm();
+  run_for(100 * kMillisecond);
+  EXPECT_EQ(steps_read(), 2);
+  EXPECT_EQ(debt_bytes(), 0);
+}
+
 TEST_F(Steps, NoneIsBuiltOnADamagedRow) {
   step();
   step();

@@ -43,11 +43,15 @@ StepProgram::StepProgram(Stage& stage, NodeHost& node, std::uint64_t seed)
 
 void StepProgram::audit() {
   if (!stage_.steps) return;
+  const auto compare = [&] {
+    for (std::uint32_t row = 0; row < kRows; ++row) {
+      audits_.push_back({Task::Kind::kReadRow, row, true});
+      audits_.push_back({Task::Kind::kReadState, row, true});
+    }
+  };
+  compare();
   audits_.push_back({Task::Kind::kStep, kAllRows, true});
-  for (std::uint32_t row = 0; row < kRows; ++row) {
-    audits_.push_back({Task::Kind::kReadRow, row, true});
-    audits_.push_back({Task::Kind::kReadState, row, true});
-  }
+  compare();
 }
 
 void StepProgram::think() {

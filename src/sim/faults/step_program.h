@@ -17,7 +17,7 @@ class StepProgram final : public JobPort {
 
   // No more operations begin, but for audits.
   void wind_down() { is_winding_down_ = true; }
-  // Steps every row, which pays any old debt, and then compares each with its state.
+  // Compares each row with its state, before and after a step of them all.
   void audit();
   [[nodiscard]] bool is_idle() const { return !doing_ && audits_.empty(); }
 
