@@ -13,6 +13,7 @@ namespace ff {
 namespace {
 
 constexpr Nanos kRetryPeriod = 5 * kMillisecond;
+constexpr Nanos kSlowTurn = 250 * kMillisecond;
 
 // Whether it may be sent again, when the last agent may or may not have done it. A hidden region
 // that is made twice leaves one behind, which the next agent deletes, at once if it needs the room.
@@ -67,33 +68,61 @@ JobIdentity with_new_link(JobIdentity identity) {
 
 }  // namespace
 
-// The sole use of the socket. ThreadSanitizer follows a timed_mutex only on the wall clock.
+// The sole use of the socket, which threads get in the order in which they asked.
 class AgentLink::Turn {
  public:
-  Turn(AgentLink& link, Nanos deadline) : link_(link), is_held_(take(deadline)) {}
-  Turn(AgentLink& link, CallDeadline& deadline)
-      : link_(link), is_held_(deadline.persist([&](Nanos until) { return take(until); })) {}
+  Turn(AgentLink& link, Nanos deadline) : Turn(link) { await(deadline); }
+  Turn(AgentLink& link, CallDeadline& deadline) : Turn(link) {
+    deadline.persist([&](Nanos until) { return await(until); });
+  }
   ~Turn() {
-    if (!is_held_) return;
-    const std::lock_guard lock(link_.mutex_);
-    link_.is_turn_taken_ = false;
-    link_.turn_ended_.notify_one();
+    std::unique_lock lock(link_.mutex_);
+    while (is_first() && std::exchange(link_.has_left_closes_, false)) {
+      lock.unlock();
+      if (link_.attachment_ && !link_.attachment_->is_lost()) link_.send_closes();
+      lock.lock();
+    }
+    const bool was_first = is_first();
+    place_of(this) = next_;
+    if (!was_first || next_ == nullptr) return;
+    link_.turn_began_at_ = clock_now();
+    next_->has_come_.notify_one();
   }
   Turn(const Turn&) = delete;
   Turn& operator=(const Turn&) = delete;
 
   explicit operator bool() const { return is_held_; }
 
+  // From when the turn that is held now counts as slow, as one that waits for a controller is.
+  static Nanos slow_from(const AgentLink& link) {
+    const std::lock_guard lock(link.mutex_);
+    return (link.turns_ != nullptr ? link.turn_began_at_ : clock_now()) + kSlowTurn;
+  }
+
  private:
-  [[nodiscard]] bool take(Nanos deadline) const {
+  explicit Turn(AgentLink& link) : link_(link) {
+    const std::lock_guard lock(link_.mutex_);
+    place_of(nullptr) = this;
+    if (is_first()) link_.turn_began_at_ = clock_now();
+  }
+
+  bool await(Nanos deadline) {
     std::unique_lock lock(link_.mutex_);
-    const auto is_free = [&] { return !link_.is_turn_taken_; };
     const std::chrono::nanoseconds patience(deadline - clock_now());
-    if (patience.count() > 0) link_.turn_ended_.wait_for(lock, patience, is_free);
-    return !std::exchange(link_.is_turn_taken_, true);
+    if (patience.count() > 0) has_come_.wait_for(lock, patience, [&] { return is_first(); });
+    return is_held_ = is_first();
+  }
+  // These two need the link's mutex.
+  [[nodiscard]] bool is_first() const { return link_.turns_ == this; }
+  [[nodiscard]] Turn*& place_of(const Turn* turn) const {
+    Turn** place = &link_.turns_;
+    while (*place != turn) place = &(*place)->next_;
+    return *place;
   }
 
   AgentLink& link_;
+  Turn* next_ = nullptr;
+  std::condition_variable has_come_;
   bool is_held_ = false;
 };
 
@@ -309,8 +338,13 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
   }
   const bool is_away = !latest() || latest()->is_lost();
   if (is_away) let_go(handle);
-  const Turn turn(*this, is_away && !handle.is_owner ? 0 : deadline);
-  if (!turn) return;
+  const Turn turn(*this,
+                  is_away && !handle.is_owner ? 0 : std::min(deadline, Turn::slow_from(*this)));
+  if (!turn) {
+    const std::lock_guard lock(mutex_);
+    has_left_closes_ = true;
+    return;
+  }
   if (!attachment_ || attachment_->is_lost()) {
     if (!handle.is_owner || !(attempt_ || connect()) || !advance(deadline)) return;
   }

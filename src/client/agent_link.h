@@ -45,7 +45,8 @@ class AgentLink {
   void resize(RegionHandle& handle, const JobCall& request);
   // For kDeclareIndex, kPin and kUnpin. Each later agent is told too.
   void declare(const JobCall& request);
-  // Never fails, and does not wait for an agent that is away: that is left for later.
+  // Never fails, and waits neither for an agent that is away nor for another thread's slow call.
+  // The agent is then told later, before any other call.
   void close(RegionHandle& handle, Nanos deadline) noexcept;
 
   // ---- Attachments ----
@@ -90,8 +91,9 @@ class AgentLink {
   void (*report_shortage_)(const char* cause) = nullptr;
 
   mutable std::mutex mutex_;
-  std::condition_variable turn_ended_;
-  bool is_turn_taken_ = false;
+  Turn* turns_ = nullptr;  // The one that is held, and those that wait behind it.
+  Nanos turn_began_at_ = 0;
+  bool has_left_closes_ = false;            // For the end of that turn.
   std::shared_ptr<Attachment> attachment_;  // Changing it needs the turn too.
 
   // The turn guards these.
