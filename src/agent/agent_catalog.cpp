@@ -41,6 +41,10 @@ void Agent::apply(std::span<const RegionChange> changes, Nanos now) {
       const auto open = job->regions.find(change.subject);
       if (open == job->regions.end()) continue;  // Closed, and being reclaimed already.
       open->second.grown_to = std::max(open->second.grown_to, change.size_bytes);
+      if (change.growth) {
+        const auto grown = change.growth->applied_to(open->second.info, change.size_bytes);
+        if (grown) update(*job, *grown, now);
+      }
       if (change.kind == ChangeKind::kDeleted) cut_off(*job, change.subject, FF_NOT_FOUND, now);
     }
   }

@@ -35,8 +35,10 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
       continue;
     }
     const auto next = unpack<RegionRecord>(*value);
-    if (next.info.size_bytes != old.info.size_bytes)
-      changes.push_back({{0, id, ChangeKind::kGrown, next.info.size_bytes}, name});
+    if (next.info.size_bytes != old.info.size_bytes) {
+      const Growth growth = Growth::of(next.info, old.info.stretches.size());
+      changes.push_back({{0, id, ChangeKind::kGrown, next.info.size_bytes, growth}, name});
+    }
     if (next.replaced != old.replaced) changes.push_back({{0, id, ChangeKind::kReplaced}, name});
     if (next.renamed_by != old.renamed_by) changes.push_back({{0, id, ChangeKind::kRenamed}, name});
     if (hides_a_tenant(next))
@@ -55,8 +57,10 @@ std::vector<RegionChange> Catalog::states_of(std::span<const RegionId> regions) 
     }
     const RegionRecord& region = found->second;
     if (region.replaced) states.push_back({0, id, ChangeKind::kReplaced});
-    if (region.info.size_bytes != region.spec.size_bytes)
-      states.push_back({0, id, ChangeKind::kGrown, region.info.size_bytes});
+    if (region.info.size_bytes != region.spec.size_bytes) {
+      states.push_back(
+          {0, id, ChangeKind::kGrown, region.info.size_bytes, Growth::of(region.info, 0)});
+    }
   }
   return states;
 }

@@ -39,7 +39,7 @@ struct Slice {
     return shard(static_cast<std::uint32_t>(std::uint64_t{hash} * shard_count() >> 32));
   }
   FF_FIELDS(band, skipped)
-  bool operator==(const Slice&) const = default;
+  auto operator<=>(const Slice&) const = default;
 };
 
 // The extents that begin below block `end` and are in no earlier stretch. They are hashed over the
@@ -53,7 +53,7 @@ struct Stretch {
     return slices[(hash >> 32) * slices.size() >> 32].shard_for(static_cast<std::uint32_t>(hash));
   }
   FF_FIELDS(end, slices)
-  bool operator==(const Stretch&) const = default;
+  auto operator<=>(const Stretch&) const = default;
 };
 
 }  // namespace ff
