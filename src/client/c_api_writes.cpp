@@ -44,7 +44,7 @@ void update_ranges(ff_region* region, ff::Numbers offsets, size_t length, const 
   require(region);
   if (length == 0) offsets = {};
   if (!offsets.empty()) require(offsets.data(), data);
-  region->handle->check(offsets, length);
+  region->handle->check(offsets, op == PatchOp::kSwap ? length / 2 : length);
   const ff::RowWrite write{region->handle,
                            {.region = &region->handle->info(), .row_bytes = length, .ids = offsets},
                            static_cast<const std::byte*>(data),

@@ -24,11 +24,29 @@ struct Reach {
   }
 };
 
-bool may_overlap(const RowWrite& left, const RowWrite& right) {
-  if (left.region->full_id != right.region->full_id) return false;
-  const Reach first(left.ranges);
-  const Reach second(right.ranges);
-  return first.begin < second.end && second.begin < first.end;
+// The reaches of a round's writes, of which no two overlap.
+class Reaches {
+ public:
+  // False if it may overlap an earlier one. It is then the first of a new round.
+  bool add(const RowWrite& write) {
+    const Reach reach(write.ranges);
+    if (reach.begin >= reach.end) return true;
+    const FullRegionId region = write.region->full_id;
+    const auto next = begins_.upper_bound({region, reach.begin});
+    const bool is_apart =
+        next == begins_.end() || next->first.first != region || next->second >= reach.end;
+    if (!is_apart) begins_.clear();
+    begins_[{region, reach.end}] = reach.begin;
+    return is_apart;
+  }
+
+ private:
+  std::map<std::pair<FullRegionId, std::uint64_t>, std::uint64_t> begins_;  // By region and end.
+};
+
+// Whether their patches can travel together, as those of one write do.
+bool are_alike(const RowWrite& left, const RowWrite& right) {
+  return left.region == right.region && left.op == right.op && left.op != PatchOp::kStep;
 }
 
 // Ranges are counted in the region's bytes, or else in its whole blocks, padding included.
@@ -61,16 +79,11 @@ class Scatter {
 
   void run() {
     write_together(cursor_, regions_, [&](Window& window) {
-      for (std::uint32_t source = 0, first_in_round = 0; source < writes_.size(); ++source) {
-        const auto round = writes_.subspan(first_in_round, source - first_in_round);
-        const auto overlaps = [&](const RowWrite& each) {
-          return may_overlap(each, writes_[source]);
-        };
-        if (std::ranges::any_of(round, overlaps)) {
-          send_all(window);
-          first_in_round = source;
-        }
-        cut(source, window);
+      Reaches round;
+      for (std::uint32_t at = 0, source = 0; at < writes_.size(); ++at) {
+        if (writes_.size() > 1 && !round.add(writes_[at])) send_all(window);
+        if (!are_alike(writes_[source], writes_[at])) source = at;
+        cut(writes_[at], source, window);
       }
       has_cut_all_ = true;
       send_all(window);
@@ -78,8 +91,7 @@ class Scatter {
   }
 
  private:
-  void cut(std::uint32_t source, Window& window) {
-    const RowWrite& write = writes_[source];
+  void cut(const RowWrite& write, std::uint32_t source, Window& window) {
     const RowPart ranges = write.ranges;
     const ByteLayout layout = unit_ == Unit::kBytes ? write.region->layout : ByteLayout();
     const std::byte* data = write.data;
