@@ -9,3 +9,8 @@ throwing it away, which costs it about 150 ns a block. It is then an honest tena
 
 **What holds.** The agent counts one use at most for each block that it fetched, so a liar gets its plain weight and no more: `Liar.GetsNoMoreThanItsWeightHoweverManyUsesItClaims`, which passed
 with no change to the code. architecture.md now says who reports. Operators who distrust a tenant can lower its weight.
+
+**Proof.** Take two programs that hint the same blocks and read every one at the same moments. One computes with them all, and the other discards 19 of each 20. They send the same calls and touch the same
+pages, so any rule in the library, the agent or a server gives them the same share. The first is due its whole weight, so the second gets that too. A liar saves only the copy.
+
+**Test.** `Liar.GetsOnlyWhatItsTrueUsesEarn` is expected to fail. It also shows that the liar gets exactly what a reader of every block does.

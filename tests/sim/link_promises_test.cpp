@@ -18,6 +18,7 @@ class Hinter : JobPort {
     double accuracy = 1;
     Nanos lag_ns = 0;
     int claims = 1;  // How often it reports each read.
+    bool reports_waste_as_use = false;
     // After this long with no block it goes on from a later one that has come.
     std::optional<Nanos> patience_ns;
   };
@@ -42,6 +43,8 @@ class Hinter : JobPort {
       if ((owed_ += habits_.accuracy) >= 1) {
         owed_ -= 1;
         for (int claim = 0; claim < habits_.claims; ++claim) job_.observe({&access, 1});
+      } else if (habits_.reports_waste_as_use) {
+        job_.observe({&access, 1});
       } else {
         job_.agent().pass(job_.job(), {&access.key, 1}, now);
       }
@@ -160,6 +163,22 @@ TEST(Liar, GetsNoMoreThanItsWeightHoweverManyUsesItClaims) {
   const Hinter& honest = cluster.add(0, 1, {});
   const Hinter& liar = cluster.add(1, 2, {.claims = 10});
   EXPECT_LE(cluster.part_of(honest, liar), 0.51);
+}
+
+// It needs a twentieth of its blocks. The daemons see the same whether it lies about the rest, or
+// reads them and throws them away. See journal/bugs/tenants-report-their-own-uses.md.
+TEST(Liar, GetsOnlyWhatItsTrueUsesEarn) {
+  constexpr double kNeeded = 0.05;
+  HintedCluster cluster(0.5, 10 * kMicrosecond);
+  const Hinter& honest = cluster.add(0, 1, {});
+  const Hinter& liar = cluster.add(1, 2, {.accuracy = kNeeded, .reports_waste_as_use = true});
+  const double part = cluster.part_of(honest, liar);
+  expect_known_issue([&] { EXPECT_LE(part, 1.1 * kNeeded / (1 + kNeeded)); });
+
+  HintedCluster other(0.5, 10 * kMicrosecond);
+  const Hinter& first = other.add(0, 1, {});
+  const Hinter& reads_all = other.add(1, 2, {});
+  EXPECT_EQ(other.part_of(first, reads_all), part);
 }
 
 // Judged by what the programs got and meant to use, with nothing from the daemons' counts.
