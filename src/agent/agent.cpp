@@ -49,7 +49,7 @@ void Agent::invalidate(BlockKey key, Nanos now) {
   prefetches_.invalidate(key, now);
   const auto readers = node_.readers.find(key.region);
   if (readers == node_.readers.end()) return;
-  for (Job* job : readers->second) job->stamps.invalidate(key);
+  for (Job* job : readers->second) job->pages.invalidate(job->stamps, key);
 }
 
 void Agent::retry_blocked(Nanos now) { writes_.retry_blocked(now); }

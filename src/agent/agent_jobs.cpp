@@ -59,7 +59,7 @@ void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
   entitle(job, region);
   job.cache.bar(region);
   prefetches_.cancel(job, region, now);
-  job.stamps.drop_region(region);
+  job.pages.drop_region(job.stamps, region);
   job.pages.unpin(region);
   refusal == FF_DENIED ? writes_.forbid(job, region, refusal) : writes_.cancel(job, region);
   reclaimer_.review(job, now);
@@ -81,7 +81,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
 void Agent::cancel(Job& job, RegionId region, Nanos now) {
   gate_.let_go(job, now);
   prefetches_.cancel(job, region, now);
-  job.stamps.drop_region(region);
+  job.pages.drop_region(job.stamps, region);
   job.pages.unpin(region);
   writes_.cancel(job, region);
 }
@@ -126,7 +126,7 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
 
 void Agent::restart_reads(Job& job, RegionId region, Nanos now) {
   prefetches_.cancel(job, region, now);
-  job.stamps.drop_region(region);
+  job.pages.drop_region(job.stamps, region);
   reclaimer_.review(job, now);
 }
 

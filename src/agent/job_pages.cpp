@@ -81,7 +81,11 @@ bool JobPages::pin_some(RegionId region, std::uint64_t blocks, MakeRoom make_roo
            blocks * page_bytes, capacity * page_bytes, most * page_bytes, others * page_bytes);
     }
     if (kept_.end_all()) return false;  // Those that still fit will be asked for again.
-    pins_.end(region);                  // It has grown.
+    if (had != 0) {                     // It has grown, and begins again once it has been released.
+      pins_.require_room(region, blocks);
+      pins_.end(region);
+      return false;
+    }
     pins_.begin(region, blocks);
   }
   if (!add_pages(region, make_room)) {

@@ -42,6 +42,16 @@ class JobPages {
     pins_.end(region);
   }
 
+  // Pins have stamps of their own, so these events must go through here.
+  void invalidate(StampWriter& stamps, BlockKey key) const {
+    pins_.note_written(key);
+    stamps.invalidate(key);
+  }
+  void drop_region(StampWriter& stamps, RegionId region) const {
+    pins_.note_dropped(region);
+    stamps.drop_region(region);
+  }
+
  private:
   [[nodiscard]] PageShare::Sides sides() const;
   bool take_from_rows();

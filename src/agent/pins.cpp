@@ -4,20 +4,27 @@
 
 namespace ff {
 
-std::uint32_t Pins::find_run(std::size_t blocks) const {
+std::uint32_t Pins::find_run(std::size_t blocks, const Pin* without) const {
   std::uint32_t first = 0;
   for (const auto& [begin, end] : runs_) {
+    if (without != nullptr && begin == without->first) continue;
     if (begin - first >= blocks) break;
     first = end;
   }
   return first;
 }
 
-void Pins::begin(RegionId region, std::size_t blocks, bool is_kept) {
-  if (runs_.size() == kMaxPins) fail(FF_LIMIT, "a job may pin {} regions at once", kMaxPins);
-  if (!can_begin(blocks)) {
+void Pins::require_room(RegionId region, std::size_t blocks) const {
+  const Pin* own = pins_.contains(region) ? &pins_.at(region) : nullptr;
+  if (own == nullptr && runs_.size() == kMaxPins)
+    fail(FF_LIMIT, "a job may pin {} regions at once", kMaxPins);
+  if (find_run(blocks, own) + blocks > rows_.pinned_blocks.size()) {
     fail(FF_FULL, "the room for pins is in pieces: unpin the others, and pin the largest first");
   }
+}
+
+void Pins::begin(RegionId region, std::size_t blocks, bool is_kept) {
+  require_room(region, blocks);
   Pin pin{
       .first = find_run(blocks), .blocks = static_cast<std::uint32_t>(blocks), .is_kept = is_kept};
   pin.pages.reserve(blocks);
@@ -37,6 +44,7 @@ void Pins::add(RegionId region, Page page) {
   Pin& pin = pins_.at(region);
   const auto block = static_cast<std::uint32_t>(pin.first + pin.pages.size());
   pin.pages.push_back({block, page});
+  rows_.pinned_blocks[block].written = rows_.stamps.written({region, block - pin.first});
   rows_.pinned_blocks[block].page.store(page, std::memory_order_relaxed);
   rows_.pinned_blocks[block].state.store(0, std::memory_order_relaxed);
   rows_.pinned_blocks[block].is_kept.store(pin.is_kept ? 1 : 0, std::memory_order_relaxed);
@@ -45,9 +53,21 @@ void Pins::add(RegionId region, Page page) {
   RowPin& shown = rows_.state->pins[pin.place];
   shown.first = pin.first;
   shown.blocks = pin.blocks;
+  shown.dropped = rows_.stamps.dropped(region);
   shown.region = region;
   std::atomic<std::uint32_t>& reach = rows_.state->pins[region % kMaxPins].reach;
   reach = std::max<std::uint32_t>(reach, (pin.place - region) % kMaxPins + 1);
+}
+
+void Pins::note_written(BlockKey key) const {
+  const auto pin = pins_.find(key.region);
+  if (pin == pins_.end() || key.block >= pin->second.blocks) return;
+  rows_.pinned_blocks[pin->second.first + key.block].written = rows_.stamps.now() + 1;
+}
+
+void Pins::note_dropped(RegionId region) const {
+  const auto pin = pins_.find(region);
+  if (pin != pins_.end()) rows_.state->pins[pin->second.place].dropped = rows_.stamps.now() + 1;
 }
 
 void Pins::end(RegionId region) {

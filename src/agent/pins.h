@@ -29,10 +29,16 @@ class Pins {
   [[nodiscard]] bool can_begin(std::size_t blocks) const {
     return runs_.size() < kMaxPins && find_run(blocks) + blocks <= rows_.pinned_blocks.size();
   }
+  // Throws unless they will have room for this one, once its present pin has been released.
+  void require_room(RegionId region, std::size_t blocks) const;
   void begin(RegionId region, std::size_t blocks, bool is_kept = false);
   [[nodiscard]] std::size_t missing_pages(RegionId region) const;
   // The block cache has lent it. Programs see the pin once it has all its pages.
   void add(RegionId region, Page page);
+
+  // Each must come just before the same event in the job's Stamps.
+  void note_written(BlockKey key) const;
+  void note_dropped(RegionId region) const;
 
   // Programs no longer see it. Its pages come back through `release_some`.
   void end(RegionId region);
@@ -52,7 +58,7 @@ class Pins {
     std::vector<Held> pages;
   };
 
-  [[nodiscard]] std::uint32_t find_run(std::size_t blocks) const;
+  [[nodiscard]] std::uint32_t find_run(std::size_t blocks, const Pin* without = nullptr) const;
 
   BlockCache& blocks_;
   const RowCache& rows_;

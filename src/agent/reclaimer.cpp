@@ -13,6 +13,9 @@ constexpr int kDropsPerStep = 32;
 void Reclaimer::review(Job& job, Nanos now) {
   const auto [found, is_new] = sweeps_.try_emplace(job.id, Sweep{&job});
   found->second.last_pass = found->second.pass + 1;
+  for (const RegionId region : job.cache.take_new_bars()) {
+    found->second.barred.emplace_back(region, found->second.last_pass);
+  }
   if (turns_.empty()) next_step_ = now + node_.options.reclaim_gap_ns;
   if (is_new) turns_.push_back(job.id);
 }
@@ -51,8 +54,7 @@ void Reclaimer::advance(Nanos now) {
   Sweep& sweep = found->second;
   step(sweep, now);
   if (sweep.frames_left == 0 && sweep.pass == sweep.last_pass) {
-    FF_ASSERT(sweep.closed.empty());
-    sweep.job->cache.lift_bars();
+    FF_ASSERT(sweep.closed.empty() && sweep.barred.empty());
     return sweeps_.erase(found);
   }
   turns_.push_back(found->first);
@@ -73,6 +75,10 @@ void Reclaimer::step(Sweep& sweep, Nanos now) {
     ++drops;
   }
   if (sweep.frames_left != 0) return;
+  for (; !sweep.barred.empty() && sweep.barred.front().second <= sweep.pass;
+       sweep.barred.pop_front()) {
+    job.cache.lift_bar(sweep.barred.front().first);
+  }
   absl::erase_if(sweep.closed, [&](const auto& closed) {
     if (closed.second <= sweep.pass) stop_listening(job, closed.first);
     return closed.second <= sweep.pass;

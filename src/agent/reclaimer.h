@@ -30,7 +30,8 @@ class Reclaimer {
     Frame frames_left = 0;
     std::uint64_t pass = 0;
     std::uint64_t last_pass = 0;
-    absl::btree_map<RegionId, std::uint64_t> closed;  // With the pass that leaves none of it.
+    absl::btree_map<RegionId, std::uint64_t> closed;        // With the pass that leaves none of it.
+    std::deque<std::pair<RegionId, std::uint64_t>> barred;  // Likewise, oldest first.
   };
 
   void step(Sweep& sweep, Nanos now);

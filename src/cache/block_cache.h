@@ -42,10 +42,14 @@ class BlockCache {
   void fill(EntryId id, Content content, Lessors lessors, Origin origin);
   void erase(EntryId id);
   // From now on no reader is served, whatever the entries say.
-  void end() { flags_->barred = ~std::uint64_t{0}; }
-  // The same for one region, until `lift_bars`.
-  void bar(RegionId region) { flags_->barred |= CacheFlags::bit_of(region); }
-  void lift_bars() { flags_->barred = 0; }
+  void end() { flags_->has_ended = true; }
+  // The same for one region, until each of its bars has been lifted.
+  void bar(RegionId region) {
+    new_bars_.push_back(region);
+    ++flags_->bars[region % flags_->bars.size()];
+  }
+  std::vector<RegionId> take_new_bars() { return std::exchange(new_bars_, {}); }
+  void lift_bar(RegionId region) { --flags_->bars[region % flags_->bars.size()]; }
   // Takes a free frame out of use, and its page with it, until some page is given back.
   Page lend_page();
   void take_back(Page page);
@@ -86,6 +90,7 @@ class BlockCache {
   IndexCell* index_;
   CacheEntry* entries_;
   CacheFlags* flags_;
+  std::vector<RegionId> new_bars_;
   std::unique_ptr<Eviction> eviction_;
   std::vector<EntryId> holders_;
   std::vector<Page> pages_;    // By frame.

@@ -49,10 +49,14 @@ using IndexCell = std::atomic<std::uint64_t>;
 
 struct CacheFlags {
   std::atomic<bool> has_any;  // Some entry is in use.
-  // No entry counts whose region's bit is set. Regions that share it are read through the agent.
-  std::atomic<std::uint64_t> barred;
+  std::atomic<bool> has_ended;
+  // No entry counts while its region has a bar. Regions share these by their ids' low bits.
+  std::array<std::atomic<std::uint32_t>, 4096> bars;
 
-  static std::uint64_t bit_of(RegionId region) { return std::uint64_t{1} << region % 64; }
+  [[nodiscard]] bool is_barred(RegionId region) const {
+    return has_ended.load(std::memory_order_acquire) ||
+           bars[region % bars.size()].load(std::memory_order_acquire) != 0;
+  }
 };
 
 class CacheLayout {

@@ -109,9 +109,7 @@ class CacheReader {
   // `now` must be read after the copy. The entry is checked last, so a lease that was granted, or
   // a bar that was lifted, after the block was dropped can't vouch for it.
   [[nodiscard]] bool confirm(const Sighting& sighting, const LeaseTable& leases, Nanos now) const {
-    return leases.covers(sighting.lessors(), now) &&
-           (flags_->barred.load(std::memory_order_acquire) &
-            CacheFlags::bit_of(sighting.key.region)) == 0 &&
+    return leases.covers(sighting.lessors(), now) && !flags_->is_barred(sighting.key.region) &&
            (sighting.entry != nullptr
                 ? sighting.entry->generation.load(std::memory_order_acquire) == sighting.generation
                 : stamps_.is_unchanged_since(sighting.key, sighting.generation));

@@ -38,13 +38,13 @@ std::size_t RowCache::room_bytes() const {
          layout.segment_bytes();
 }
 
-std::span<PinnedBlock> RowCache::pinned(RegionId region) const {
+RowCache::Pin RowCache::pin_of(RegionId region) const {
   const std::size_t reach = std::min<std::size_t>(state->pins[region % kMaxPins].reach, kMaxPins);
   for (std::size_t step = 0; step < reach; ++step) {
     const RowPin& pin = state->pins[(region + step) % kMaxPins];
     if (pin.region != region) continue;
     const auto rest = pinned_blocks.subspan(std::min<std::size_t>(pin.first, pinned_blocks.size()));
-    return rest.first(std::min<std::size_t>(pin.blocks, rest.size()));
+    return {rest.first(std::min<std::size_t>(pin.blocks, rest.size())), pin.dropped};
   }
   return {};
 }

@@ -43,7 +43,14 @@ struct RowCache {
     return bytes + (std::size_t{bounded(page)} << layout.page_shift());
   }
   // Empty unless the region is pinned. It holds for as long as RowState::unpins stays the same.
-  [[nodiscard]] std::span<PinnedBlock> pinned(RegionId region) const;
+  [[nodiscard]] std::span<PinnedBlock> pinned(RegionId region) const {
+    return pin_of(region).blocks;
+  }
+  struct Pin {
+    std::span<PinnedBlock> blocks;
+    Stamp dropped = 0;
+  };
+  [[nodiscard]] Pin pin_of(RegionId region) const;
 
   RowLayout layout;
   Stamps stamps;

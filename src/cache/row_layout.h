@@ -78,6 +78,7 @@ struct PinnedBlock {
 
   // 0 if it is empty, kFilling plus a seat, or one more than the stamp of its bytes.
   std::atomic<std::uint64_t> state;
+  std::atomic<std::uint64_t> written;  // As in Stamps, but shared with no other block.
   std::atomic<Page> page;
   // For those that the cache has pinned by itself: see agent/kept_tables.h.
   std::atomic<std::uint8_t> is_kept;
@@ -104,7 +105,8 @@ struct RowPin {
   std::atomic<RegionId> region;
   std::atomic<std::uint32_t> first;  // Among the PinnedBlocks.
   std::atomic<std::uint32_t> blocks;
-  std::atomic<std::uint32_t> reach;  // How many to search from here.
+  std::atomic<std::uint32_t> reach;    // How many to search from here.
+  std::atomic<std::uint64_t> dropped;  // As in Stamps, but shared with no other region.
 };
 inline constexpr std::size_t kMaxPins = 1024;
 

@@ -134,10 +134,8 @@ std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, 
 
 std::size_t RowLookup::find_pinned(std::span<const Piece> pieces, RowPlace* places,
                                    Purpose purpose) {
-  const std::span<PinnedBlock> blocks = pinned_;
-  const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region_);
-  const Stamp dropped = dropped_;
-  const Stamp written = written_;
+  const std::span<PinnedBlock> blocks = pin_.blocks;
+  const Stamp dropped = pin_.dropped;
   const std::size_t last_page = cache_->layout.page_limit() - 1;
   const int page_shift = cache_->layout.page_shift();
   Stamp oldest = oldest_;
@@ -162,7 +160,7 @@ std::size_t RowLookup::find_pinned(std::span<const Piece> pieces, RowPlace* plac
     const PinnedBlock& block = blocks[piece.block];
     const Stamp asked = block.state.load(std::memory_order_acquire) - 1;
     if (asked >= PinnedBlock::kFilling - 1 || asked < dropped ||
-        (asked < written && asked < writes[piece.block])) [[unlikely]] {
+        asked < block.written.load(std::memory_order_acquire)) [[unlikely]] {
       places[at].forget();
       continue;
     }

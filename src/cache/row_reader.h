@@ -51,16 +51,16 @@ class RowLookup {
         written_(is_leased ? cache.stamps.any_written(region) : 0),
         reuses_(cache.state->reuses),
         unpins_(cache.state->unpins),
-        pinned_(cache.pinned(region)),
-        refills_(pinned_.empty() ? 0 : cache.state->refills.load()) {}
+        pin_(cache.pin_of(region)),
+        refills_(pin_.blocks.empty() ? 0 : cache.state->refills.load()) {}
 
   // If so, it is only cached whole, so a miss should fetch all of it.
-  [[nodiscard]] bool is_pinned(std::uint32_t block = 0) const { return block < pinned_.size(); }
+  [[nodiscard]] bool is_pinned(std::uint32_t block = 0) const { return block < pin_.blocks.size(); }
 
   // For reading a sealed region's pinned blocks directly. What has been copied from them is good if
   // `is_undisturbed` then says so.
-  [[nodiscard]] std::span<PinnedBlock> pinned() const { return pinned_; }
-  [[nodiscard]] Stamp dropped() const { return dropped_; }
+  [[nodiscard]] std::span<PinnedBlock> pinned() const { return pin_.blocks; }
+  [[nodiscard]] Stamp dropped() const { return pin_.dropped; }
   [[nodiscard]] bool is_undisturbed() const {
     std::atomic_thread_fence(std::memory_order_acquire);
     return are_all_whole() && dropped_ == cache_->stamps.dropped(region_);
@@ -113,10 +113,15 @@ class RowLookup {
       return leases.covers(leases.lessors(shard), now) &&
              stamps.term_ended(shard) <= places[at].asked_;
     };
+    const auto written = [&](std::size_t at) -> Stamp {
+      const std::uint32_t block = pieces[at].block;
+      return (places[at].where_ & RowPlace::kPinned) != 0 ? pin_.blocks[block].written
+                                                          : writes[block];
+    };
     for (std::size_t at = 0; at < pieces.size(); ++at) {
       if (!places[at].is_found()) continue;
       if ((are_covered || is_covered(at)) && (are_whole || is_whole(pieces[at], places[at])) &&
-          (!is_leased_ || writes[pieces[at].block] <= places[at].asked_) &&
+          (!is_leased_ || written(at) <= places[at].asked_) && is_still_pinned(places[at]) &&
           stamps.dropped(region_) == dropped_) {
         continue;
       }
@@ -145,11 +150,15 @@ class RowLookup {
   [[nodiscard]] bool are_all_whole() const {
     const RowState& state = *cache_->state;
     return (!has_indexed_ || state.reuses == reuses_) &&
-           (pinned_.empty() || (state.refills == refills_ && state.unpins == unpins_));
+           (pin_.blocks.empty() || (state.refills == refills_ && state.unpins == unpins_));
+  }
+  // The stamp of a block whose pin has ended hears of no more writes.
+  [[nodiscard]] bool is_still_pinned(RowPlace place) const {
+    return (place.where_ & RowPlace::kPinned) == 0 || cache_->state->unpins == unpins_;
   }
   [[nodiscard]] bool is_whole(Piece piece, RowPlace place) const {
     return (place.where_ & RowPlace::kPinned) != 0
-               ? pinned_[piece.block].state == place.asked_ + 1 && cache_->state->unpins == unpins_
+               ? pin_.blocks[piece.block].state == place.asked_ + 1
                : page_of(place).reused <= reuses_;
   }
 
@@ -162,7 +171,7 @@ class RowLookup {
   Stamp written_;
   std::uint64_t reuses_;
   std::uint64_t unpins_;
-  std::span<PinnedBlock> pinned_;
+  RowCache::Pin pin_;
   std::uint64_t refills_;
   Stamp oldest_ = ~Stamp{0};  // Of the rows that were found.
 };

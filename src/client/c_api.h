@@ -10,6 +10,7 @@
 struct ff_region {
   ff_job* job;
   std::shared_ptr<ff::RegionHandle> handle;  // Pending operations share it.
+  bool has_pinned = false;                   // A ForkGuard guards it.
 };
 
 struct ff_job {

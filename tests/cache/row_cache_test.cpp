@@ -84,7 +84,7 @@ TEST_P(RowCacheTest, ARowNeedsItsLeasesAndItsShardsTerm) {
 // A job that has left hears no invalidation, and its agent goes on renewing leases for others.
 TEST_P(RowCacheTest, ALeaseThatCameAfterItsRegionWasDroppedVouchesForNoRow) {
   RowHits hit = cache_and_copy();
-  rig.stamps.drop_region(kRegion);
+  rig.drop(kRegion);
   rig.set_lease(3 * kSecond);
   EXPECT_EQ(hit.confirm(2 * kSecond).count(), 0);
 }
@@ -125,7 +125,7 @@ TEST_P(RowCacheTest, MovingARowDoesNotReviveIt) {
     }
   }
   rig.write({kRegion, kPiece.block});
-  rig.stamps.drop_region(kOfBlocks);
+  rig.drop(kOfBlocks);
   for (std::uint32_t block = 0; block < 450; ++block) reader.hits(kOther, {block, 0, 1000});
   EXPECT_FALSE(is_cached());
   EXPECT_FALSE(is_cached(kKept, kOfBlocks));
@@ -168,6 +168,30 @@ TEST(RowCache, StampsGoOnPastThirtyTwoBits) {
   }
   EXPECT_EQ(reader.wrong, 0);
   EXPECT_GT(late_hits, 8000);
+}
+
+TEST(PinStamps, AreNotThoseOfAnyOtherRegion) {
+  RowRig rig(kPages);
+  RowReader reader(rig, 0);
+  rig.pin(kRegion, 10);
+  reader.hits(kRegion, kPiece);
+  for (RegionId other = kRegion + 1; other < 10'000; ++other) rig.drop(other);
+  EXPECT_TRUE(reader.hits(kRegion, kPiece));
+  rig.drop(kRegion);
+  EXPECT_FALSE(reader.hits(kRegion, kPiece));
+}
+
+TEST(PinStamps, AreNotThoseOfAnyOtherBlock) {
+  RowRig rig(kPages);
+  RowReader reader(rig, 0);
+  rig.pin(kRegion, 10);
+  reader.hits(kRegion, kPiece);
+  for (std::uint32_t block = 0; block < RowRig::kWrittenBlocks; ++block) rig.write({kOther, block});
+  rig.write({kRegion, kPiece.block + 1});
+  EXPECT_TRUE(reader.hits(kRegion, kPiece));
+  rig.write({kRegion, kPiece.block});
+  EXPECT_FALSE(reader.hits(kRegion, kPiece));
+  EXPECT_EQ(reader.wrong, 0);
 }
 
 TEST(RowCache, OneWithNoPagesToSpareCachesNothing) {

@@ -45,9 +45,10 @@ class RowRig {
   }
   void write(BlockKey key) {
     ++outside().states[key.region][key.block];
-    stamps.invalidate(key);
+    pages.invalidate(stamps, key);
     ++outside().states[key.region][key.block];
   }
+  void drop(RegionId region) { pages.drop_region(stamps, region); }
 
   // False if it was cached already.
   bool read_block(BlockKey key) {

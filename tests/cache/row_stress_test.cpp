@@ -71,7 +71,7 @@ class RowStressTest : public testing::Test {
       read_batch(own_reader, kWorkers, random);
     }
     if (random.chance(0.6)) rig.pin(kPinned, kPinnedBlocks);
-    if (random.chance(0.02)) rig.stamps.drop_region(1);
+    if (random.chance(0.02)) rig.drop(1);
     ASSERT_TRUE(rig.are_blocks_whole());
   }
 

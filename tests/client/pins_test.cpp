@@ -1,6 +1,7 @@
 #include "base/random.h"
 #include "child.h"
 #include "cluster_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -153,6 +154,63 @@ TEST_F(PinsTest, WhatAPinnedRegionGrowsByCanBeReadAndPinned) {
   table.pin();
   EXPECT_EQ(attachment_of(job).rows().pinned(table.get()->handle->id).size(), kBlocks + 300);
   EXPECT_EQ(gather_words(table, 800), first_blocks(kBlocks + 300));
+}
+
+TEST_F(PinsTest, ATableCanBePinnedEachTimeThatItHasGrown) {
+  const auto table = create(job, "table", 1);
+  for (const std::uint64_t blocks : {700, 750, 800}) {
+    table.grow(blocks * kBlockBytes);
+    table.pin();
+    EXPECT_EQ(attachment_of(job).rows().pinned(table.get()->handle->id).size(), blocks);
+  }
+}
+
+TEST_F(PinsTest, APinThatFailsChangesNothing) {
+  const auto stored = store("table");
+  const auto earlier = job.open("table");
+  earlier.pin();
+  const auto later = job.open("table");
+  write(stored, 0, 77);  // So a pin must fetch that block.
+  for (const std::size_t server : {0, 1, 2}) cluster.kill(Role::kServer, server);
+  cluster.revive();
+  EXPECT_NE(ff_pin(later.get()), FF_OK);
+  EXPECT_NE(ff_pin(earlier.get()), FF_OK);
+  EXPECT_TRUE(is_pinned(earlier));
+  earlier.unpin();
+  EXPECT_FALSE(is_pinned(later));
+}
+
+// In so large a cache a sweep outlasts many deletions.
+TEST_F(PinsTest, DeletionsLeaveOtherRegionsBlocksCached) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto large = attach(0, {.cache_blocks = 1 << 18, .prefetch = FF_PREFETCH_OFF});
+  const auto table = large.open("table");
+  const auto is_cached = [&] {
+    Attachment& agent = attachment_of(large);
+    Stamped out;
+    const auto sighting = agent.cache().copy(table.get()->handle->key(5), 0, out.bytes());
+    return sighting && sighting->entry != nullptr &&
+           agent.cache().confirm(*sighting, agent.leases(), 0);
+  };
+  ASSERT_TRUE(wait_until(30 * kSecond, [&] { return read(table, 5) == 5 && is_cached(); }));
+  for (int round = 0; round < 130; ++round) {
+    const auto scratch = create(large, "scratch", 1);
+    large.remove("scratch");
+    ASSERT_TRUE(is_cached()) << round;
+  }
+}
+
+TEST_F(PinsTest, AStrayWriteInOneProcessSpoilsNothingForAnother) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto table = job.open("table");
+  table.pin();
+  const auto scribble = [&] {
+    job.inherit();
+    const RowCache& rows = attachment_of(job).rows();
+    *rows.start_of(rows.pinned(table.get()->handle->id)[0].page) = std::byte{1};
+  };
+  const auto is_spoilt = [&] { return Child(scribble).passes() && gather_words(table, 0)[0] != 0; };
+  expect_known_issue([&] { EXPECT_FALSE(wait_until(30 * kSecond, is_spoilt)); });
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ class Run {
       case 1:
         return rig_.write({region, below(128)});
       case 2:
-        return rig_.stamps.drop_region(region);
+        return rig_.drop(region);
       case 3:
         return rig_.pin(region, below(64));
       case 4:
