@@ -8,6 +8,6 @@
 
 **Fix.** Each bar is counted, and lifted by the pass that leaves none of its region's blocks. There are 4,096.
 
-**Test.** `PinsTest.DeletionsLeaveOtherRegionsBlocksCached`.
+**Test.** `Bars.KeepOnlyTheirOwnRegionsBlocksFromReaders`.
 
 **Cost.** 16 KiB for each job, and one more load for each hit of a block.

@@ -72,7 +72,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
   cancel(job, region, now);
   --open_regions_;
   // No renewal will say that the last calls have ended.
-  if (!open->second.is_sealed() && --leased_regions_ == 0) writes_.report_ended(now);
+  if (open->second.is_leased() && --leased_regions_ == 0) writes_.report_ended(now);
   job.regions.erase(open);
   reclaimer_.on_closed(job, region, now);
   update_needs(now);
@@ -118,9 +118,10 @@ void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   }
   open->second.info = region;
   entitle(job, region.id);
-  // What it cached or asked for while loading needs leases, which now end.
+  // What it cached or asked for while loading needs leases, which may now end.
   restart_reads(job, region.id, now);
-  --leased_regions_;
+  open->second.has_unsealed_handles = open->second.handles > 1;
+  if (!open->second.is_leased()) --leased_regions_;
   update_needs(now);
 }
 
@@ -140,11 +141,12 @@ void Agent::lend_to_rows(Job& job, Nanos now) {
   job.pages.lend_to_rows([&] { caches_.make_room(job, Origin::kDemand, now); });
 }
 
-bool Agent::pin_some(Job& job, RegionId region, Nanos now) {
+bool Agent::pin_some(Job& job, RegionId region, std::uint64_t size_bytes, Nanos now) {
   const OpenRegion& open = job.regions.at(region);
   if (open.refusal != FF_OK) fail(open.refusal, "the job can no longer read the region");
-  return job.pages.pin_some(region, open.info.blocks(),
-                            [&] { caches_.make_room(job, Origin::kDemand, now); });
+  const std::uint64_t blocks =
+      open.info.layout().blocks_for(std::min(size_bytes, open.info.size_bytes));
+  return job.pages.pin_some(region, blocks, [&] { caches_.make_room(job, Origin::kDemand, now); });
 }
 
 void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {

@@ -47,6 +47,7 @@ struct Operation {
 struct OpenRegion {
   RegionInfo info;
   std::uint32_t handles = 0;
+  bool has_unsealed_handles = false;  // They know nothing of its seal, and read under leases.
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
   bool is_read_as_rows = false;
@@ -57,6 +58,7 @@ struct OpenRegion {
 
   [[nodiscard]] bool is_in_use() const { return refusal == FF_OK && !is_suspended; }
   [[nodiscard]] bool is_sealed() const { return info.sealed_epoch != 0; }
+  [[nodiscard]] bool is_leased() const { return !is_sealed() || has_unsealed_handles; }
 };
 
 using FlightIndex = std::uint32_t;
@@ -128,7 +130,7 @@ struct Job {
   }
 
   [[nodiscard]] bool has_leased_region() const {
-    return std::ranges::any_of(regions, [](const auto& open) { return !open.second.is_sealed(); });
+    return std::ranges::any_of(regions, [](const auto& open) { return open.second.is_leased(); });
   }
 
   JobId id;

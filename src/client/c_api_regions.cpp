@@ -1,6 +1,7 @@
 // The C ABI's calls on jobs and regions.
 #include "client/c_api_regions.h"
 
+#include "client/c_api_pins.h"
 #include "client/c_api_rows.h"
 #include "client/c_api_sync.h"
 #include "client/forks.h"
@@ -101,11 +102,15 @@ void doubt_publication(const ff_region* region) {
   if (region->handle->kind == RegionKind::kSealed) region->handle->writable = false;
 }
 
-void note_publication(ff::RegionHandle& handle, ff::RegionInfo published) {
+void note_publication(ff_region& region, ff::RegionInfo published) {
+  ff::RegionHandle& handle = *region.handle;
   handle.writable = published.writable;
   handle.is_owner = false;
-  const ff::ForkGuard guard;
-  handle.describe(std::move(published));
+  {
+    const ff::ForkGuard guard;
+    handle.describe(std::move(published));
+  }
+  ff::refill_pin(region);
 }
 
 ff::JobReply ask_to_publish(std::span<ff_region* const> regions, const ff::JobCall& call) {
@@ -148,8 +153,7 @@ std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
   for (std::size_t at = 0; at < regions.size(); ++at) {
     if (replies.at(at).status == FF_PENDING) replies[at] = publish_from_disk(regions[at]);
     if (replies[at].status == FF_UNAVAILABLE) doubt_publication(regions[at]);
-    if (replies[at].status == FF_OK)
-      note_publication(*regions[at]->handle, std::move(replies[at].region));
+    if (replies[at].status == FF_OK) note_publication(*regions[at], std::move(replies[at].region));
   }
   return replies;
 }
@@ -217,7 +221,7 @@ void ff::publish_all(std::span<ff_region* const> regions) {
     epoch = ask_to_publish(regions, call).region.sealed_epoch;
   }
   for (std::size_t at = 0; at < regions.size(); ++at) {
-    note_publication(*regions[at]->handle, as_published(std::move(infos[at]), epoch));
+    note_publication(*regions[at], as_published(std::move(infos[at]), epoch));
   }
 }
 
@@ -405,7 +409,10 @@ ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
 
 void ff_close(ff_region* region) {
   const ff::NoCancellation uncancelled;
-  if (region != nullptr) close_by(region, region->job->client.call_deadline());
+  if (region == nullptr) return;
+  const ff::Nanos deadline = region->job->client.call_deadline();
+  ff::end_shared_pin(*region);
+  close_by(region, deadline);
 }
 
 void ff_describe(const ff_region* region, ff_region_info* info) {

@@ -37,7 +37,18 @@ void RowPrefetcher::start(std::shared_ptr<StartedReading> reading) {
   new_readings_.splice(new_readings_.end(), one);
 }
 
+void RowPrefetcher::put_hurried_first() {
+  Readings hurried;
+  for (auto next = readings_.begin(); next != readings_.end();) {
+    const auto reading = next++;
+    if ((*reading)->has_ended() || (*reading)->is_hurried())
+      hurried.splice(hurried.end(), readings_, reading);
+  }
+  readings_.splice(readings_.begin(), hurried);
+}
+
 bool RowPrefetcher::work() {
+  const bool is_out_of_order = tally_.is_out_of_order.exchange(false);
   {
     const std::scoped_lock lock(mutex_);
     readings_.splice(readings_.end(), new_readings_);
@@ -54,13 +65,15 @@ bool RowPrefetcher::work() {
     first = pause;
     first_agent = std::move(agent);
   };
+  if (is_out_of_order) put_hurried_first();
   int driven = 0;
   for (auto next = readings_.begin(); next != readings_.end();) {
     const auto reading = next++;
     if ((*reading)->has_ended()) {
       readings_.erase(reading);
-    } else if (!(*reading)->has_waiters() &&
-               (driven < kMostReadingsAtOnce || (*reading)->is_hurried())) {
+    } else if (driven >= kMostReadingsAtOnce && !(*reading)->is_hurried()) {
+      break;
+    } else if (!(*reading)->has_waiters()) {
       step(**reading);
       ++driven;
     }

@@ -37,6 +37,8 @@ class RowPrefetcher {
  private:
   using Readings = std::list<std::shared_ptr<StartedReading>>;
 
+  // Those that have ended too, so that they are let go.
+  void put_hurried_first();
   // False if there is nothing to do.
   bool work();
 

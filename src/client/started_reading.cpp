@@ -23,6 +23,7 @@ void StartedReading::hurry() noexcept {
   const std::scoped_lock lock(mutex_);
   --waiters_;
   if (is_hurried_.exchange(true)) return;
+  if (!has_ended_) tally_.is_out_of_order = true;
   patience_ = ReadPatience();
   if (call_) call_->reading().promote();
 }
@@ -94,6 +95,7 @@ void StartedReading::cancel(const char* reason) noexcept {
   const std::scoped_lock lock(mutex_);
   if (!has_ended_) {
     cancelled_because_ = reason;
+    tally_.is_out_of_order = true;
     end(nullptr);
   }
   settle(false);
@@ -111,7 +113,9 @@ bool StartedReading::has_its_turn() {
   if (call_ || is_hurried_ || tally_.begun - ended < kMostBegunByLooks) return true;
   const Nanos now = clock_now();
   if (std::exchange(seen_ended_, ended) != ended) turn_by_ = now + first_agent_->timeout_ns();
-  return is_hurried_ = now >= turn_by_;
+  is_hurried_ = now >= turn_by_;
+  if (is_hurried_) tally_.is_out_of_order = true;
+  return is_hurried_;
 }
 
 RowCall& StartedReading::call() {

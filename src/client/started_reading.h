@@ -13,6 +13,8 @@ struct ReadingTally {
   std::atomic<std::uint64_t> misses = 0;  // Of those that had to be waited for.
   std::atomic<std::uint64_t> begun = 0;
   std::atomic<std::uint64_t> ended = 0;  // Of those that had begun.
+  // One has been hurried or cancelled, which may be far behind in the prefetch thread's line.
+  std::atomic<bool> is_out_of_order = false;
 };
 
 // Thread-safe.

@@ -194,6 +194,22 @@ TEST(PinStamps, AreNotThoseOfAnyOtherBlock) {
   EXPECT_EQ(reader.wrong, 0);
 }
 
+TEST(Bars, KeepOnlyTheirOwnRegionsBlocksFromReaders) {
+  RowRig rig(kPages);
+  rig.read_block({kRegion, 0});
+  const auto is_served = [&] {
+    std::byte first{};
+    const auto sighting = rig.blocks.reader().copy({kRegion, 0}, 0, {&first, 1});
+    return sighting && rig.blocks.reader().confirm(*sighting, rig.leases(), 0);
+  };
+  for (RegionId other = kRegion + 1; other < 1000; ++other) rig.blocks.bar(other);
+  EXPECT_TRUE(is_served());
+  rig.blocks.bar(kRegion);
+  EXPECT_FALSE(is_served());
+  rig.blocks.lift_bar(kRegion);
+  EXPECT_TRUE(is_served());
+}
+
 TEST(RowCache, OneWithNoPagesToSpareCachesNothing) {
   const RowRig rig(3);
   RowReader reader(rig, 0);

@@ -34,6 +34,11 @@ class PinsTest : public ClusterTest {
       return job.stats().demand_reads == before;
     });
   }
+  std::ptrdiff_t filled_blocks(const fairfetch::Region& region) const {
+    const RowCache::Pin pin = attachment_of(job).rows().pin_of(region.get()->handle->id);
+    return std::ranges::count_if(
+        pin.blocks, [&](const PinnedBlock& block) { return block.state > pin.dropped; });
+  }
   bool is_pinned(const fairfetch::Region& region) const {
     return !attachment_of(job).rows().pinned(region.get()->handle->id).empty();
   }
@@ -180,24 +185,38 @@ TEST_F(PinsTest, APinThatFailsChangesNothing) {
   EXPECT_FALSE(is_pinned(later));
 }
 
-// In so large a cache a sweep outlasts many deletions.
-TEST_F(PinsTest, DeletionsLeaveOtherRegionsBlocksCached) {
+TEST_F(PinsTest, AForkedWorkerLeavesAGrownTablesPinAsItIs) {
+  const auto stored = store("table");
+  const auto table = job.open("table");
+  table.pin();
+  table.grow((kBlocks + 1) * kBlockBytes);
+  EXPECT_TRUE(Child([&] {
+                job.inherit();
+                EXPECT_EQ(read(table, 3), 3);
+              }).passes());
+  EXPECT_EQ(filled_blocks(table), kBlocks);
+}
+
+TEST_F(PinsTest, APinOutlastsItsRegionsSeal) {
+  auto table = create(job, "table", kBlocks, FF_REGION_SEALED);
+  load(table, 0);
+  table.pin();
+  table.seal();
+  EXPECT_EQ(filled_blocks(table), kBlocks);
+}
+
+TEST_F(PinsTest, ACachedOpeningsPinEndsWithTheLastThatMadeIt) {
   const auto stored = store("table", FF_REGION_SEALED);
-  const auto large = attach(0, {.cache_blocks = 1 << 18, .prefetch = FF_PREFETCH_OFF});
-  const auto table = large.open("table");
-  const auto is_cached = [&] {
-    Attachment& agent = attachment_of(large);
-    Stamped out;
-    const auto sighting = agent.cache().copy(table.get()->handle->key(5), 0, out.bytes());
-    return sighting && sighting->entry != nullptr &&
-           agent.cache().confirm(*sighting, agent.leases(), 0);
-  };
-  ASSERT_TRUE(wait_until(30 * kSecond, [&] { return read(table, 5) == 5 && is_cached(); }));
-  for (int round = 0; round < 130; ++round) {
-    const auto scratch = create(large, "scratch", 1);
-    large.remove("scratch");
-    ASSERT_TRUE(is_cached()) << round;
+  const auto table = job.open("table");
+  std::array<ff_region*, 2> openings{};
+  for (ff_region*& opening : openings) {
+    ASSERT_EQ(ff_open_cached(job.get(), "table", &opening), FF_OK);
+    ASSERT_EQ(ff_pin(opening), FF_OK);
   }
+  ff_close(openings[0]);
+  EXPECT_TRUE(is_pinned(table));
+  ff_close(openings[1]);
+  EXPECT_FALSE(is_pinned(table));
 }
 
 TEST_F(PinsTest, AStrayWriteInOneProcessSpoilsNothingForAnother) {

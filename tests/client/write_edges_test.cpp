@@ -1,6 +1,7 @@
 // Writes at the edges of what a call may ask for.
 #include "cluster_fixture.h"
 #include "fairfetch/rows.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -36,6 +37,24 @@ TEST_F(WriteEdgesTest, ARegionsLastBytesCanBeSwapped) {
   table.read(0, block.bytes());
   EXPECT_EQ(block.words[99], desired);
   EXPECT_EQ(block.words[100], 0);
+}
+
+TEST_F(WriteEdgesTest, AFewPendingReadsLeaveRoomForAScatter) {
+  const auto table = create(job, "table", FF_MAX_PENDING * kExtentBlocks);
+  const auto other = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 60'000});
+  const auto data = other.open("table");
+  std::vector<Stamped> blocks(FF_MAX_PENDING);
+  std::array<ff_ticket, FF_MAX_PENDING> tickets{};
+  for (std::size_t at = 0; at < tickets.size(); ++at) {
+    ASSERT_EQ(ff_read_start(data.get(), at * kExtentBlocks, &blocks[at], &tickets[at]), FF_PENDING);
+  }
+  const auto collect = [&](std::span<const ff_ticket> some) {
+    for (const ff_ticket ticket : some) EXPECT_EQ(ff_wait(other.get(), ticket), FF_OK);
+  };
+  collect(std::span(tickets).first(40));
+  const std::uint64_t zero = 0;
+  expect_known_issue([&] { EXPECT_EQ(ff_scatter(data.get(), &zero, 1, 8, &zero), FF_OK); });
+  collect(std::span(tickets).subspan(40));
 }
 
 }  // namespace

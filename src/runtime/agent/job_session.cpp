@@ -145,7 +145,7 @@ class JobSession {
       case JobVerb::kDeclareIndex:
         return declare_index(call);
       case JobVerb::kPin:
-        return pin(handle(call.handle));
+        return pin(handle(call.handle), call.size_bytes);
       case JobVerb::kUnpin:
         return unpin(handle(call.handle));
       case JobVerb::kStats:
@@ -586,11 +586,11 @@ class JobSession {
     made.is_owner = false;
   }
 
-  JobReply pin(Handle& own) {
+  JobReply pin(Handle& own, std::uint64_t size_bytes) {
     const bool had_pinned = own.has_pinned;
     const auto step = [&](Agent& agent, Nanos now) {
       if (!std::exchange(own.has_pinned, true)) ++member_.entry().pinners[own.region];
-      return agent.pin_some(state_, own.region, now);
+      return agent.pin_some(state_, own.region, size_bytes, now);
     };
     try {
       while (!job_.threads->locked(step)) std::this_thread::yield();
