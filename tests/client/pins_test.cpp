@@ -112,7 +112,7 @@ TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
   const auto stored = store("table", FF_REGION_SEALED);
   const auto table = job.open("table");
   const Signpost pinned;
-  std::optional<Child> worker(std::in_place, [&] {
+  auto worker = std::make_unique<Child>([&] {
     job.inherit();
     table.pin();
     pinned.reach();
