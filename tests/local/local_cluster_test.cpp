@@ -244,6 +244,17 @@ node = [{admin = "6", cache_limit = "1GiB"}])";
   EXPECT_EQ(fs::file_size(directory / "cluster.toml"), text.size());
 }
 
+TEST_F(LocalTest, NoClusterIsFoundedAmongFilesThatErasingItWouldDelete) {
+  for (const char* name : {"server-3.sealed", "server-0.owner", "server-0.data.unused-2",
+                           "server-0.data.stray", "server-0.data.damaged", "agent-1.holds"}) {
+    std::ofstream(directory / name) << "a deployment's";
+    ASSERT_THAT([&] { up(); }, Fails(FF_EXISTS, name));
+    fs::remove(directory / name);
+  }
+  fs::create_directories(directory / "server-0.sealed/lost+found");
+  EXPECT_NO_THROW(up());
+}
+
 TEST_F(LocalTest, ServersAndAgentsLogAFailureAndItsRepair) {
   options.servers = 3;
   up();

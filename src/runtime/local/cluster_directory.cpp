@@ -23,6 +23,15 @@ constexpr const char* kLockName = "cluster.lock";
 constexpr const char* kOriginName = "moved-from";
 constexpr const char* kOriginFileName = "moved-from.toml";
 
+constexpr const char* kDaemonPattern = "@(etcd|controller|server|agent)-+([0-9])";
+
+// What daemons keep from one start to the next.
+std::string data_pattern() {
+  return std::string(kDaemonPattern) +
+         ".@(mark|holds|roll?(-+([0-9]))|owner|sealed|"
+         "data?(.partial|.@(damaged|unused|stray)?(-+([0-9]))))";
+}
+
 std::string text_of(const fs::path& file) {
   std::ifstream in(file, std::ios::binary);
   return {std::istreambuf_iterator(in), {}};
@@ -35,6 +44,12 @@ std::vector<fs::path> find_matches(const fs::path& folder, const std::string& pa
     return fnmatch(pattern.c_str(), entry.filename().c_str(), FNM_EXTMATCH) != 0;
   });
   return entries;
+}
+
+// Such as a new disk that has been mounted there.
+bool is_folder_without_files(const fs::path& path) {
+  const auto is_folder = [](const fs::directory_entry& entry) { return entry.is_directory(); };
+  return fs::is_directory(path) && std::ranges::all_of(fs::directory_iterator(path), is_folder);
 }
 
 void remove_matches(const fs::path& folder, const std::string& pattern) {
@@ -56,11 +71,9 @@ void copy_folder(const fs::path& from, const fs::path& to) {
 
 void erase_files(const fs::path& folder) {
   TermRecord::erase(folder);
-  const std::string daemon = "@(etcd|controller|server|agent)-+([0-9])";
-  remove_matches(
-      folder, daemon +
-                  ".@(mark|sock|pulse|holds|roll?(-+([0-9]))|tally|owner|sealed|data?(.partial|.@("
-                  "damaged|unused|stray)?(-+([0-9]))))");
+  const std::string daemon = kDaemonPattern;
+  remove_matches(folder, data_pattern());
+  remove_matches(folder, daemon + ".@(sock|pulse|tally)");
   for (const auto& [name, pattern] :
        {std::pair<const char*, std::string>{"etcd",
                                             "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
@@ -99,7 +112,8 @@ void ClusterDirectory::create() const {
   if (error) fail(FF_INVALID, "can't make {}: {}", path_.string(), error.message());
   if (fs::exists(config_file())) return;
   // A deployment's cluster file is usually elsewhere. Only a local cluster has etcd's stamp.
-  const auto left = find_matches(path_, "@(controller|server|agent)-+([0-9]).@(mark|data|roll)");
+  auto left = find_matches(path_, data_pattern());
+  std::erase_if(left, is_folder_without_files);
   const bool has_data = !left.empty() && !fs::exists(path_ / "etcd/member-0.stamp");
   // Another `up` may have begun meanwhile.
   if ((has_data || has_running_daemon(path_)) && !fs::exists(config_file())) {
