@@ -42,12 +42,14 @@ std::vector<ServerId> Keepers::of(ShardId shard) const {
   for (const ServerId copy : {config.primary, config.backup}) {
     if (copy != kNoServer && map_.servers[copy].up) chosen.push_back(copy);
   }
-  // The hash is of the pair, so a server that comes or goes moves no other's segments.
+  // The hash is of the pair, so a server that comes or goes moves no other's segments. It is
+  // divided by the capacity, since disks are sized by that.
   const auto rank = [&](ServerId id) {
     int near = 0;
     for (const ServerId other : chosen) near += closeness(map_.servers[id], map_.servers[other]);
+    const std::uint64_t capacity = std::max<std::uint64_t>(map_.servers[id].capacity_blocks, 1);
     return std::tuple(std::ranges::count(chosen, id), map_.servers[id].group != config.group, near,
-                      mix(std::uint64_t{shard} << 32 | id));
+                      mix(std::uint64_t{shard} << 32 | id) / capacity);
   };
   const std::vector<ServerId>& others = candidates(config.group);
   while (chosen.size() < wanted_ && !others.empty()) {
