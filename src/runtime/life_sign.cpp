@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "base/files.h"
 
@@ -24,7 +25,12 @@ struct FileIdentity {
 struct Content {
   std::uint64_t incarnation = 0;
   FileIdentity locked;
+  std::uint64_t crc = 0;  // Of what comes before.
 };
+
+std::uint64_t checksum_of(const Content& content) {
+  return extend_checksum(0, std::as_bytes(std::span(&content, 1)).first(offsetof(Content, crc)));
+}
 
 FileIdentity identity_of(const FileDescriptor& file) {
   struct statx status {};
@@ -38,8 +44,11 @@ fs::path path_of(const fs::path& directory, NodeId node) {
 
 Content read_content(const FileDescriptor& file) {
   Content content;
-  constexpr auto kLeastBytes = static_cast<ssize_t>(sizeof content - sizeof content.locked.born_at);
-  return pread(file.get(), &content, sizeof content, 0) >= kLeastBytes ? content : Content{};
+  const ssize_t got = pread(file.get(), &content, sizeof content, 0);
+  // Earlier releases wrote only the incarnation and the inode.
+  const bool is_sound = got == sizeof content ? content.crc == checksum_of(content)
+                                              : got == offsetof(Content, locked.born_at);
+  return is_sound ? content : Content{};
 }
 
 // Earlier releases let every user open it, and whoever has can keep a lock on it.
@@ -51,7 +60,8 @@ void replace_if_open_to_others(const fs::path& path) {
     .l_type = F_RDLCK
   };
   if (fcntl(file.get(), F_OFD_GETLK, &lock) < 0 || lock.l_type != F_UNLCK) return;
-  const Content content{read_content(file).incarnation};
+  Content content{read_content(file).incarnation};
+  content.crc = checksum_of(content);
   write_private_file(path, {reinterpret_cast<const char*>(&content), sizeof content});
 }
 
@@ -71,13 +81,14 @@ LifeSign::LifeSign(const fs::path& directory, NodeId node) : path_(path_of(direc
 }
 
 FolderHistory LifeSign::history() const {
-  const auto [incarnation, locked] = read_content(file_);
+  const auto [incarnation, locked, crc] = read_content(file_);
   return {static_cast<std::uint32_t>(incarnation),
           locked.inode != 0 && locked.differs_from(identity_of(file_))};
 }
 
 void LifeSign::record(std::uint32_t incarnation) const {
-  const Content content{incarnation, identity_of(file_)};
+  Content content{incarnation, identity_of(file_)};
+  content.crc = checksum_of(content);
   // The file only adds evidence, so a full disk must not stop the agent.
   std::ignore = pwrite(file_.get(), &content, sizeof content, 0);
   fdatasync(file_.get());

@@ -1,7 +1,9 @@
 #include "runtime/control/provenance.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/files.h"
@@ -26,6 +28,15 @@ struct StoredHead {
 
   FF_FIELDS(head, format)
 };
+
+struct StoredMark {
+  Provenance::Mark mark;
+  std::uint64_t crc = 0;
+};
+
+std::uint64_t checksum_of(const Provenance::Mark& mark) {
+  return extend_checksum(0, std::as_bytes(std::span(&mark, 1)));
+}
 
 // Why the head can't be the marked one or come after it. Empty if it can.
 std::string contradiction(const Head& head, const Provenance::Mark& mark) {
@@ -70,9 +81,15 @@ Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
   mark_file_ = FileDescriptor(
       check_system(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.string()));
   sync_name(mark_file_.get(), path);
-  const auto got = check_system(pread(mark_file_.get(), &mark_, sizeof mark_, 0), path.string());
-  // Earlier releases wrote no author.
-  if (got != sizeof mark_ && got != offsetof(Mark, author)) mark_ = {};
+  StoredMark stored;
+  const auto got = check_system(pread(mark_file_.get(), &stored, sizeof stored, 0), path.string());
+  // Earlier releases wrote no checksum, and before that no author.
+  if (got == sizeof stored ? stored.crc == checksum_of(stored.mark)
+                           : got == sizeof(Mark) || got == offsetof(Mark, author)) {
+    mark_ = stored.mark;
+  } else if (got != 0) {
+    spdlog::warn("{} is damaged, so only the other daemons can vouch for etcd", path.string());
+  }
 }
 
 void Provenance::heard(const Heartbeat& heartbeat) {
@@ -249,7 +266,8 @@ void Provenance::adopt(const Head& head) {
 
 // The mark only adds evidence, so a failure to write it must not stop the cluster.
 void Provenance::set_mark(const Mark& mark, bool syncs) {
-  std::ignore = pwrite(mark_file_.get(), &mark, sizeof mark, 0);
+  const StoredMark stored{mark, checksum_of(mark)};
+  std::ignore = pwrite(mark_file_.get(), &stored, sizeof stored, 0);
   if (syncs) fsync(mark_file_.get());
   const std::lock_guard lock(mutex_);
   mark_ = mark;
