@@ -54,5 +54,6 @@ Of about 4.9 million blocks none was wrong, and none that had been synced was lo
 - `sync` advises loading a lost region again, but went on failing while any program had the old version open. A replaced version's loss now fails only its own `ff_sync_region`.
 - All four first runs filled an etcd whose quota was 16 MB, since each new controller counted its bytes from zero. Choosing commits by their size and number was only a chance, and one of two runs still filled it.
   Controllers now ask etcd for its size at every 256th commit, and the same run lasted all its 45 rounds. The tests of both fixes failed before them.
-- **Not mended.** In 6 of 84 rounds in which two or three servers got their disks late, a few shards still counted as lost 15 to 30 s later, though all written blocks were back. In two of those, a table that an earlier round had lost may explain it.
+- In 6 of 84 rounds in which two or three servers got their disks late, a few shards still counted as lost 15 to 30 s later, though all written blocks were back. In two of those, a table that an earlier round had lost may explain it.
   My guess is that rule 4 deletes a file which a save still needs. Sparing those files gave 0 of 34, but larger regions, which should have made it certain, did not make it more frequent. So that change was left out.
+  The guess was right, and [the fix](bugs/late-saves-lacked-their-files.md) asks other servers for the file.

@@ -10,7 +10,7 @@
 namespace ff {
 namespace {
 
-// With no new map for this long, the drain is stuck.
+// With no new map and no file handed over for this long, the drain is stuck.
 constexpr Nanos kStallTimeout = 600 * kSecond;
 
 // A server with no part in a shard may still have the only sound copy of a block. It frees such
@@ -18,14 +18,21 @@ constexpr Nanos kStallTimeout = 600 * kSecond;
 // freed once other servers' disks have taken over.
 bool is_drained(const Json& status, const Json& server) {
   if (server["shards_held"] != 0) return false;
+  const int together =
+      status.value("shards_on_one_host", 0) + status.value("shards_in_one_rack", 0);
   return server.value("heard", true)
              ? server.value("used_bytes", Json(0)) == 0 && server.value("disk_bytes", Json(0)) == 0
-             : status["degraded_shards"] == 0;
+             : status["degraded_shards"] == together;
 }
 
-void wait_drained(const OperatorClient& cluster, ServerId id) {
+Json progress_of(const Json& status, ServerId id) {
+  return {status["epoch"], status["servers"][id].value("disk_bytes", Json())};
+}
+
+// Returns the server's last status.
+Json wait_drained(const OperatorClient& cluster, ServerId id) {
   std::set<std::string> told;
-  for (Json epoch;;) {
+  for (Json progress;;) {
     Json status;
     const bool moved = wait_until(kStallTimeout, [&] {
       status = cluster.status();
@@ -33,34 +40,47 @@ void wait_drained(const OperatorClient& cluster, ServerId id) {
         if (told.insert(problem).second) fmt::print(stderr, "Problem: {}\n", problem);
       }
       return status.contains("epoch") &&
-             (status["epoch"] != epoch || is_drained(status, status["servers"][id]));
+             (progress_of(status, id) != progress || is_drained(status, status["servers"][id]));
     });
     if (!moved)
       fail(FF_TIMEOUT, "server {} is not draining any further: see `fairfetch status`", id);
-    epoch = status["epoch"];
+    progress = progress_of(status, id);
     const Json& server = status["servers"][id];
     if (server.value("forgotten", false)) fail(FF_NOT_FOUND, "server {} has been forgotten", id);
     if (!server["draining"])
       fail(FF_UNAVAILABLE, "server {} restarted, or its drain was cancelled", id);
-    if (is_drained(status, server)) return;
+    if (is_drained(status, server)) return server;
     if (isatty(STDERR_FILENO) != 0)
       fmt::print(stderr, "{} shards to go  \r", server["shards_held"].dump());
   }
 }
 
+// A disk that is down or can't be listed may have the last copy of anything.
+void wait_for_other_disks(const OperatorClient& cluster, ServerId id) try {
+  cluster.sync(/*despite_losses=*/true);
+} catch (const Error& error) {
+  fail(error.status(), "server {}'s disk can't be read, and may have files that are needed: {}", id,
+       error.what());
+}
+
 void add_drain(CLI::App& app) {
   auto server = std::make_shared<ServerId>();
   auto cancel = std::make_shared<bool>(false);
+  auto together = std::make_shared<bool>(false);
   const auto drain = [=](const ClusterConfig& config) {
     const OperatorClient cluster(config);
-    cluster.set_draining(*server, !*cancel);
+    cluster.set_draining(*server, !*cancel, *together);
     if (*cancel) return;
-    wait_drained(cluster, *server);
+    if (!wait_drained(cluster, *server).value("disk_listed", true)) {
+      wait_for_other_disks(cluster, *server);
+    }
     fmt::print("Server {} holds nothing, and can be stopped.\n", *server);
   };
   CLI::App* command = add_cluster_command(app, "drain", "Move every copy off a server", drain);
   command->add_option("SERVER", *server, "Its id")->required();
   command->add_flag("--cancel", *cancel, "Let it take shards again");
+  command->add_flag("--together", *together,
+                    "Even if all copies end up in one rack or on one host");
 }
 
 const Command kDrain(add_drain);

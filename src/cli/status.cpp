@@ -5,6 +5,7 @@
 #include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "protocol/codec.h"
 #include "runtime/control/operator_client.h"
 
 namespace ff {
@@ -14,6 +15,10 @@ void print_disks(const Json& status) {
   if (status["lost_sealed_regions"] != 0) {
     fmt::print("{} sealed regions have blocks that no disk has: see `fairfetch region list`\n",
                status["lost_sealed_regions"].dump());
+  }
+  if (status["loading_shards"] != 0) {
+    fmt::print("{} shards have a copy that has yet to load its sealed blocks\n",
+               status["loading_shards"].dump());
   }
   if (status["unsaved_bytes"] != 0) {
     fmt::print("{} of the sealed regions' copies are not on disk yet\n",
@@ -76,7 +81,12 @@ void print_shards(const Json& status) {
 }
 
 void print_status(const Json& status) {
-  if (status.contains("epoch")) print_shards(status);
+  if (status.contains("epoch")) {
+    if (status.value("version", "") != std::to_string(kWireVersion)) {
+      fail(FF_DENIED, "the controllers run another version: use its command, or --json");
+    }
+    print_shards(status);
+  }
   Table table;
   table.rows.push_back({"on this host", "pid"});
   for (const Json& process : status["processes"]) {

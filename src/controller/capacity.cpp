@@ -137,6 +137,18 @@ void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t
   }
 }
 
+void require_copies_to_stay_apart(const ClusterMap& map, ServerId server) {
+  if (map.copies == 1) return;
+  ClusterMap before{.servers = map.servers};
+  before.servers[server].draining = false;
+  const bool ends_on_one_host = spans_hosts(before) && !spans_hosts(map);
+  if (!ends_on_one_host && (!spans_racks(before) || spans_racks(map))) return;
+  fail(FF_INVALID,
+       "draining server {} would put both copies of every shard {}, whose loss would then lose "
+       "data: add a server elsewhere, or accept that with --together",
+       server, ends_on_one_host ? "on one host" : "in one rack");
+}
+
 std::vector<std::uint64_t> ServerShares::spread(std::uint64_t blocks,
                                                 const std::vector<ShardId>& shards) const {
   std::vector<std::uint64_t> shares(map_.servers.size());

@@ -36,6 +36,8 @@ bool can_add_second_copies(const ClusterMap& map, std::uint64_t reserved_blocks)
 
 // Throws FF_FULL unless the other servers can take over. `map` has the server as draining.
 void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t reserved_blocks);
+// Throws FF_INVALID if the drain would leave every copy in one rack, or on one host.
+void require_copies_to_stay_apart(const ClusterMap& map, ServerId server);
 
 // What regions take of single servers, where pinned ones make that uneven.
 class ServerShares {

@@ -244,6 +244,7 @@ class Catalog {
 
   // What the daemons must be told of an edit that has been committed, and is about to be applied.
   [[nodiscard]] std::vector<CatalogChange> changes_in(const Edit& edit) const;
+  [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
   // What a node that has these regions open, and has missed changes, must know.
   [[nodiscard]] std::vector<RegionChange> states_of(std::span<const RegionId> regions) const;
   [[nodiscard]] DeletedRegions deleted_regions() const;
@@ -412,7 +413,6 @@ class Catalog {
   void unindex(const RegionRecord& region);
   void review_version(RegionId id);
   [[nodiscard]] bool is_doubted(RegionId version) const;
-  [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
   // One that the job has made, or null.
   [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;
   // Gives shards to a draft that has its size.

@@ -2,11 +2,34 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
 #include <set>
 
 #include "protocol/keepers.h"
 
 namespace ff {
+namespace {
+
+// Empty stands for all.
+std::vector<ShardId> spell_out(std::span<const ShardId> shards, const ClusterMap& map) {
+  if (!shards.empty()) return {shards.begin(), shards.end()};
+  std::vector<ShardId> all(map.shards.size());
+  std::iota(all.begin(), all.end(), 0);
+  return all;
+}
+
+}  // namespace
+
+std::string want_of_keepers(const ClusterMap& map, std::span<const ShardId> shards) {
+  const Keepers keepers(map);
+  for (const ShardId shard : spell_out(shards, map)) {
+    const std::size_t count = keepers.of(shard).size();
+    if (count >= keepers.wanted()) continue;
+    return fmt::format("sealed regions belong on {} servers' disks, and only {} can be used",
+                       keepers.wanted(), count);
+  }
+  return "";
+}
 
 void DiskBook::heard(const Heartbeat& heartbeat, Nanos expires_at) {
   const std::lock_guard lock(mutex_);
@@ -37,44 +60,62 @@ std::vector<RegionId> DiskBook::missing(Nanos now) const {
   return {all.begin(), all.end()};
 }
 
+const DiskBook::Entry* DiskBook::entry_of(ServerId server, const ClusterMap& map, Nanos now) const {
+  const auto found = entries_.find(server);
+  const bool counts = found != entries_.end() && now < found->second.expires_at &&
+                      found->second.incarnation == map.servers[server].incarnation;
+  return counts ? &found->second : nullptr;
+}
+
+std::vector<bool> DiskBook::loading(const ClusterMap& map, SealNumber reset_seal, Nanos now) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<bool> all;
+  for (const ShardConfig& shard : map.shards) {
+    const bool was_emptied = reset_seal != 0 && shard.lost_below != 0;
+    const auto may_lack = [&](ServerId server) {
+      const Entry* entry = entry_of(server, map, now);
+      if (entry == nullptr) return was_emptied;
+      const bool is_behind = entry->map_epoch < shard.epoch || entry->report.heard < reset_seal;
+      return (was_emptied && is_behind) ||
+             std::ranges::binary_search(entry->report.lacking, all.size());
+    };
+    all.push_back(may_lack(shard.primary) || std::ranges::any_of(shard.bases, may_lack) ||
+                  (shard.backup != kNoServer && !shard.filling && may_lack(shard.backup)));
+  }
+  return all;
+}
+
 // Reports under different maps could each leave a segment to the other's sender.
 SyncState DiskBook::judge(const Goal& goal, const ClusterMap& map, Nanos now) const {
   SyncState state{.up_to = goal.up_to};
   if (goal.up_to == 0) return state;
+  state.obstacle = want_of_keepers(map, goal.shards);
+  if (!state.is_done()) return state;
   const Keepers keepers(map);
   std::set<ServerId> servers;
-  for (std::size_t at = 0; at < (goal.shards.empty() ? map.shards.size() : goal.shards.size());
-       ++at) {
-    const auto of_shard =
-        keepers.of(goal.shards.empty() ? static_cast<ShardId>(at) : goal.shards[at]);
-    servers.insert(of_shard.begin(), of_shard.end());
-    if (of_shard.size() >= keepers.wanted()) continue;
-    state.obstacle =
-        fmt::format("sealed regions belong on {} servers' disks, and only {} can be used",
-                    keepers.wanted(), of_shard.size());
-    return state;
+  for (const ShardId shard : spell_out(goal.shards, map)) {
+    std::ranges::copy(keepers.of(shard), std::inserter(servers, servers.end()));
   }
   const std::lock_guard lock(mutex_);
   for (const ServerId server : servers) {
-    const auto found = entries_.find(server);
-    if (found == entries_.end() || now >= found->second.expires_at ||
-        found->second.incarnation != map.servers[server].incarnation ||
-        found->second.map_epoch != map.epoch) {
+    const Entry* entry = entry_of(server, map, now);
+    if (entry == nullptr || entry->map_epoch != map.epoch) {
       if (state.is_done()) state.obstacle = fmt::format("server {} has not reported", server);
       continue;
     }
-    const DiskReport& report = found->second.report;
+    const DiskReport& report = entry->report;
     if (const auto lost = std::ranges::find_if(report.lost, goal.concerns);
-        lost != report.lost.end()) {
+        lost != report.lost.end() && !goal.despite_losses) {
       state.lost = *lost;
       state.obstacle = "part of a region is lost";
     }
     if (state.is_done() && std::ranges::any_of(report.stranded, goal.concerns)) {
-      state.obstacle = "part of a region is only on servers that are down";
+      state.obstacle =
+          "part of a region is only on servers that are down, if on any: start or forget them";
     }
     if (report.kept_below > goal.up_to) continue;
-    state.progress +=
-        report.written_bytes + report.unloaded_bytes + std::min(report.heard, goal.up_to);
+    state.progress += report.written_bytes + report.checked_bytes - report.unloaded_bytes +
+                      std::min(report.heard, goal.up_to);
     if (!report.problem.empty()) {
       state.failures += report.failures;
       state.obstacle = fmt::format("server {}'s disk: {}", server, report.problem);

@@ -10,6 +10,9 @@
 
 namespace ff {
 
+// Empty if enough servers are up for every segment to be on as many disks as it should.
+std::string want_of_keepers(const ClusterMap& map, std::span<const ShardId> shards = {});
+
 // Thread-safe.
 class DiskBook {
  public:
@@ -18,6 +21,7 @@ class DiskBook {
     SealNumber up_to = 0;
     std::function<bool(RegionId)> concerns = [](RegionId /*region*/) { return true; };
     std::vector<ShardId> shards;  // Empty: all.
+    bool despite_losses = false;
   };
 
   // It counts until then.
@@ -28,6 +32,10 @@ class DiskBook {
   [[nodiscard]] DiskReport report(ServerId server, Nanos now) const;
   // The regions of which some server has found no copy. Sorted.
   [[nodiscard]] std::vector<RegionId> missing(Nanos now) const;
+  // By shard: whether a server that the map counts on is not known to have all its sealed blocks.
+  // `reset_seal` is the highest of the regions that are older than a shard's reset.
+  [[nodiscard]] std::vector<bool> loading(const ClusterMap& map, SealNumber reset_seal,
+                                          Nanos now) const;
   [[nodiscard]] SyncState judge(const Goal& goal, const ClusterMap& map, Nanos now) const;
 
  private:
@@ -37,6 +45,9 @@ class DiskBook {
     Nanos expires_at = 0;
     DiskReport report;
   };
+
+  // Null unless it counts, and is from the process that the map names. Under the lock.
+  [[nodiscard]] const Entry* entry_of(ServerId server, const ClusterMap& map, Nanos now) const;
 
   mutable std::mutex mutex_;
   std::map<ServerId, Entry> entries_;

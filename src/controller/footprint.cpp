@@ -3,6 +3,8 @@
 #include <numeric>
 #include <set>
 
+#include "base/error.h"
+
 namespace ff {
 namespace {
 
@@ -57,6 +59,15 @@ std::vector<ServerId> servers_of(const RegionInfo& region, const ClusterMap& map
   });
   servers.erase(kNoServer);
   return {servers.begin(), servers.end()};
+}
+
+void require_no_loss(const RegionInfo& region, const ClusterMap& map) {
+  const auto is_whole = [&](ShardId id) { return !map.shards[id].is_lost(region.id); };
+  if (std::ranges::all_of(shards_of(region, map), is_whole)) return;
+  for_each_extent(region, map, [&](ShardId id, std::uint64_t /*blocks*/) {
+    if (is_whole(id)) return true;
+    fail(FF_DATA_LOST, "servers lost part of the new region before it had its name: load it again");
+  });
 }
 
 std::uint64_t lost_blocks(const RegionInfo& region, const ClusterMap& map) {

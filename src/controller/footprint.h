@@ -13,5 +13,8 @@ std::vector<ServerId> servers_of(const RegionInfo& region, const ClusterMap& map
 // Its blocks in shards whose every copy is on dead servers, or was lost since the region was made.
 // Controllers don't see writes, so a lost block counts even after it has been written again.
 std::uint64_t lost_blocks(const RegionInfo& region, const ClusterMap& map);
+// Throws FF_DATA_LOST if a shard with one of its extents has been reset since it was created, and
+// has not got its blocks back.
+void require_no_loss(const RegionInfo& region, const ClusterMap& map);
 
 }  // namespace ff

@@ -87,8 +87,9 @@ struct Holding {
   bool is_short = false;    // It had no room for a block of the shard, and has freed none since.
   bool is_damaged = false;  // It has damaged blocks that another server may yet mend.
   bool awaits_only_absent = false;  // Of those servers, none is up.
+  bool is_corrupt = false;  // It has a damaged block that no other server and no disk could mend.
 
-  FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent)
+  FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent, is_corrupt)
   bool operator==(const Holding&) const = default;
 };
 

@@ -74,9 +74,16 @@ struct DiskReport {
   // Until it has joined: the last incarnation that joined from this disk, if that left no save, and
   // those that have started there since.
   std::vector<std::uint64_t> crashed;
+  bool is_listed = false;  // Until then, its disk may have any file.
+  // Of the files that it found there, those that have passed their first check.
+  std::uint64_t checked_bytes = 0;
+  // Those of its shards with a segment that is neither in its memory nor in a checked file, and is
+  // not known to be lost. Sorted.
+  std::vector<ShardId> lacking;
 
   FF_FIELDS(has_disk, bands, heard, kept_below, stranded, lost, kept_bytes, unsaved_bytes,
-            unloaded_bytes, written_bytes, failures, damaged_files, problem, crashed)
+            unloaded_bytes, written_bytes, failures, damaged_files, problem, crashed, is_listed,
+            checked_bytes, lacking)
 };
 
 // Asks another server for a segment, from its memory or its disk. Bulk lane, as are the rest.
@@ -92,8 +99,9 @@ struct SegmentWanted {
 // The next bytes of the segment's file.
 struct SegmentBytes {
   std::uint64_t id = 0;
-  std::uint32_t total = 0;  // 0: the sender has no copy,
-  bool is_unsure = false;   // or can't tell now.
+  std::uint32_t total = 0;  // 0: it sends no file.
+  // Unless this is set, the sender has no sound copy of the blocks that are missing or damaged.
+  bool is_unsure = false;
   Payload bytes;
 };
 

@@ -231,10 +231,16 @@ std::optional<Mend> Mender::sound_copy(ShardId shard, BlockKey key) {
               replica_.store.copy_with_writes(shard, key, block)};
 }
 
-void Mender::add_to(Heartbeat& heartbeat) {
+void Mender::add_to(Heartbeat& heartbeat,
+                    const std::function<bool(ShardId, BlockKey)>& is_on_disk) {
   for (Holding& each : heartbeat.holdings) {
     each.is_damaged = may_yet_mend(each.shard);
     each.awaits_only_absent = each.is_damaged && holds(each.shard) && !is_mending(each.shard);
+    // may_yet_mend has left a block first that is still damaged, or none.
+    const auto found = damage_.find(each.shard);
+    each.is_corrupt = !each.is_damaged && holds(each.shard) && found != damage_.end() &&
+                      !found->second.blocks.empty() &&
+                      !is_on_disk(each.shard, found->second.blocks.begin()->second);
   }
   for (const auto& [shard, epoch] : given_up_) {
     if (replica_.config(shard, epoch) != nullptr) heartbeat.given_up.push_back({shard, epoch});

@@ -57,7 +57,8 @@ class Mender {
   // No copy can be brought up to date with a damaged block's unfinished writes. They can be undone
   // only under a new epoch, which the controller is asked for.
   void give_up_epoch(ShardId shard) { given_up_[shard] = replica_.map().shards[shard].epoch; }
-  void add_to(Heartbeat& heartbeat);
+  // The function says whether a damaged block may yet be mended from a disk.
+  void add_to(Heartbeat& heartbeat, const std::function<bool(ShardId, BlockKey)>& is_on_disk);
 
   // Empty if its own is damaged too.
   std::optional<Mend> sound_copy(ShardId shard, BlockKey key);

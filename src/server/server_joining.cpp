@@ -39,7 +39,9 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.term = replica_.map().term();
   heartbeat.deletions = replica_.map().deleted.size();
   heartbeat.disk = archive_->report(now);
-  mender_.add_to(heartbeat);
+  mender_.add_to(heartbeat, [&](ShardId shard, BlockKey key) {
+    return archive_->is_mending(shard, key, now);
+  });
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));
 }

@@ -39,6 +39,11 @@ void Disk::take(const DiskStep& step, DiskResult& result) {
     result.error = is_failing ? "Input/output error" : "No such file or directory";
     return;
   }
+  if ((is_read_only && step.kind != Kind::kRead && step.kind != Kind::kList) ||
+      (step.kind == Kind::kRemove && step.name == immutable)) {
+    result.error = is_read_only ? "Read-only file system" : "Operation not permitted";
+    return;
+  }
   switch (step.kind) {
     case Kind::kWrite: {
       const std::size_t room = capacity_bytes - std::min(capacity_bytes, used_bytes());
@@ -104,6 +109,11 @@ void Disk::rot() {
   for (const auto& [name, file] : folder_) {
     if (!file->bytes.empty()) file->bytes[random_.below(file->bytes.size())] ^= std::byte{4};
   }
+}
+
+std::vector<std::byte>& Disk::bytes_of(const std::string& name) {
+  return folder_.try_emplace(name, std::make_shared<File>(File{.is_synced = true}))
+      .first->second->bytes;
 }
 
 std::vector<std::string> Disk::names() const {

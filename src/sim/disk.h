@@ -24,6 +24,8 @@ class Disk final : public Storage {
   void replace();
   // Flips a bit in each file.
   void rot();
+  // To change behind the server's back. A file that is missing is made.
+  std::vector<std::byte>& bytes_of(const std::string& name);
 
   [[nodiscard]] std::vector<std::string> names() const;
   [[nodiscard]] std::size_t used_bytes() const;
@@ -32,6 +34,8 @@ class Disk final : public Storage {
   Nanos step_ns = 400 * kMicrosecond;  // At most.
   bool is_failing = false;
   bool is_hung = false;
+  bool is_read_only = false;  // As after an error, when syncs fail too.
+  std::string immutable;      // A file that can't be removed.
 
  private:
   struct File {

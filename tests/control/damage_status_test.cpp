@@ -3,7 +3,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "known_issue.h"
 #include "runtime/control/cluster_status.h"
 #include "sim/scripted_job.h"
 
@@ -31,7 +30,13 @@ TEST(DamageStatus, ShowsABlockWhoseTwoCopiesAreDamaged) {
   ScriptedJob reader(cluster, 1, {.id = key.region, .size_bytes = kBlockBytes, .writable = true});
   ASSERT_EQ(reader.read(key.block).status, FF_CORRUPT);
   cluster.wait(3 * kSecond);
-  expect_known_issue([&] { EXPECT_NE(status_of(cluster), sound); });
+  EXPECT_EQ(sound.at("corrupt_shards"), 0);
+  EXPECT_EQ(status_of(cluster).at("corrupt_shards"), 1);
+  EXPECT_EQ(status_of(cluster).at("problems").size(), 1);
+
+  ASSERT_EQ(cluster.write(key, 8), FF_OK);
+  cluster.wait(3 * kSecond);
+  EXPECT_EQ(status_of(cluster), sound);
 }
 
 }  // namespace

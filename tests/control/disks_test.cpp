@@ -1,10 +1,13 @@
 // Sealed regions on real disks. The fault drill cuts the power, and the simulator does the rest.
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
 
 #include "control/deployment_fixture.h"
 #include "fails.h"
+#include "fairfetch/snapshots.h"
+#include "fairfetch/steps.h"
 #include "runtime/control/operator_client.h"
 
 namespace ff {
@@ -86,6 +89,154 @@ TEST_F(DisksTest, ACleanStopSavesOnlyWhatIsNotOnDisk) {
   expect_stored("sealed", 9000);
 }
 
+TEST_F(DisksTest, ACleanStopSavesTheBlocksOfFilesThatHaveBeenDamaged) {
+  seal("sealed", 9000).sync();
+  cluster->stop(Role::kController, 0);
+  for (const int id : {0, 1, 2}) {
+    // The check in the background mends a few files a second.
+    for (const fs::directory_entry& file : fs::directory_iterator(folder(id))) {
+      std::fstream(file.path()).seekp(-100, std::ios::end) << "damage";
+    }
+    cluster->stop(Role::kServer, id);
+  }
+  cluster->down();
+  up();
+  expect_stored("sealed", 9000);
+}
+
+TEST_F(DisksTest, ShardsAreDegradedUntilTheirSealedBlocksHaveBeenFound) {
+  seal("sealed", 9000).sync();
+  const auto aside = [&](int id) { return directory / fmt::format("aside-{}", id); };
+  for (const int id : {0, 1, 2}) cluster->kill(Role::kServer, id);
+  for (const int id : {0, 1, 2}) {
+    fs::rename(folder(id), aside(id));
+    std::ofstream(folder(id)) << "no folder";
+    cluster->start(Role::kServer, id);
+  }
+  for (const int id : {0, 1, 2}) cluster->wait_ready(Role::kServer, id);
+  cluster->wait_healthy();
+  EXPECT_GT(cluster->status()["degraded_shards"], 0);
+  EXPECT_EQ(cluster->status()["balanced"], false);
+  for (const int id : {0, 1, 2}) {
+    ASSERT_EQ(renameat2(AT_FDCWD, aside(id).c_str(), AT_FDCWD, folder(id).c_str(), RENAME_EXCHANGE),
+              0);
+  }
+  EXPECT_TRUE(status_comes_to([](const Json& status) { return status["balanced"] == true; }));
+  expect_stored("sealed", 9000);
+}
+
+TEST_F(DisksTest, ALateSaveEndsItsShardsLossThoughItsFilesHaveGoneToOtherServers) {
+  seal("sealed", 9000).sync();
+  std::ignore = attach().create("unwritten", {.size_bytes = kBlocks * kBlockBytes});
+  cluster->down();
+  const auto save = [](int id) { return fmt::format("server-{}.data", id); };
+  const fs::path late = directory / "late";
+  fs::create_directory(late);
+  for (const int id : {0, 1, 2}) fs::rename(directory / save(id), late / save(id));
+  for (const int id : {1, 2}) {
+    fs::copy(folder(id), folder(0), fs::copy_options::skip_existing | fs::copy_options::recursive);
+    fs::remove_all(folder(id));
+    std::ofstream(folder(id)) << "no folder";
+  }
+  up();
+  const auto are_lost = [](const Json& status) { return status["lost_shards"] != 0; };
+  ASSERT_TRUE(are_lost(cluster->status()));
+  for (const int id : {0, 1, 2}) fs::rename(late / save(id), directory / save(id));
+  ASSERT_TRUE(status_comes_to(std::not_fn(are_lost)));
+  std::vector<std::byte> data(kBlocks * kBlockBytes, std::byte{1});
+  const fairfetch::Region region = attach().open("unwritten");
+  // The node may have yet to hear of the last map.
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    try {
+      region.read(first_blocks(kBlocks), data);
+      return true;
+    } catch (const fairfetch::Error&) {
+      return false;
+    }
+  }));
+  EXPECT_THAT(data, testing::Each(std::byte{}));
+  expect_stored("sealed", 9000);
+}
+
+TEST_F(DisksTest, ADrainedServerStopsThoughItCannotSave) {
+  store("writable", 7);
+  fs::create_directory(directory / "server-0.data.partial");
+  EXPECT_THAT([&] { cluster->stop(Role::kServer, 0); }, Fails(FF_UNAVAILABLE, "keeps running"));
+  OperatorClient(cluster->config()).set_draining(0, true);
+  ASSERT_TRUE(status_comes_to([](const Json& status) {
+    const Json& server = status["servers"][0];
+    return server["shards_held"] == 0 && server["used_bytes"] == 0 &&
+           server["map_epoch"] == status["epoch"];
+  }));
+  cluster->stop(Role::kServer, 0);
+  expect_stored("writable", 7);
+}
+
+TEST_F(DisksTest, ALoadAcrossAPowerCutReplacesNothing) {
+  seal("file", 9000).sync();
+  const fairfetch::Job job = attach();
+  const auto begin = [&] {
+    return job.create(
+        "file", {.size_bytes = kBlocks * kBlockBytes, .kind = FF_REGION_SEALED, .replace = 1});
+  };
+  fairfetch::Region early = begin();
+  fairfetch::Region late = begin();
+  load(early, 5);
+  kill_and_start_servers();
+  load(late, 6);
+  EXPECT_THAT([&] { early.seal(); }, Fails(FF_DATA_LOST, "load it again"));
+  EXPECT_THAT([&] { late.seal(); }, Fails(FF_DATA_LOST, "load it again"));
+  expect_stored("file", 9000);
+  job.sync();
+}
+
+TEST_F(DisksTest, AServerKnowsHowLittleItsSaveNeeds) {
+  const auto blocks_to_save = [&] {
+    std::uint64_t blocks = 0;
+    for (const ServerConfig& server : cluster->config().servers) {
+      blocks += admin_call(server.admin, cluster->config().secret, "/save_state", {}, kPatience)
+                    .at("blocks")
+                    .get<std::uint64_t>();
+    }
+    return blocks;
+  };
+  store("writable", 7);
+  seal("sealed", 9000).sync();
+  EXPECT_TRUE(wait_until(kPatience, [&] { return blocks_to_save() == 2 * kBlocks; }));
+}
+
+TEST_F(DisksTest, ASnapshotsSyncCoversItsOptimizersState) {
+  const fairfetch::Region table = attach().create("table", {.size_bytes = kBlockBytes});
+  const ff_step step{.rows = {table.get(), 0, 64}, .element = FF_FLOAT32, .rule = FF_ADAGRAD};
+  ff_rows state{};
+  fairfetch::check(ff_open_state(&step, &state));
+  const char* name = "saved";
+  ff_region* saved = nullptr;
+  fairfetch::check(ff_snapshot(&step.rows.region, &name, 1, nullptr, &saved));
+  ASSERT_EQ(ff_sync_region(saved), FF_OK);
+  const std::string tables = fmt::format("-{:x}-", static_cast<RegionId>(ff_region_id(saved)));
+  for (const int id : {0, 1, 2}) cluster->kill(Role::kServer, id);
+  for (const int id : {0, 1, 2}) {
+    for (const fs::directory_entry& file : fs::directory_iterator(folder(id))) {
+      const std::string each = file.path().filename();
+      if (each.find(tables) != each.find('-')) fs::remove(file);
+    }
+  }
+  kill_and_start_servers();
+  Stamped block;
+  EXPECT_EQ(ff_read(saved, 0, &block), FF_OK);
+  EXPECT_EQ(ff_sync_region(saved), FF_DATA_LOST);
+}
+
+TEST_F(DisksTest, AMarkOrALifeSignThatIsDamagedIsNotBelieved) {
+  seal("sealed", 9000);
+  cluster->down();
+  std::fstream(directory / "controller-0.mark").seekp(12) << 'x';
+  std::fstream(directory / "run/agent-1.life") << "\xff\xff\xff\xff";
+  up();
+  expect_stored("sealed", 9000);
+}
+
 TEST_F(DisksTest, AFailingOneShowsInStatusAndFailsSyncUntilItIsMended) {
   break_disk(1);
   seal("sealed", 9000);
@@ -125,6 +276,45 @@ TEST_F(DisksTest, LoadingALostRegionAgainMendsSyncThoughTheOldVersionIsOpen) {
   seal("unlucky", 5);
   attach().sync();
   EXPECT_THAT([&] { old.sync(); }, Fails(FF_DATA_LOST, "'unlucky'"));
+}
+
+class DrainTest : public ControlTest {
+ protected:
+  void start_four_servers(std::size_t racks) {
+    LocalOptions four = options(directory);
+    four.servers = 4;
+    four.racks = racks;
+    cluster.emplace(four);
+  }
+};
+
+TEST_F(DrainTest, PutsAllCopiesInOneRackOnlyIfToldToAndStatusThenCountsThem) {
+  start_four_servers(2);
+  const Json servers = cluster->status()["servers"];
+  const ServerId mate = servers[1]["rack"] == servers[0]["rack"] ? 1 : 2;
+  const OperatorClient operators(cluster->config());
+  operators.set_draining(0, true);
+  EXPECT_THAT([&] { operators.set_draining(mate, true); }, Fails(FF_INVALID, "--together"));
+  EXPECT_EQ(cluster->status()["servers"][mate]["draining"], false);
+  operators.set_draining(mate, true, /*allows_copies_together=*/true);
+  EXPECT_TRUE(status_comes_to([](const Json& status) {
+    return status["degraded_shards"] == status["shards"] && status["problems"].empty();
+  }));
+}
+
+TEST_F(DrainTest, SaysThatFilesWaitForAServerThatIsDown) {
+  start_four_servers(0);
+  fairfetch::Region region =
+      attach().create("sealed", {.size_bytes = kBlocks * kBlockBytes, .kind = FF_REGION_SEALED});
+  load(region, 1);
+  region.seal();
+  region.sync();
+  cluster->kill(Role::kServer, 3);
+  OperatorClient(cluster->config()).set_draining(0, true);
+  EXPECT_TRUE(status_comes_to([](const Json& status) {
+    return status["problems"].dump().find("server 0 is draining, and keeps files") !=
+           std::string::npos;
+  }));
 }
 
 }  // namespace

@@ -4,15 +4,24 @@
 #include <nlohmann/json.hpp>
 
 #include "base/files.h"
+#include "base/pack.h"
 #include "base/scratch_directory.h"
+#include "protocol/sync.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {
 
-// Drains server 0. The controller gives the first status three times, and then the last.
-std::string output_of_drain(const std::string& first, const std::string& last) {
+struct Outcome {
+  std::string output;
+  bool has_succeeded = false;
+  int looks = 0;
+  int syncs = 0;
+};
+
+// The controller gives the first status three times, and then the last. A sync takes as long.
+Outcome run_command(const std::string& words, const std::string& first, const std::string& last) {
   const ScratchDirectory scratch;
   PortReservations ports;
   const ClusterConfig config = plan_cluster({.directory = scratch.path()}, scratch.path(), ports);
@@ -21,23 +30,32 @@ std::string output_of_drain(const std::string& first, const std::string& last) {
   write_private_file(scratch.path() / "secret", secret);
 
   std::atomic<int> looks = 0;
+  std::atomic<int> syncs = 0;
   AdminServer controller({config.controllers[0].admin, secret, "controller"});
   controller.handle("/receipts", [](const Json& /*request*/) { return Json(0); });
   controller.handle("/server/drain", [](const Json& /*request*/) { return Json(); });
   controller.handle(
       "/status", [&](const Json& /*request*/) { return Json::parse(++looks < 4 ? first : last); });
+  controller.handle("/sync", [&](const Json& /*request*/) {
+    return Json(pack(SyncState{.up_to = 1, .obstacle = ++syncs < 4 ? "not yet" : ""}));
+  });
   controller.start([] { return true; }, [] { return Json(); });
 
   const auto program = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "fairfetch";
-  FILE* pipe = popen(fmt::format("'{}' drain 0 --config '{}/cluster.toml' 2>&1", program.string(),
+  FILE* pipe = popen(fmt::format("'{}' {} --config '{}/cluster.toml' 2>&1", program.string(), words,
                                  scratch.path().string())
                          .c_str(),
                      "r");
   std::string output;
   for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) output += static_cast<char>(letter);
-  EXPECT_EQ(pclose(pipe), 0);
-  EXPECT_GE(looks, 4) << "it did not wait";
-  return output;
+  return {output, pclose(pipe) == 0, looks, syncs};
+}
+
+std::string output_of_drain(const std::string& first, const std::string& last) {
+  const Outcome outcome = run_command("drain 0", first, last);
+  EXPECT_TRUE(outcome.has_succeeded);
+  EXPECT_GE(outcome.looks, 4) << "it did not wait";
+  return outcome.output;
 }
 
 TEST(DrainCommand, SaysOnceWhatItWaitsFor) {
@@ -65,6 +83,20 @@ TEST(DrainCommand, WaitsUntilTheServerHasFreedItsBlocks) {
 TEST(DrainCommand, WaitsWhileAServerThatIsDownMayHaveTheOnlySoundCopy) {
   EXPECT_THAT(output_of_drain(status_with(false, 0, 1), status_with(false, 4096, 0)),
               testing::HasSubstr("holds nothing"));
+}
+
+TEST(DrainCommand, WaitsForTheOtherDisksIfItsOwnCannotBeListed) {
+  Json status = Json::parse(status_with(true, 0, 0));
+  status["servers"][0]["disk_listed"] = false;
+  const Outcome outcome = run_command("drain 0", status.dump(), status.dump());
+  EXPECT_TRUE(outcome.has_succeeded);
+  EXPECT_GE(outcome.syncs, 4);
+}
+
+TEST(StatusCommand, PrintsNothingOfAControllerOfAnotherVersion) {
+  const Outcome outcome = run_command("status", status_with(true, 0, 0), status_with(true, 0, 0));
+  EXPECT_FALSE(outcome.has_succeeded);
+  EXPECT_THAT(outcome.output, testing::MatchesRegex("[^\n]*another version[^\n]*\n"));
 }
 
 }  // namespace

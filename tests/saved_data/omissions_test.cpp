@@ -1,4 +1,6 @@
 // Saves that leave out the segments which a server's folder of sealed data has.
+#include "runtime/server/omissions.h"
+
 #include <gtest/gtest.h>
 
 #include <sstream>
@@ -20,13 +22,11 @@ TEST(Omissions, OutliveASaveWithNoFolderAndAreNotGivenBackAsSound) {
   std::stringstream save;
   write_saved_data(server, 0, save);
 
-  std::vector<bool> are_sound;
-  for_each_saved_block(
-      save, 0, "no-such-folder", [](ShardId, BlockKey) { return true; },
-      [&](ShardId, const BlockCopy& block) {
-        are_sound.push_back(checksum(block.key, block.data) == block.crc);
-      });
-  EXPECT_EQ(are_sound, std::vector{false});
+  const std::vector<Segment> omitted = for_each_saved_block(
+      save, 0, [](ShardId, BlockKey) { return true; },
+      [](ShardId, const BlockCopy&) { ADD_FAILURE() << "it has a block"; });
+  ASSERT_EQ(omitted, (std::vector<Segment>{{.region = 5, .last = 31}}));
+  EXPECT_FALSE(read_sound_file(omitted.front(), 9, "no-such-folder"));
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "base/scratch_directory.h"
 #include "runtime/server/postscripts.h"
 #include "saved_data/no_network.h"
+#include "server/disk/archive.h"
 
 namespace ff {
 namespace {
@@ -64,6 +65,23 @@ class SavedFiles : public testing::Test {
   const fs::path directory_ = scratch_.path();
   const fs::path file_ = directory_ / "server-1.data";
 };
+
+TEST_F(SavedFiles, AServerWhoseSaveNeverEndedCountsAsCrashed) {
+  Start first(directory_, 88);
+  first.join();
+  first.file.note_joining(first.server->map());
+  const auto crashed = [&] {
+    const ScratchDirectory copy;
+    fs::copy(directory_ / "server-1.owner", copy.path());
+    return Start(copy.path(), 89).server->archive().report(0).crashed;
+  };
+  fs::create_directory(directory_ / "server-1.data.partial");
+  EXPECT_THROW(first.save(), Error);
+  EXPECT_THAT(crashed(), ElementsAre(88));
+  fs::remove(directory_ / "server-1.data.partial");
+  first.save();
+  EXPECT_THAT(crashed(), testing::IsEmpty());
+}
 
 TEST_F(SavedFiles, AStopBeforeJoiningWritesNoSecondCopyAndIsRemembered) {
   fs::create_hard_link(file_, directory_ / "same");

@@ -139,7 +139,18 @@ Json page_of_regions(const Json& request, const State& state, Edit& /*edit*/) {
       state.catalog.list(request.at("tenant"), packed<ListQuery>(request, "query"), kPageBytes));
 }
 
+// One that has lost blocks must not replace a whole one, nor pass for loaded. Nobody knows which of
+// its blocks were written after the loss.
+void require_whole_if_hidden(const JobRef& job, RegionId id, const State& state) {
+  const auto found = state.catalog.regions().find(id);
+  if (found == state.catalog.regions().end()) return;
+  const RegionRecord& region = found->second;
+  if (region.published || region.info.sealed_epoch != 0 || region.creator != job) return;
+  require_no_loss(region.info, *state.map);
+}
+
 Json publish_region(const Json& request, const State& state, Edit& edit) {
+  require_whole_if_hidden(packed<JobRef>(request, "job"), request.at("id"), state);
   const Epoch epoch = std::max(request.at("epoch").get<Epoch>(), state.map->epoch);
   return pack(completed(
       state.catalog.publish(packed<JobRef>(request, "job"), request.at("id"), epoch, edit), state));
@@ -148,6 +159,7 @@ Json publish_region(const Json& request, const State& state, Edit& edit) {
 Json publish_all(const Json& request, const State& state, Edit& edit) {
   auto intent = packed<Intent>(request, "intent");
   intent.map_epoch = std::max(intent.map_epoch, state.map->epoch);
+  for (const RegionId id : intent.regions) require_whole_if_hidden(intent.job, id, state);
   return state.catalog.publish_all(intent, edit);
 }
 
@@ -315,6 +327,9 @@ Json drain(const Json& request, const State& state, Edit& edit) {
   if (std::exchange(map.servers[id].draining, draining) == draining) return {};
   if (draining) {
     require_room_to_drain(map, static_cast<ServerId>(id), state.catalog.reserved_blocks());
+    if (!request.value("together", false)) {
+      require_copies_to_stay_apart(map, static_cast<ServerId>(id));
+    }
   }
   Ledger::put_map(state, std::move(map), edit);
   return {};

@@ -9,6 +9,7 @@
 #include "base/size.h"
 #include "controller/capacity.h"
 #include "controller/forgetting.h"
+#include "protocol/codec.h"
 #include "runtime/control/disk_status.h"
 #include "runtime/http/http_client.h"
 #include "runtime/server/saved_file.h"
@@ -138,6 +139,25 @@ bool were_all_saves_outdated(const ClusterMap& map, const std::vector<ServerRepo
   return is_any_up;
 }
 
+// Those whose primaries have given up on a damaged block.
+std::ptrdiff_t count_corrupt_shards(const ClusterMap& map,
+                                    const std::vector<ServerReport>& reports) {
+  std::ptrdiff_t count = 0;
+  for (std::size_t server = 0; server < reports.size(); ++server) {
+    count += std::ranges::count_if(reports[server].holdings, [&](const Holding& holding) {
+      return holding.is_corrupt && holding.shard < map.shards.size() &&
+             map.shards[holding.shard].primary == server;
+    });
+  }
+  return count;
+}
+
+// As it would be if no drain had been asked for.
+ClusterMap undrained(ClusterMap map) {
+  for (ServerEntry& server : map.servers) server.draining = false;
+  return map;
+}
+
 std::ptrdiff_t count_lost_shards(const Ledger::State& state) {
   const auto& shards = state.map->shards;
   const RegionId below = std::ranges::max_element(shards, {}, &ShardConfig::lost_below)->lost_below;
@@ -219,14 +239,17 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
     map.servers[id].up &=
         reports[id].heard && reports[id].incarnation == map.servers[id].incarnation;
   }
-  const bool has_two_hosts = spans_hosts(map);
-  const bool has_two_racks = spans_racks(map);
+  const ClusterMap whole = undrained({.servers = map.servers});
+  const bool has_two_hosts = spans_hosts(whole);
+  const bool has_two_racks = spans_racks(whole);
+  std::ptrdiff_t loading = 0;
   std::ptrdiff_t degraded = 0;
   std::ptrdiff_t in_one_rack = 0;
   std::ptrdiff_t away = 0;
   std::ptrdiff_t on_one_host = 0;
   std::ptrdiff_t moving = 0;
   const std::vector<bool> is_damaged = damaged_shards(map, reports);
+  const std::vector<bool> is_loading = loading_shards(state);
   for (std::size_t id = 0; id < map.shards.size(); ++id) {
     const ShardConfig& shard = map.shards[id];
     away += is_away(map, static_cast<ShardId>(id)) ? 1 : 0;
@@ -236,6 +259,8 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
       ++on_one_host;
     } else if (has_two_racks && is_in_one_rack(map, shard)) {
       ++in_one_rack;
+    } else if (is_loading[id]) {
+      ++loading;
     } else if (shard.filling) {
       ++moving;
     }
@@ -252,25 +277,34 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
   const bool is_at_rest = !is_cut_off && degraded == 0 && !is_arriving &&
                           std::ranges::none_of(map.shards, &ShardConfig::filling) &&
                           rebalance(map, holdings, reserved).epoch == map.epoch;
-  Json status{{"problems", describe_want_of_room(map, reserved, is_at_rest ? on_one_host : 0,
-                                                 is_at_rest ? in_one_rack : 0)},
-              {"epoch", map.epoch},
-              {"copies", map.copies},
-              {"shards", map.shards.size()},
-              {"degraded_shards", is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack)},
-              {"unavailable_shards", unavailable},
-              {"shards_on_one_host", on_one_host},
-              {"shards_in_one_rack", in_one_rack},
-              {"shards_away", away},
-              {"shards_without_room", count_without_room(*state.map, holdings)},
-              {"moving_shards", moving},
-              {"lost_shards", count_lost_shards(state)},
-              {"balanced", is_at_rest && on_one_host + in_one_rack == 0},
-              {"room_bytes", room_blocks(*state.map) * kBlockBytes},
-              {"reserved_bytes", reserved * kBlockBytes},
-              {"regions", state.catalog.regions().size()},
-              {"tenants", state.catalog.tenants().size()},
-              {"servers", describe_servers(map, reports)}};
+  // The others are together because a drain was told to put them so.
+  const std::ptrdiff_t stuck_on_one_host = is_at_rest && spans_hosts(map) ? on_one_host : 0;
+  const std::ptrdiff_t stuck_in_one_rack = is_at_rest && spans_racks(map) ? in_one_rack : 0;
+  const std::ptrdiff_t corrupt = count_corrupt_shards(map, reports);
+  Json status{
+      {"problems", describe_want_of_room(map, reserved, stuck_on_one_host, stuck_in_one_rack)},
+      {"version", std::to_string(kWireVersion)},
+      {"epoch", map.epoch},
+      {"copies", map.copies},
+      {"shards", map.shards.size()},
+      {"degraded_shards",
+       is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack + loading)},
+      {"unavailable_shards", unavailable},
+      {"shards_on_one_host", on_one_host},
+      {"shards_in_one_rack", in_one_rack},
+      {"shards_away", away},
+      {"shards_without_room", count_without_room(*state.map, holdings)},
+      {"moving_shards", moving},
+      {"lost_shards", count_lost_shards(state)},
+      {"corrupt_shards", corrupt},
+      {"loading_shards", loading},
+      {"placed", is_at_rest && stuck_on_one_host + stuck_in_one_rack == 0},
+      {"balanced", is_at_rest && on_one_host + in_one_rack + loading == 0},
+      {"room_bytes", room_blocks(*state.map) * kBlockBytes},
+      {"reserved_bytes", reserved * kBlockBytes},
+      {"regions", state.catalog.regions().size()},
+      {"tenants", state.catalog.tenants().size()},
+      {"servers", describe_servers(map, reports)}};
   if (status["lost_shards"] != 0 && were_all_saves_outdated(map, reports)) {
     status["problems"].push_back(
         "etcd had gone on without the save of every server, as when a copy of the cluster has used "
@@ -278,6 +312,12 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
         "back");
   }
   describe_disks(state, status);
+  if (corrupt != 0) {
+    status["problems"].push_back(fmt::format(
+        "{} shards have damaged blocks with no sound copy, which read as FF_CORRUPT: write them "
+        "whole, or delete their regions",
+        corrupt));
+  }
   return status;
 }
 

@@ -16,6 +16,19 @@ std::string describe_loss(const Catalog& catalog, RegionId id) {
       catalog.regions().at(id).spec.name, id);
 }
 
+// Empty unless the drain can't end without an operator.
+std::string why_files_stay(const Ledger::State& state) {
+  if (const std::string want = want_of_keepers(*state.map); !want.empty()) {
+    return want + ": start or forget the servers that are down";
+  }
+  for (const RegionId id : state.feed->disks.missing(clock_now())) {
+    if (!state.catalog.regions().contains(id)) continue;
+    return fmt::format("no whole copy of the sealed region '{}' has been found",
+                       state.catalog.regions().at(id).spec.name);
+  }
+  return "";
+}
+
 }  // namespace
 
 std::vector<Seal> seals_in(const Ledger::State& state, const Edit* edit) {
@@ -50,19 +63,28 @@ Json sync_state(const Json& request, const Ledger::State& state, Edit& edit) {
   // Servers hear of no seal that has been deleted.
   const SealNumber asked = request.value("up_to", SealNumber{0});
   DiskBook::Goal goal{state.feed->seals.latest(asked != 0 ? asked : ~SealNumber{0})};
+  goal.despite_losses = request.value("despite_losses", false);
+  // A table is of no use without its optimizers' states, on which programs have no handles.
+  std::vector<RegionId> parts;
   goal.concerns = [&](RegionId id) {
     const auto seal = state.feed->seals.find(id);
     if (!seal || seal->number > goal.up_to || !regions.contains(id)) return false;
-    if (only != 0) return id == only;
+    if (only != 0) return std::ranges::count(parts, id) != 0;
     // Readers may hold a lost version for long after it has been loaded again.
     const RegionRecord& region = regions.at(id);
     return region.published && !region.replaced && (tenant == 0 || region.tenant == tenant);
   };
   if (only != 0) {
-    const auto seal = state.feed->seals.find(only);
-    if (!seal) fail(FF_NOT_FOUND, "the region has been deleted");
-    goal.up_to = seal->shards.empty() ? 0 : seal->number;
-    goal.shards = seal->shards;
+    if (!state.feed->seals.find(only)) fail(FF_NOT_FOUND, "the region has been deleted");
+    parts = state.catalog.optimizer_states(only);
+    parts.push_back(only);
+    goal.up_to = 0;
+    for (const RegionId part : parts) {
+      const auto seal = state.feed->seals.find(part);
+      if (!seal || seal->shards.empty()) continue;
+      goal.up_to = std::max(goal.up_to, seal->number);
+      goal.shards.insert(goal.shards.end(), seal->shards.begin(), seal->shards.end());
+    }
   }
   SyncState sync = state.feed->disks.judge(goal, *state.map, clock_now());
   if (sync.lost != 0) sync.obstacle = describe_loss(state.catalog, sync.lost);
@@ -72,6 +94,18 @@ Json sync_state(const Json& request, const Ledger::State& state, Edit& edit) {
 
 bool comes_back_from_disk(const RegionInfo& region, const std::vector<RegionId>& missing) {
   return region.sealed_epoch != 0 && !std::ranges::binary_search(missing, region.id);
+}
+
+std::vector<bool> loading_shards(const Ledger::State& state) {
+  const auto& shards = state.map->shards;
+  const RegionId below = std::ranges::max_element(shards, {}, &ShardConfig::lost_below)->lost_below;
+  SealNumber reset_seal = 0;
+  for (const auto& [id, region] : state.catalog.regions()) {
+    if (id >= below) break;
+    if (region.info.sealed_epoch == 0) continue;
+    reset_seal = std::max(reset_seal, seal_number(region.seal_count, id));
+  }
+  return state.feed->disks.loading(*state.map, reset_seal, clock_now());
 }
 
 void describe_disks(const Ledger::State& state, Json& status) {
@@ -84,9 +118,16 @@ void describe_disks(const Ledger::State& state, Json& status) {
     unloaded += report.unloaded_bytes;
     lost.insert(report.lost.begin(), report.lost.end());
     server["disk_bytes"] = report.kept_bytes;
+    server["disk_listed"] = report.is_listed;
     server["unsaved_bytes"] = report.unsaved_bytes;
     server["damaged_files_total"] = report.damaged_files;
     server["disk_failing"] = !report.problem.empty();
+    if (server["draining"] && server["shards_held"] == 0 && report.kept_bytes != 0) {
+      if (const std::string why = why_files_stay(state); !why.empty()) {
+        status["problems"].push_back(
+            fmt::format("server {} is draining, and keeps files: {}", server["id"].dump(), why));
+      }
+    }
     if (report.problem.empty()) continue;
     status["problems"].push_back(
         fmt::format("server {}'s disk: {}", server["id"].dump(), report.problem));

@@ -120,14 +120,17 @@ bool OperatorClient::grant(const std::string& owner, const std::string& region,
       {{"owner", owner}, {"region", region}, {"grantee", grantee}, {"permission", permission}});
 }
 
-void OperatorClient::set_draining(ServerId server, bool draining) const {
-  change("/server/drain", {{"server", server}, {"draining", draining}});
+void OperatorClient::set_draining(ServerId server, bool draining,
+                                  bool allows_copies_together) const {
+  change("/server/drain",
+         {{"server", server}, {"draining", draining}, {"together", allows_copies_together}});
 }
 
-void OperatorClient::sync() const {
+void OperatorClient::sync(bool despite_losses) const {
   constexpr Nanos kPatienceNs = 30 * kSecond;
   const auto ask = [&](std::uint64_t up_to) {
-    return unpack<SyncState>(controllers_.call("/sync", {{"up_to", up_to}}).get<std::string>());
+    const Json request{{"up_to", up_to}, {"despite_losses", despite_losses}};
+    return unpack<SyncState>(controllers_.call("/sync", request).get<std::string>());
   };
   await_sync(ask, kPatienceNs);
 }

@@ -49,9 +49,9 @@ class OperatorClient {
              Permission permission) const;
 
   // Starts or cancels the moving of every copy off a server. A restart cancels it too.
-  void set_draining(ServerId server, bool draining) const;
+  void set_draining(ServerId server, bool draining, bool allows_copies_together = false) const;
   // Returns once all that was sealed before it is on the servers' disks.
-  void sync() const;
+  void sync(bool despite_losses = false) const;
 
  private:
   Json change(const std::string& path, Json request) const;

@@ -253,6 +253,7 @@ class LocalCluster::Impl {
     daemons.start_role(Role::kAgent, Readiness::kReady);
     daemons.wait_for_role(Role::kServer, Readiness::kReady);
     daemons.wait_healthy();
+    daemons.await_loads();
     daemons.await_salvage();
   }
 

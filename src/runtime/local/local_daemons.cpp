@@ -182,13 +182,10 @@ void LocalDaemons::stop_server(std::size_t id) const {
 }
 
 void LocalDaemons::require_room_to_save() const {
-  std::uint64_t needed = 0;
-  for (const Json& server : operators_->status().value("servers", Json::array())) {
-    const auto used = server["used_bytes"].get<std::uint64_t>();
-    // Up to a third of what the disks have is a copy that is in no memory.
-    const auto on_disk = server.value("disk_bytes", std::uint64_t{0}) / 3 * 2;
-    if (server["up"]) needed += (used - std::min(used, on_disk)) * 102 / 100;
-  }
+  std::atomic<std::uint64_t> blocks = 0;
+  parallel_for(config_.servers.size(), kStoppers,
+               [&](std::size_t id) { blocks += save_state(id).value_or(SaveState{}).blocks; });
+  const std::uint64_t needed = blocks * kBlockBytes * 102 / 100;  // With their index.
   if (const std::uint64_t free = fs::space(config_.directory).available; free < needed) {
     fail(FF_FULL, "the regions need {} in {}, which has {} free: make room, or use --erase",
          format_size(needed), config_.directory.string(), format_size(free));
@@ -257,7 +254,7 @@ void LocalDaemons::forget_predecessors() const {
 }
 
 bool LocalDaemons::is_healthy(const Json& status) const {
-  if (!status.value("balanced", false)) return false;
+  if (!status.value("placed", false)) return false;
   const Json& servers = status.at("servers");
   for (std::size_t id = 0; id < config_.servers.size(); ++id) {
     const bool up = id < servers.size() && servers[id].at("up");
@@ -269,6 +266,19 @@ bool LocalDaemons::is_healthy(const Json& status) const {
 
 void LocalDaemons::await_saves() const {
   parallel_for(config_.servers.size(), kStoppers, [&](std::size_t id) { await_save(id, 0); });
+}
+
+void LocalDaemons::await_loads() const {
+  Json status;
+  const auto is_over = [&] { return status.value("loading_shards", 0) == 0; };
+  for (bool has_moved = true; has_moved;) {
+    const Json before = status["unloaded_bytes"];
+    has_moved = wait_until(call_timeout_ns(config_.timing), [&] {
+      status = operators_->status();
+      return is_over() || status["unloaded_bytes"] != before;
+    });
+    if (is_over()) return;
+  }
 }
 
 void LocalDaemons::await_salvage() const {

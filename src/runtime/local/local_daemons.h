@@ -44,6 +44,8 @@ class LocalDaemons {
   void wait_for_role(Role role, Readiness wanted) const;
   // Moving data takes as long as it takes, so the wait starts again with each sign of progress.
   void wait_healthy() const;
+  // Until the servers have loaded the sealed regions, or get no further with that.
+  void await_loads() const;
   // Until no server is saving.
   void await_saves() const;
   // Until no server is giving back lost shards.

@@ -7,26 +7,17 @@ namespace ff {
 
 std::vector<Omission> omissions_of(const Server& server, const std::filesystem::path& folder) {
   return server.archive().omissions([&](const Segment& segment) {
-    std::error_code unknown;
-    return !folder.empty() &&
-           is_regular_file(folder / name_of(server.map()->cluster_id, segment), unknown);
+    return !folder.empty() && read_sound_file(segment, server.map()->cluster_id, folder);
   });
 }
 
-void for_each_omitted_block(const Omission& omission, std::uint64_t cluster_id,
-                            const std::filesystem::path& folder,
-                            const std::function<void(const BlockCopy&)>& visit) {
-  const Segment& segment = omission.segment;
-  const std::filesystem::path path = folder / name_of(cluster_id, segment);
-  std::optional<SegmentFile> file;
-  try {
-    if (exists(path)) file = SegmentFile::open(segment, kBlockBytes, read_whole_file(path));
-  } catch (const std::system_error& error) {
-    fail(FF_UNAVAILABLE, "{}: {}", path.string(), error.code().message());
-  }
-  const BlockKey first{segment.region, segment.first};
-  if (!file) return visit({.key = first, .crc = ~checksum(first, {})});
-  for (std::size_t place = 0; place < file->blocks(); ++place) visit(file->at(place));
+std::optional<SegmentFile> read_sound_file(const Segment& segment, std::uint64_t cluster_id,
+                                           const std::filesystem::path& folder) try {
+  SegmentFile file = SegmentFile::open(segment, kBlockBytes,
+                                       read_whole_file(folder / name_of(cluster_id, segment)));
+  return file.is_sound() ? std::optional(std::move(file)) : std::nullopt;
+} catch (const std::system_error&) {
+  return std::nullopt;
 }
 
 }  // namespace ff

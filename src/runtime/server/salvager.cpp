@@ -4,10 +4,13 @@
 
 #include <condition_variable>
 #include <fstream>
+#include <future>
 
 #include "base/checksum.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "runtime/server/omissions.h"
+#include "server/disk/archive.h"
 
 namespace ff {
 namespace {
@@ -66,6 +69,7 @@ class Courier {
       : host_(host), server_(server), timing_(timing), stop_(stop) {}
 
   [[nodiscard]] bool has_put_off(ShardId shard) const { return put_off_.contains(shard); }
+  void put_off(ShardId shard) { put_off_.insert(shard); }
 
   void add(const Salvage& salvage) {
     const Bytes bytes = salvage.block.data;
@@ -168,6 +172,36 @@ void Salvager::look_for_saves(const std::stop_token& stop) {
   tried_under_ = first->epoch;
 }
 
+Salvager::Found Salvager::search(const Segment& segment, const std::stop_token& stop) {
+  const Nanos deadline = clock_now() + kPatientLeases * timing_.lease_ns + extra_patience_ns_;
+  while (clock_now() < deadline) {
+    const auto promise = std::make_shared<std::promise<Found>>();
+    std::future<Found> answer = promise->get_future();
+    const auto then = [promise](Finding finding, std::optional<SegmentFile> file, Nanos /*now*/) {
+      promise->set_value({finding, std::move(file)});
+    };
+    {
+      const Host::Guard guard(host_);
+      server_.archive().find(segment, guard.now(), then);
+    }
+    const std::chrono::nanoseconds gap(timing_.retry_ns);
+    while (answer.wait_for(gap) != std::future_status::ready) {
+      if (stop.stop_requested()) throw Stopped{};
+      if (clock_now() < deadline) continue;
+      extra_patience_ns_ += kPatientLeases * timing_.lease_ns;
+      return {};
+    }
+    if (Found found = answer.get(); found.finding != Finding::kUnsure) return found;
+    if (!pause(stop, timing_.heartbeat_ns)) throw Stopped{};
+  }
+  return {};
+}
+
+bool Salvager::Try::may_do_better_under(const ClusterMap& later, ShardId shard) const {
+  return eras != later.shards[shard].eras.size() ||
+         (unfound != 0 && (later.is_deleted(unfound) || later.servers != map->servers));
+}
+
 std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
   std::map<ShardId, Recovery> wanted;
   for (std::size_t index = 0; index < map.shards.size(); ++index) {
@@ -175,7 +209,7 @@ std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
     const Era* era = era_held(origin.value(), map, index);
     if (era == nullptr) continue;
     const Recovery recovery{static_cast<ShardId>(index), shard.reset_epoch, era->end};
-    if (spent[recovery] != shard.eras.size() && takes_writes(map, shard)) {
+    if (spent[recovery].may_do_better_under(map, recovery.shard) && takes_writes(map, shard)) {
       wanted[recovery.shard] = recovery;
     }
   }
@@ -204,23 +238,50 @@ void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& 
     incomplete.insert(shard);
     return false;
   };
-  for_each_saved_block(
-      in.seekg(0), id_, file_.sealed_folder(), is_wanted,
-      [&](ShardId shard, const BlockCopy& block) {
-        const Recovery& recovery = wanted.at(shard);
-        if (checksum(block.key, block.data) == block.crc) {
-          courier.add({++last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
-        } else {
-          incomplete.insert(shard);
-        }
-      });
+  const auto give_back = [&](ShardId shard, const BlockCopy& block) {
+    const Recovery& recovery = wanted.at(shard);
+    if (checksum(block.key, block.data) == block.crc) {
+      courier.add({++last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
+    } else {
+      incomplete.insert(shard);
+    }
+  };
+  std::vector<Segment> omitted = for_each_saved_block(in.seekg(0), id_, is_wanted, give_back);
+  courier.flush();
+
+  std::map<ShardId, Try> tries;
+  // After a search in vain the rest wait for the next look, which goes on from there.
+  bool may_search = true;
+  std::ranges::sort(omitted);
+  std::ranges::rotate(omitted, std::ranges::upper_bound(omitted, save.last_searched));
+  for (const Segment& segment : omitted) {
+    const ShardId shard = segment.shard;
+    if (!is_wanted(shard, {segment.region, segment.first})) continue;
+    Found found{.file = read_sound_file(segment, map->cluster_id, file_.sealed_folder())};
+    if (!found.file) {
+      // Readers get these blocks from the disks anyway, so they are fetched only to end an era.
+      if (incomplete.contains(shard)) continue;
+      if (may_search) found = search(save.last_searched = segment, stop);
+      if (found.finding == Finding::kUnsure) {
+        may_search = false;
+        courier.put_off(shard);
+      } else if (found.finding != Finding::kFound) {
+        incomplete.insert(shard);
+        tries[shard] = {.unfound = segment.region, .map = map};
+      }
+    }
+    for (std::size_t place = 0; found.file && place < found.file->blocks(); ++place) {
+      give_back(shard, found.file->at(place));
+    }
+  }
   courier.flush();
 
   std::erase_if(wanted, [&](const auto& each) { return courier.has_put_off(each.first); });
   if (wanted.empty()) return;
   std::size_t whole = 0;
   for (const auto& [shard, recovery] : wanted) {
-    save.spent[recovery] = map->shards[shard].eras.size();
+    tries[shard].eras = map->shards[shard].eras.size();
+    save.spent[recovery] = tries[shard];
     if (incomplete.contains(shard)) continue;
     ++whole;
     const Host::Guard guard(host_);

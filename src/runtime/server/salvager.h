@@ -7,6 +7,8 @@
 
 #include "runtime/host.h"
 #include "runtime/server/saved_file.h"
+#include "server/disk/backlog.h"
+#include "server/disk/segment_file.h"
 
 namespace ff {
 
@@ -23,10 +25,22 @@ class Salvager {
   [[nodiscard]] bool is_behind() const;
 
  private:
+  struct Try {
+    std::size_t eras = 0;  // Its shard's number of them then.
+    // A sealed region of which no server had a segment that the save has left out, or 0.
+    RegionId unfound = 0;
+    MapPtr map;  // Only with that.
+
+    [[nodiscard]] bool may_do_better_under(const ClusterMap& later, ShardId shard) const;
+  };
+  struct Found {
+    Finding finding = Finding::kUnsure;
+    std::optional<SegmentFile> file;
+  };
   struct Save {
     std::optional<SavedOrigin> origin;
-    // Eras of which it has given all that it can, with their shards' number of eras then.
-    std::map<Recovery, std::size_t> spent;
+    std::map<Recovery, Try> spent;  // Eras of which it has given all that it can.
+    Segment last_searched;
     bool is_unreadable = false;
 
     std::map<ShardId, Recovery> wanted_by(const ClusterMap& map);
@@ -34,6 +48,8 @@ class Salvager {
 
   void look_for_saves(const std::stop_token& stop);
   void salvage(const std::filesystem::path& path, Save& save, const std::stop_token& stop);
+  // Asks every server, until one has it or all are sure that they have not.
+  Found search(const Segment& segment, const std::stop_token& stop);
   [[nodiscard]] MapPtr map() const;
 
   const SavedFile& file_;
@@ -43,6 +59,7 @@ class Salvager {
   const Timing timing_;
   std::map<SavedFile::Stamp, Save> saves_;
   std::uint64_t last_id_ = 0;
+  Nanos extra_patience_ns_ = 0;  // It grows until a search ends in time.
   std::atomic<Epoch> tried_under_ = 0;
   std::jthread thread_;
 };

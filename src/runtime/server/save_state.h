@@ -8,14 +8,15 @@ namespace ff {
 inline constexpr const char* kSaveStatePath = "/save_state";
 
 struct SaveState {
-  bool has_data = true;  // It will leave a file when it stops.
+  bool has_data = true;  // It does not stop without leaving a file.
   bool is_saving = false;
   std::uint64_t failures = 0;
   std::string last_failure;
   bool is_salvaging = false;  // It may be giving back the blocks of lost shards.
+  std::uint64_t blocks = 0;   // About so many would be saved now.
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SaveState, has_data, is_saving, failures,
-                                              last_failure, is_salvaging)
+                                              last_failure, is_salvaging, blocks)
 };
 
 }  // namespace ff

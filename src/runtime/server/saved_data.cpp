@@ -372,17 +372,15 @@ SavedOrigin read_origin(std::istream& in, ServerId id) {
   return {saved.incarnation, std::move(saved.unjoined), MapName::of(saved.map), std::move(shards)};
 }
 
-void for_each_saved_block(std::istream& in, ServerId id, const fs::path& sealed_folder,
-                          const std::function<bool(ShardId, BlockKey)>& is_wanted,
-                          const std::function<void(ShardId, const BlockCopy&)>& visit) {
+std::vector<Segment> for_each_saved_block(
+    std::istream& in, ServerId id, const std::function<bool(ShardId, BlockKey)>& is_wanted,
+    const std::function<void(ShardId, const BlockCopy&)>& visit) {
   SectionReader reader(in);
   const Start start = read_start(reader, id);
-  read_blocks(reader, start, is_wanted, visit, [&](const Omission& omission) {
-    const Segment& segment = omission.segment;
-    if (!is_wanted(segment.shard, {segment.region, segment.first})) return;
-    for_each_omitted_block(omission, start.server.map.cluster_id, sealed_folder,
-                           std::bind_front(visit, segment.shard));
-  });
+  std::vector<Segment> omitted;
+  read_blocks(reader, start, is_wanted, visit,
+              [&](const Omission& omission) { omitted.push_back(omission.segment); });
+  return omitted;
 }
 
 fs::path free_name(const fs::path& file, std::string_view ending) {
@@ -400,11 +398,12 @@ fs::path set_aside(const fs::path& file, std::string_view ending) {
 }
 
 void save_server(const Server& server, ServerId id, const fs::path& file,
-                 const fs::path& sealed_folder) {
+                 const fs::path& sealed_folder, const std::function<void()>& before_naming) {
   const fs::path partial = partial_of(file);
   bool may_be_in_place = false;
   try {
     const FileDescriptor written = write_synced(server, id, partial, sealed_folder);
+    if (before_naming) before_naming();
     const int renamed = rename(partial.c_str(), file.c_str());
     may_be_in_place = renamed == 0 || errno == EIO;
     check_system(renamed, "rename");

@@ -46,16 +46,18 @@ struct SavedOrigin {
   std::vector<Shard> shards;
 };
 SavedOrigin read_origin(std::istream& in, ServerId id);
-// Reads the bytes only of the blocks that are wanted. They may fail their checksums. Those that
-// the save has left out come from the folder.
-void for_each_saved_block(std::istream& in, ServerId id, const std::filesystem::path& sealed_folder,
-                          const std::function<bool(ShardId, BlockKey)>& is_wanted,
-                          const std::function<void(ShardId, const BlockCopy&)>& visit);
+// Reads the bytes only of the blocks that are wanted. They may fail their checksums. Returns the
+// segments that the save has left out.
+std::vector<Segment> for_each_saved_block(
+    std::istream& in, ServerId id, const std::function<bool(ShardId, BlockKey)>& is_wanted,
+    const std::function<void(ShardId, const BlockCopy&)>& visit);
 
 // Replaces the file in one step, and returns once it is on the disk. Throws FF_WRITE_UNKNOWN if the
-// new file may be in place, and another status if nothing has changed.
+// new file may be in place, and another status if nothing has changed. `before_naming` is called
+// once only that step is left.
 void save_server(const Server& server, ServerId id, const std::filesystem::path& file,
-                 const std::filesystem::path& sealed_folder = {});
+                 const std::filesystem::path& sealed_folder = {},
+                 const std::function<void()>& before_naming = {});
 // For when the file can never be resumed from again. Takes what an unfinished save left too.
 void discard_saved_data(const std::filesystem::path& file);
 // A server with all of the file's data, or with none if the file is missing or too damaged. Such a

@@ -113,16 +113,32 @@ void SavedFile::settle(bool has_resumed) {
   own_.reset();
 }
 
+void SavedFile::write_save(const Server& server, const fs::path& file,
+                           const fs::path& sealed_folder) const {
+  const std::uint64_t self = options_.entry.incarnation;
+  const auto change_note = [&](std::uint64_t from, std::uint64_t to) {
+    Note note = read_note();
+    if (std::exchange(note.unsaved, to) != from) return false;
+    try_to_write(note);
+    return true;
+  };
+  bool has_changed = false;
+  try {
+    save_server(server, options_.id, file, sealed_folder,
+                [&] { has_changed = change_note(self, 0); });
+  } catch (const Error& error) {
+    if (has_changed && error.status() != FF_WRITE_UNKNOWN) change_note(0, self);
+    throw;
+  }
+}
+
 fs::path SavedFile::save(const Server& server) {
   if (server.has_joined()) settle(server.has_resumed());
-  if (Note note = read_note(); std::exchange(note.unsaved, 0) == options_.entry.incarnation) {
-    try_to_write(note);
-  }
   try {
     if (has_lost_its_place()) {
       fs::path aside = free_name(file_, "stray");
       spdlog::warn("{} is another server's now", file_.string());
-      save_server(server, options_.id, aside);
+      write_save(server, aside, {});
       return aside;
     }
     if (!server.has_joined() && is_in_place() && append_unjoined(server)) return file_;
@@ -130,7 +146,7 @@ fs::path SavedFile::save(const Server& server) {
       spdlog::warn("{} was put there after this server started, and is now {}", file_.string(),
                    set_aside(file_, "unused").filename().string());
     }
-    save_server(server, options_.id, file_, sealed_folder());
+    write_save(server, file_, sealed_folder());
     return file_;
   } catch (const fs::filesystem_error& error) {
     fail(FF_UNAVAILABLE, "can't save {}: {}", file_.string(), error.code().message());

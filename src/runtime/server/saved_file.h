@@ -45,7 +45,7 @@ class SavedFile {
     MapName joined;                           // Of the last owner that has joined.
     // Only ever taken over from a note of format 3, whose saves don't say this themselves.
     Unjoined of_old_saves;
-    std::uint64_t unsaved = 0;  // The last owner that has joined, until it begins to save.
+    std::uint64_t unsaved = 0;  // The last owner that has joined, until its save is written.
 
     [[nodiscard]] std::vector<std::uint64_t> crashed() const;  // As in DiskReport.
     void add_to(std::vector<std::uint64_t>& unjoined, std::uint64_t saved) const;
@@ -56,6 +56,9 @@ class SavedFile {
   // Empty if it is missing or can't be read.
   [[nodiscard]] Note read_note() const;
   void try_to_write(const Note& note) const;
+  // As save_server. The note says that there is no save for as long as that is sure.
+  void write_save(const Server& server, const std::filesystem::path& file,
+                  const std::filesystem::path& sealed_folder) const;
   [[nodiscard]] std::optional<Stamp> stamp() const { return stamp_of(file_); }
   [[nodiscard]] bool is_in_place() const { return own_ && own_ == stamp(); }
   // False if the file may not be written.

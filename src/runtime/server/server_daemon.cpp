@@ -18,6 +18,7 @@
 #include "runtime/server/server_stats.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
+#include "server/disk/archive.h"
 
 namespace ff {
 namespace {
@@ -119,6 +120,10 @@ class ServerDaemon {
       spdlog::info("saved {} blocks in {}", blocks, place.filename().string());
       return true;
     } catch (const Error& error) {
+      if (is_drained()) {
+        spdlog::warn("{}. The server has been drained, so it stops all the same", error.what());
+        return true;
+      }
       // A file that may be there would lack any further write, and still be believed.
       if (error.status() == FF_WRITE_UNKNOWN) is_frozen_ = true;
       spdlog::error("{}. The server keeps its blocks{}: stop it again once that is mended",
@@ -130,6 +135,14 @@ class ServerDaemon {
       });
       return false;
     }
+  }
+
+  // Under the host's lock, or while that is paused.
+  [[nodiscard]] bool is_drained() const {
+    const MapPtr map = server_->map();
+    const auto has_part = [&](const ShardConfig& shard) { return shard.has_role(id_); };
+    return server_->is_member() && map->servers[id_].draining && server_->store().size() == 0 &&
+           std::ranges::none_of(map->shards, has_part);
   }
 
   void announce_saving(bool is_saving) {
@@ -149,7 +162,9 @@ class ServerDaemon {
   }
   SaveState save_state() {
     const Host::Guard guard(*host_);
-    save_state_.has_data = server_->saved_incarnation() != 0;
+    save_state_.has_data = server_->saved_incarnation() != 0 && !is_drained();
+    const std::uint64_t blocks = server_->store().size();
+    save_state_.blocks = blocks - std::min(blocks, server_->archive().omissible_blocks());
     save_state_.is_salvaging = salvager_.is_behind();
     return save_state_;
   }

@@ -51,6 +51,18 @@ bool Archive::may_mend(ShardId shard, BlockKey key, Nanos now) {
   return seal == nullptr ? has_disk() : loader_.urge(seal->segment_of(key.block, shard), now);
 }
 
+bool Archive::is_mending(ShardId shard, BlockKey key, Nanos now) {
+  return duties_.seal_of(key.region) != nullptr && may_mend(shard, key, now);
+}
+
+std::uint64_t Archive::omissible_blocks() const {
+  std::uint64_t blocks = 0;
+  for (const Holding& holding : replica_.store.holdings()) {
+    blocks += std::min<std::uint64_t>(holding.blocks, disk_.blocks_of(holding.shard));
+  }
+  return blocks;
+}
+
 std::vector<Omission> Archive::omissions(
     const std::function<bool(const Segment&)>& is_in_place) const {
   std::vector<Omission> all;

@@ -22,10 +22,19 @@ class Archive {
   // either.
   bool may_mend(ShardId shard, BlockKey key, Nanos now);
 
+  // The same, but false too unless it knows that the region is sealed.
+  bool is_mending(ShardId shard, BlockKey key, Nanos now);
+
+  // How many of the blocks in memory a save is likely to leave out.
+  [[nodiscard]] std::uint64_t omissible_blocks() const;
   // What a save may leave out, and what the last one has.
   [[nodiscard]] std::vector<Omission> omissions(
       const std::function<bool(const Segment&)>& is_in_place) const;
   void add(Omission omission) { residence_.add(std::move(omission)); }
+  // For what an earlier process's save has left out. Its files may have gone to other servers.
+  void find(const Segment& segment, Nanos now, Finder::Then then) {
+    finder_.find(segment, replica_.maps.epoch(), Finder::Scope::kCluster, now, std::move(then));
+  }
 
   void on_message(LinkId link, const Message& message, Nanos now);
   void on_closed(LinkId link);

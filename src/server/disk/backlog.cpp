@@ -7,7 +7,7 @@ void Backlog::set(const Seal& seal, const Segment& segment, bool is_waiting) {
   const std::uint32_t bytes = likely_bytes(seal, segment);
   if (!is_waiting) {
     bytes_ -= due_.erase(key) * bytes;
-    aside_.erase(key);
+    if (aside_.erase(key) != 0) next_retry_ = 0;  // The next may have turned up with it.
   } else if (!aside_.contains(key) && due_.insert({key, {bytes}}).second) {
     bytes_ += bytes;
     next_round_ = 0;
@@ -32,6 +32,13 @@ void Backlog::note(const Seal& seal, const Segment& segment, Finding finding) {
   aside_[key] = {likely_bytes(seal, segment), finding};
 }
 
+bool Backlog::is_lost(const Seal& seal, const Segment& segment) const {
+  const Key key{seal.number, segment};
+  const auto& items = aside_.contains(key) ? aside_ : due_;
+  const auto found = items.find(key);
+  return found != items.end() && found->second.finding == Finding::kLost;
+}
+
 void Backlog::retry_all() {
   for (const auto& [key, item] : aside_) bytes_ += item.bytes;
   due_.merge(aside_);
@@ -39,9 +46,11 @@ void Backlog::retry_all() {
 
 std::optional<Segment> Backlog::next(Nanos now) {
   if (!aside_.empty() && now >= next_retry_) {
-    next_retry_ = now + rest_ns_;
     const auto next = aside_.upper_bound(last_aside_);
     last_aside_ = (next == aside_.end() ? aside_.begin() : next)->first;
+    // A try may fetch every damaged copy, so a few segments are not tried without a break.
+    constexpr Nanos kRestsAfterRound = 20;
+    next_retry_ = now + (last_aside_ == aside_.rbegin()->first ? kRestsAfterRound : 1) * rest_ns_;
     return last_aside_.second;
   }
   if (now < next_round_) return std::nullopt;
@@ -52,9 +61,8 @@ std::optional<Segment> Backlog::next(Nanos now) {
   return std::nullopt;
 }
 
-void Backlog::add_to(DiskReport& report) const {
+void Backlog::add_exceptions(DiskReport& report) const {
   constexpr std::size_t kMostExceptions = 4096;
-  if (!due_.empty()) report.kept_below = std::min(report.kept_below, due_.begin()->first.first);
   for (auto each = aside_.begin(); each != aside_.end();) {
     const SealNumber number = each->first.first;
     if (report.lost.size() + report.stranded.size() == kMostExceptions) {
@@ -65,8 +73,10 @@ void Backlog::add_to(DiskReport& report) const {
     (is_lost ? report.lost : report.stranded).push_back(region_of(number));
     each = aside_.lower_bound({number + 1, {}});
   }
-  std::ranges::sort(report.lost);
-  std::ranges::sort(report.stranded);
+  for (std::vector<RegionId>* regions : {&report.lost, &report.stranded}) {
+    std::ranges::sort(*regions);
+    regions->erase(std::unique(regions->begin(), regions->end()), regions->end());
+  }
 }
 
 }  // namespace ff

@@ -29,6 +29,7 @@ class Backlog {
   }
   // One that is stranded or lost is set aside, and holds up no other.
   void note(const Seal& seal, const Segment& segment, Finding finding);
+  [[nodiscard]] bool is_lost(const Seal& seal, const Segment& segment) const;
   void retry_all();
 
   std::optional<Segment> next(Nanos now);
@@ -38,8 +39,12 @@ class Backlog {
 
   // Without those that are set aside.
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
-  // Lowers `kept_below`, and lists the exceptions.
-  void add_to(DiskReport& report) const;
+  // Of those that are not set aside. The highest number if there are none.
+  [[nodiscard]] SealNumber oldest() const {
+    return due_.empty() ? ~SealNumber{0} : due_.begin()->first.first;
+  }
+  // Adds the regions of those that are, or else lowers `kept_below`.
+  void add_exceptions(DiskReport& report) const;
 
  private:
   using Key = std::pair<SealNumber, Segment>;

@@ -56,6 +56,8 @@ void Duties::remove_regions(RegionId first, RegionId below) {
     unloaded.remove(each->second);
     for (const ShardId shard : each->second.shards) {
       if (regions_.contains(shard)) regions_[shard].erase(each->first);
+      lacking_.erase(lacking_.lower_bound({shard, {each->first}}),
+                     lacking_.lower_bound({shard, {each->first + 1}}));
     }
     each = seals_.erase(each);
   }
@@ -70,6 +72,17 @@ void Duties::review(const Seal& seal, const Segment& segment) {
        (config.has_role(self) && residence_.omissions().contains(segment)));
   unsaved.set(seal, segment, keeps(segment.shard) && !disk_.keeps(segment));
   unloaded.set(seal, segment, belongs_in_memory && residence_.needs_loading(segment));
+  if (config.has_role(self) && residence_.has_gaps(segment) && !disk_.keeps(segment) &&
+      !unloaded.is_lost(seal, segment)) {
+    lacking_.emplace(segment.shard, segment);
+  } else {
+    lacking_.erase({segment.shard, segment});
+  }
+}
+
+void Duties::note_load(const Seal& seal, const Segment& segment, Finding finding) {
+  unloaded.note(seal, segment, finding);
+  if (finding == Finding::kLost) lacking_.erase({segment.shard, segment});
 }
 
 void Duties::review(const Seal& seal, ShardId shard) {
@@ -97,13 +110,32 @@ void Duties::advance() {
   for (const RegionId region : regions_[shard]) review(seals_.at(region), shard);
 }
 
+std::vector<ShardId> Duties::lacking_shards() const {
+  absl::btree_set<ShardId> shards;
+  for (auto each = lacking_.begin(); each != lacking_.end();
+       each = lacking_.lower_bound({static_cast<ShardId>(each->first + 1), {}})) {
+    shards.insert(each->first);
+  }
+  // It may have yet to hear of their seals.
+  for (const auto& [shard, counts] : replica_.omissions) shards.insert(shard);
+  for (const ShardId shard : unreviewed_) {
+    const auto& regions = regions_.at(shard);
+    if (!regions.empty() && *regions.begin() < replica_.map().shards[shard].lost_below) {
+      shards.insert(shard);
+    }
+  }
+  return {shards.begin(), shards.end()};
+}
+
 void Duties::add_to(DiskReport& report) const {
   report.bands.assign(bands_.begin(), bands_.end());
   report.heard = heard_;
-  report.kept_below = unreviewed_.empty() ? heard_ + 1 : 0;
+  report.kept_below = unreviewed_.empty() ? std::min(heard_ + 1, unsaved.oldest()) : 0;
   report.unsaved_bytes = unsaved.bytes();
   report.unloaded_bytes = unloaded.bytes();
-  unsaved.add_to(report);
+  report.lacking = lacking_shards();
+  unsaved.add_exceptions(report);
+  unloaded.add_exceptions(report);
 }
 
 }  // namespace ff

@@ -29,6 +29,7 @@ class Duties {
   // Whoever changes what the disk or the memory has calls one of these.
   void review(const Segment& segment);
   void review_all();
+  void note_load(const Seal& seal, const Segment& segment, Finding finding);
 
   // Reviews one of the shards that have changed.
   void advance();
@@ -41,6 +42,8 @@ class Duties {
  private:
   void review(const Seal& seal, const Segment& segment);
   void review(const Seal& seal, ShardId shard);
+  // As in DiskReport.
+  [[nodiscard]] std::vector<ShardId> lacking_shards() const;
 
   Replica& replica_;
   const OwnDisk& disk_;
@@ -51,6 +54,7 @@ class Duties {
   absl::btree_map<ShardId, absl::btree_set<RegionId>> regions_;
   absl::flat_hash_set<ShardId> kept_;
   absl::btree_set<ShardId> unreviewed_;
+  absl::btree_set<std::pair<ShardId, Segment>> lacking_;
 };
 
 }  // namespace ff

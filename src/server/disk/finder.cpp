@@ -69,9 +69,8 @@ void Finder::on_bytes(LinkId link, const SegmentBytes& message, Nanos now) {
   if (found == attempts_.end() || found->second.link != link) return;
   Attempt& attempt = found->second;
   heard_at_[attempt.source] = now;
-  if (message.total == 0) {
-    return end(message.id, message.is_unsure ? Finding::kUnsure : Finding::kLost);
-  }
+  attempt.if_damaged = message.is_unsure ? Finding::kUnsure : Finding::kLost;
+  if (message.total == 0) return end(message.id, attempt.if_damaged);
   if (attempt.arrived == 0) attempt.arriving = FileBytes(message.total);
   if (attempt.arrived + message.bytes.size() > attempt.arriving.size()) {
     return end(message.id, Finding::kUnsure);
@@ -106,7 +105,7 @@ void Finder::on_map() {
 }
 
 // What is checked is the very bytes that will be used.
-bool Finder::check_next(Attempt& attempt, SegmentFile& file) {
+void Finder::check_next(Attempt& attempt, SegmentFile& file) {
   const std::size_t place = attempt.checked++;
   if (attempt.source == kMemory) {
     const BlockKey key{file.segment().region, attempt.blocks[place]};
@@ -116,8 +115,7 @@ bool Finder::check_next(Attempt& attempt, SegmentFile& file) {
                      .crc = block.crc,
                      .data = replica_.store.frames().at(block.frame)});
   }
-  const BlockCopy copy = file.at(place);
-  return checksum(copy.key, copy.data) == copy.crc;
+  if (!file.is_sound(place)) attempt.damaged.push_back(place);
 }
 
 void Finder::advance(std::size_t blocks, Nanos now) {
@@ -126,31 +124,31 @@ void Finder::advance(std::size_t blocks, Nanos now) {
     if (found == attempts_.end()) continue;
     Attempt& attempt = found->second;
     Search& search = searches_.at(attempt.search);
-    if (attempt.source == kMemory &&
-        (!attempt.file || !residence_.is_whole(search.segment, search.sealed_epoch))) {
+    if (!attempt.file ||
+        (attempt.source == kMemory && !residence_.is_whole(search.segment, search.sealed_epoch))) {
       end(found->first, Finding::kUnsure);
       continue;
     }
-    bool is_sound = attempt.file.has_value();
-    while (is_sound && attempt.file && attempt.checked < attempt.file->blocks()) {
+    SegmentFile& file = *attempt.file;
+    while (attempt.checked < file.blocks()) {
       if (blocks-- == 0) return review(now);
-      is_sound = check_next(attempt, *attempt.file);
+      check_next(attempt, file);
       if (replica_.network.is_demand_waiting()) blocks = 0;
     }
-    end_check(found->first, is_sound);
+    end_check(found->first, std::move(file));
   }
   review(now);
 }
 
-void Finder::end_check(std::uint64_t id, bool is_sound) {
+void Finder::end_check(std::uint64_t id, SegmentFile file) {
   Attempt& attempt = attempts_.at(id);
   Search& search = searches_.at(attempt.search);
-  if (attempt.file && attempt.source == kMemory) attempt.file->finish();
-  if (is_sound || (attempt.source == kDisk && !search.file)) search.file = attempt.file;
-  if (attempt.source == kDisk) disk_.note_check(search.segment, is_sound);
-  // Another server sends only what it has checked, so it was damaged on the way.
-  const Finding otherwise = attempt.source < 0 ? Finding::kLost : Finding::kUnsure;
-  end(id, is_sound ? Finding::kFound : otherwise);
+  if (attempt.source == kMemory) file.finish();
+  if (attempt.source == kDisk) {
+    disk_.note_check(search.segment, file.has_head() && attempt.damaged.empty());
+  }
+  search.copies.add(std::move(file), std::move(attempt.damaged));
+  end(id, search.copies.is_whole() ? Finding::kFound : attempt.if_damaged);
 }
 
 void Finder::end(std::uint64_t id, Finding finding) {
@@ -177,9 +175,9 @@ Finding Finder::verdict(const Search& search) const {
   if (search.map_epoch != map.epoch || search.segment.shard >= map.shards.size()) {
     return Finding::kUnsure;
   }
-  const auto may_have_it = [&](const ServerEntry& server) {
-    return !server.up && !server.forgotten && !server.draining && server.incarnation != 0 &&
-           server.group == map.shards[search.segment.shard].group;
+  // Files stay behind when a server is drained or changes its group, and the map doesn't say where.
+  const auto may_have_it = [](const ServerEntry& server) {
+    return !server.up && !server.forgotten && server.incarnation != 0;
   };
   const bool waits = replica_.stood_in_for.contains(search.segment.shard) ||
                      std::ranges::any_of(map.servers, may_have_it);
@@ -197,7 +195,7 @@ void Finder::review(Nanos now) {
     }
     while (!search.untried.empty() && patience_ends_at(search) <= now) try_next(id, search, now);
     if (search.attempts.empty()) {
-      search.then(verdict(search), std::move(search.file), now);
+      search.then(verdict(search), search.copies.take(), now);
       each = searches_.erase(each);
       continue;
     }

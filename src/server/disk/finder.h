@@ -1,11 +1,13 @@
 // Finds a checked copy of a segment: in this server's memory, on its disk, or at another server.
 // Sealed bytes never change, so any copy that passes its checksums is as good as any other.
+// A segment is lost only once every server has answered that it has no sound copy of some block.
 #pragma once
 
 #include <deque>
 
 #include "server/disk/backlog.h"
 #include "server/disk/own_disk.h"
+#include "server/disk/patchwork.h"
 #include "server/disk/residence.h"
 
 namespace ff {
@@ -13,7 +15,7 @@ namespace ff {
 class Finder {
  public:
   enum class Scope : std::uint8_t { kOwnDisk, kThisServer, kCluster };
-  // Unless it was found, a file is this server's own, and some of its blocks are damaged.
+  // Unless it was found, a file is damaged: it has the blocks of which any copy is sound.
   using Then = std::function<void(Finding, std::optional<SegmentFile>, Nanos)>;
 
   Finder(Replica& replica, OwnDisk& disk, const Residence& residence)
@@ -44,7 +46,7 @@ class Finder {
     // A source that is slow is not given up, but the next is tried beside it.
     std::vector<std::uint64_t> attempts;
     Finding finding = Finding::kLost;  // So far.
-    std::optional<SegmentFile> file;
+    Patchwork copies;
     bool has_read_disk = false;
   };
   struct Attempt {
@@ -57,6 +59,8 @@ class Finder {
     std::vector<std::uint32_t> blocks;  // To copy from memory.
     std::optional<SegmentFile> file;
     std::size_t checked = 0;
+    std::vector<std::size_t> damaged;
+    Finding if_damaged = Finding::kLost;
   };
 
   [[nodiscard]] std::deque<Source> sources(ShardId shard, Scope scope, Nanos now) const;
@@ -65,9 +69,8 @@ class Finder {
   void review(Nanos now);
   void try_next(std::uint64_t id, Search& search, Nanos now);
   void take(std::uint64_t id, FileBytes bytes);
-  // False if it is damaged.
-  bool check_next(Attempt& attempt, SegmentFile& file);
-  void end_check(std::uint64_t id, bool is_sound);
+  void check_next(Attempt& attempt, SegmentFile& file);
+  void end_check(std::uint64_t id, SegmentFile file);
   void end(std::uint64_t id, Finding finding);
 
   Replica& replica_;

@@ -82,7 +82,7 @@ void SegmentLoader::end(const Segment& segment, Finding finding, Nanos now) {
     residence_.give_up(segment);
   }
   duties_.review(segment);
-  duties_.unloaded.note(*seal, segment, finding);
+  duties_.note_load(*seal, segment, finding);
 }
 
 void SegmentLoader::advance(std::size_t blocks, Nanos now) {
@@ -106,9 +106,8 @@ void SegmentLoader::advance(std::size_t blocks, Nanos now) {
                     replica_.map().shards[segment.shard].has_role(replica_.options.id));
     for (; goes_on && stored < file.blocks(); ++stored) {
       if (blocks-- == 0) return;
-      const BlockCopy copy = file.at(stored);
-      const bool is_sound = finding == Finding::kFound || checksum(copy.key, copy.data) == copy.crc;
-      goes_on = !is_sound || store(segment.shard, copy);
+      const bool is_sound = finding == Finding::kFound || file.is_sound(stored);
+      goes_on = !is_sound || store(segment.shard, file.at(stored));
       if (replica_.network.is_demand_waiting()) blocks = 0;
     }
     end(segment, goes_on ? finding : Finding::kUnsure, now);

@@ -11,6 +11,10 @@ constexpr std::size_t kBatchBytes = std::size_t{8} << 20;
 constexpr std::size_t kNamesAtOnce = 128;
 constexpr Nanos kPollsPerRetry = 5;
 constexpr Nanos kSlowLeases = 10;
+// The folder is listed again and again, since an operator may copy files back. The rest between two
+// listings grows with it, so that they take a few thousandths of the time.
+constexpr Nanos kListingRestLeases = 4;
+constexpr Nanos kListingRestNsPerFile = 2 * kMillisecond;
 constexpr std::string_view kDraftEnding = ".partial";
 
 }  // namespace
@@ -29,6 +33,10 @@ bool OwnDisk::is(const Segment& segment, Health health) const {
   return found != files_.end() && found->second.health == health;
 }
 
+bool OwnDisk::keeps(const Segment& segment) const {
+  return is(segment, Health::kSound) && files_.at(segment).listing <= synced_listing_;
+}
+
 std::optional<Segment> OwnDisk::after(const Segment& segment) const {
   const auto next = files_.upper_bound(segment);
   return next == files_.end() ? std::nullopt : std::optional(next->first);
@@ -39,7 +47,8 @@ void OwnDisk::write(const SegmentFile& file) { writes_[file.segment()] = file.by
 bool OwnDisk::takes_writes() const {
   std::size_t bytes = 0;
   for (const auto& [segment, file] : writes_) bytes += file.size();
-  return is_listed_ && writes_.size() < 2 * kBatchFiles && bytes < 2 * kBatchBytes;
+  return is_listed_ && are_names_synced() && writes_.size() < 2 * kBatchFiles &&
+         bytes < 2 * kBatchBytes;
 }
 
 void OwnDisk::read(const Segment& segment, Nanos now,
@@ -54,24 +63,40 @@ void OwnDisk::read(const Segment& segment, Nanos now,
 
 void OwnDisk::note_check(const Segment& segment, bool is_sound) {
   if (!is_sound && !is(segment, Health::kBad)) ++damaged_files_;
+  if (is_sound && is_unchecked(segment)) checked_bytes_ += files_.at(segment).bytes;
   set(segment, is_sound ? Health::kSound : Health::kBad);
 }
 
 // A bad file stays until a sound one replaces it, since some of its blocks may be the last copies.
 void OwnDisk::set(const Segment& segment, Health health) {
-  if (has(segment) && std::exchange(files_[segment].health, health) != health) on_change(&segment);
+  if (!has(segment) || is(segment, health)) return;
+  File& file = files_.at(segment);
+  const File before = file;
+  file.health = health;
+  recount(segment, before, file);
+  on_change(&segment);
+}
+
+void OwnDisk::recount(const Segment& segment, const File& before, const File& after) {
+  const std::size_t block_bytes = replica_.options.block_bytes_of(segment.region);
+  const auto blocks_in = [&](const File& file) {
+    return file.health == Health::kBad ? 0 : SegmentFile::blocks_in(file.bytes, block_bytes);
+  };
+  bytes_ += after.bytes - before.bytes;
+  blocks_[segment.shard] += blocks_in(after) - blocks_in(before);
 }
 
 void OwnDisk::add(const Segment& segment, File file) {
-  bytes_ += file.bytes - std::exchange(files_[segment], file).bytes;
+  recount(segment, std::exchange(files_[segment], file), file);
   removals_.erase(name(segment));
+  failed_removals_.erase(name(segment));
   if (replica_.map().is_deleted(segment.region)) remove(segment);
 }
 
 void OwnDisk::remove(const Segment& segment) {
   const auto file = files_.extract(segment);
   if (!file) return;
-  bytes_ -= file.mapped().bytes;
+  recount(segment, file.mapped(), {});
   removals_.insert(name(segment));
 }
 
@@ -93,55 +118,80 @@ void OwnDisk::submit(std::vector<DiskStep> steps, Job job) {
 }
 
 void OwnDisk::change(std::vector<DiskStep> steps, Nanos now,
-                     std::function<void(DiskResult&)> then) {
+                     std::function<void(DiskResult&, Nanos)> then) {
   is_changing_ = true;
-  submit(std::move(steps), {now, [this, then = std::move(then)](DiskResult& result, Nanos later) {
-                              const Nanos lease_ns = replica_.options.timing.lease_ns;
-                              is_changing_ = false;
-                              next_look_ = later + 2 * lease_ns;
-                              if (!result.error.empty()) {
-                                change_problem_ = result.error;
-                                ++failures_;
-                                next_change_ = later + lease_ns;
-                              }
-                              then(result);
-                              if (result.folder == folder_ || !is_listed_) return;
-                              is_listed_ = false;
-                              files_.clear();
-                              bytes_ = 0;
-                              on_change(nullptr);
-                            }});
+  const auto conclude = [this, then = std::move(then)](DiskResult& result, Nanos later) {
+    is_changing_ = false;
+    next_look_ = later + 2 * replica_.options.timing.lease_ns;
+    then(result, later);
+    if (result.folder == folder_ || !is_listed_) return;
+    is_listed_ = false;
+    listed_.clear();
+    files_.clear();
+    blocks_.clear();
+    bytes_ = 0;
+    on_change(nullptr);
+  };
+  submit(std::move(steps), {now, conclude});
 }
 
-// A process that was killed may have named files, and not synced their names. A folder that has
-// been deleted is made again only for a write, since the rest of its directory may be about to go
-// too.
+bool OwnDisk::note_outcome(const DiskResult& result, Nanos now) {
+  change_problem_ = result.error;
+  if (result.error.empty()) return false;
+  ++failures_;
+  next_change_ = now + replica_.options.timing.lease_ns;
+  return true;
+}
+
+// Whoever named the files that it finds may not have synced their names. A folder that has been
+// deleted is made again only for a write, since the rest of its directory may be about to go too.
+void OwnDisk::begin_syncing_names(Nanos now) {
+  std::vector<DiskStep> steps{{Kind::kMakeFolder}, {Kind::kSyncFolder}};
+  if (is_folder_made_) steps.erase(steps.begin());
+  change(std::move(steps), now, [this](const DiskResult& result, Nanos later) {
+    if (!result.is_missing && note_outcome(result, later)) return;
+    is_folder_made_ = true;
+    if (std::exchange(synced_listing_, listing_) < fruitful_listing_) on_change(nullptr);
+  });
+}
+
+// It changes nothing, so a disk that can only be read still gives its files.
 void OwnDisk::begin_listing(Nanos now) {
-  std::vector<DiskStep> steps{{Kind::kMakeFolder}, {Kind::kSyncFolder}, {Kind::kList}};
-  if (folder_) steps.erase(steps.begin());
-  change(std::move(steps), now, [this](DiskResult& result) {
-    if (!result.error.empty() && !result.is_missing) return;
-    change_problem_.clear();
-    folder_ = result.folder;
+  change({{Kind::kList}}, now, [this](DiskResult& result, Nanos later) {
+    next_listing_ = later + kListingRestLeases * replica_.options.timing.lease_ns +
+                    std::ssize(result.files) * kListingRestNsPerFile;
+    const bool has_no_folder = result.is_missing && result.folder == 0;
+    if (!result.error.empty() && !has_no_folder) {
+      note_outcome(result, later);
+      next_listing_ = next_change_;
+      return;
+    }
+    if (!is_listed_) folder_ = result.folder;
+    ++listing_;
     listed_ = std::move(result.files);
     take_listed();
   });
 }
 
-// Files of another cluster are left alone.
 void OwnDisk::take_listed() {
   for (std::size_t count = 0; count < kNamesAtOnce && !listed_.empty(); ++count) {
-    const auto& [found, bytes] = listed_.back();
-    if (const auto segment = segment_named(replica_.map().cluster_id, found))
-      add(*segment, {bytes});
-    if (found.ends_with(kDraftEnding) &&
-        segment_named(replica_.map().cluster_id, found.substr(0, found.find('.')))) {
-      removals_.insert(found);
-    }
+    take_name(listed_.back().first, listed_.back().second);
     listed_.pop_back();
   }
-  is_listed_ = listed_.empty();
-  if (is_listed_) on_change(nullptr);
+  if (listed_.empty() && !std::exchange(is_listed_, true)) on_change(nullptr);
+}
+
+// Files of another cluster are left alone, as are the drafts of a process that has started since.
+void OwnDisk::take_name(const std::string& found, std::uint64_t bytes) {
+  const std::uint64_t cluster_id = replica_.map().cluster_id;
+  if (const auto segment = segment_named(cluster_id, found)) {
+    const bool is_unwanted = removals_.contains(found) || failed_removals_.contains(found);
+    if (has(*segment) || (is_listed_ && is_unwanted)) return;
+    add(*segment, {.bytes = bytes, .listing = fruitful_listing_ = listing_});
+  } else if (!is_listed_ && found.ends_with(kDraftEnding) &&
+             segment_named(cluster_id, found.substr(0, found.find('.')))) {
+    removals_.insert(found);
+  }
 }
 
 // They need no sync. A file that comes back is found to be needless again.
@@ -150,9 +200,22 @@ void OwnDisk::begin_removals(Nanos now) {
   while (steps.size() < kNamesAtOnce && !removals_.empty()) {
     steps.push_back({Kind::kRemove, removals_.extract(removals_.begin()).value()});
   }
-  change(steps, now, [this, steps](const DiskResult& result) {
+  change(steps, now, [this, steps](const DiskResult& result, Nanos /*later*/) {
     if (result.error.empty()) return;
-    for (const DiskStep& step : steps) removals_.insert(step.name);
+    removal_problem_ = result.error;
+    for (const DiskStep& step : steps) failed_removals_.insert(step.name);
+  });
+}
+
+void OwnDisk::retry_removal(Nanos now) {
+  const auto next = failed_removals_.upper_bound(last_retried_);
+  last_retried_ = *(next == failed_removals_.end() ? failed_removals_.begin() : next);
+  change({{Kind::kRemove, last_retried_}}, now, [this](const DiskResult& result, Nanos later) {
+    if (result.error.empty()) {
+      failed_removals_.erase(last_retried_);
+    } else {
+      next_retry_ = later + replica_.options.timing.lease_ns;
+    }
   });
 }
 
@@ -171,10 +234,10 @@ void OwnDisk::begin_writes(Nanos now) {
     steps.push_back({Kind::kRename, draft_name(segment), name(segment)});
   }
   steps.push_back({Kind::kSyncFolder});
-  change(std::move(steps), now, [this, batch](const DiskResult& result) {
-    change_problem_ = result.error;
+  change(std::move(steps), now, [this, batch](const DiskResult& result, Nanos later) {
+    const bool has_failed = note_outcome(result, later);
     for (const auto& [segment, bytes] : batch) {
-      if (!result.error.empty()) {
+      if (has_failed) {
         removals_.insert(draft_name(segment));
         if (!has(segment)) removals_.insert(name(segment));
         continue;
@@ -197,19 +260,26 @@ void OwnDisk::advance(Nanos now) {
   }
   if (!listed_.empty()) return take_listed();
   if (is_changing_ || now < next_change_) return;
+  if (last_job_ == 0) return begin_syncing_names(now);  // That makes the folder.
   if (!is_listed_) return begin_listing(now);
   if (!removals_.empty()) return begin_removals(now);
+  if (!failed_removals_.empty() && now >= next_retry_) return retry_removal(now);
+  if (!are_names_synced()) return begin_syncing_names(now);
   if (!writes_.empty()) return begin_writes(now);
+  if (now >= next_listing_) return begin_listing(now);
   change_problem_.clear();
-  if (now >= next_look_) change({}, now, [](const DiskResult& /*result*/) {});
+  if (now >= next_look_) change({}, now, [](const DiskResult& /*result*/, Nanos /*later*/) {});
 }
 
 Nanos OwnDisk::next_due() const {
   if (!listed_.empty()) return 0;
   const Nanos poll = jobs_.empty() ? kNever : next_poll_;
   if (is_changing_) return poll;
-  const bool has_work = !is_listed_ || !removals_.empty() || !writes_.empty();
-  return std::min(poll, has_work ? next_change_ : next_look_);
+  const bool has_work =
+      !is_listed_ || !removals_.empty() || !are_names_synced() || !writes_.empty();
+  const Nanos chore =
+      std::min({next_look_, next_listing_, failed_removals_.empty() ? kNever : next_retry_});
+  return std::min(poll, std::max(next_change_, has_work ? 0 : chore));
 }
 
 bool OwnDisk::is_slow(Nanos now) const {
@@ -217,11 +287,14 @@ bool OwnDisk::is_slow(Nanos now) const {
 }
 
 void OwnDisk::add_to(DiskReport& report, Nanos now) const {
+  report.is_listed = is_listed_;
   report.kept_bytes = bytes_;
+  report.checked_bytes = checked_bytes_;
   report.written_bytes = written_bytes_;
   report.failures = failures_;
   report.damaged_files = damaged_files_;
   report.problem = change_problem_.empty() ? read_problem_ : change_problem_;
+  if (report.problem.empty() && !failed_removals_.empty()) report.problem = removal_problem_;
   const Nanos waited_ns = jobs_.empty() ? 0 : now - jobs_.begin()->second.began_at;
   if (waited_ns >= kSlowLeases * replica_.options.timing.lease_ns) {
     report.problem = fmt::format("it is slow: one request has taken {} s", waited_ns / kSecond);

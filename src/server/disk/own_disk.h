@@ -23,8 +23,12 @@ class OwnDisk {
 
   // Until it is, the disk may have any segment.
   [[nodiscard]] bool is_listed() const { return is_listed_; }
-  // Only if this process has written or checked it.
-  [[nodiscard]] bool keeps(const Segment& segment) const { return is(segment, Health::kSound); }
+  // Only if this process has written or checked it, and has synced its name.
+  [[nodiscard]] bool keeps(const Segment& segment) const;
+  // How many blocks of the shard are in files that are not known to be bad.
+  [[nodiscard]] std::uint64_t blocks_of(ShardId shard) const {
+    return blocks_.contains(shard) ? blocks_.at(shard) : 0;
+  }
   [[nodiscard]] bool is_unchecked(const Segment& segment) const {
     return is(segment, Health::kUnchecked);
   }
@@ -55,6 +59,7 @@ class OwnDisk {
   struct File {
     std::uint64_t bytes = 0;
     Health health = Health::kUnchecked;
+    std::uint32_t listing = 0;  // The one that found it. 0 if this process wrote it.
   };
   struct Job {
     Nanos began_at = 0;
@@ -65,32 +70,54 @@ class OwnDisk {
   [[nodiscard]] std::string draft_name(const Segment& segment) const;
   void submit(std::vector<DiskStep> steps, Job job);
   // One at a time, since their order matters.
-  void change(std::vector<DiskStep> steps, Nanos now, std::function<void(DiskResult&)> then);
+  void change(std::vector<DiskStep> steps, Nanos now, std::function<void(DiskResult&, Nanos)> then);
+  // For a job without which no file can be kept. Returns whether it has failed.
+  bool note_outcome(const DiskResult& result, Nanos now);
+  [[nodiscard]] bool are_names_synced() const {
+    return is_folder_made_ && synced_listing_ >= fruitful_listing_;
+  }
+  void begin_syncing_names(Nanos now);
   void begin_listing(Nanos now);
   void take_listed();
+  void take_name(const std::string& found, std::uint64_t bytes);
   void begin_removals(Nanos now);
+  void retry_removal(Nanos now);
   void begin_writes(Nanos now);
   void add(const Segment& segment, File file);
+  // Brings the totals up to date.
+  void recount(const Segment& segment, const File& before, const File& after);
   [[nodiscard]] bool is(const Segment& segment, Health health) const;
   void set(const Segment& segment, Health health);
 
   Replica& replica_;
   absl::btree_map<Segment, File> files_;
   std::uint64_t bytes_ = 0;
-  std::optional<std::uint64_t> folder_;  // As it was last listed. 0: there was none.
+  absl::flat_hash_map<ShardId, std::uint64_t> blocks_;
+  std::uint64_t folder_ = 0;  // As it was last listed. 0: there was none.
+  bool is_folder_made_ = false;
   bool is_listed_ = false;
+  // Listings are numbered: the last, the last that found a new file, and the last before a sync.
+  std::uint32_t listing_ = 0;
+  std::uint32_t fruitful_listing_ = 0;
+  std::uint32_t synced_listing_ = 0;
   std::vector<std::pair<std::string, std::uint64_t>> listed_;  // Still to be looked at.
   absl::btree_map<Segment, FileBytes> writes_;
   absl::btree_set<std::string> removals_;
+  absl::btree_set<std::string> failed_removals_;  // They are tried one by one, and hold up nothing.
+  std::string last_retried_;
   std::map<std::uint64_t, Job> jobs_;
   std::uint64_t last_job_ = 0;
   bool is_changing_ = false;
   Nanos next_poll_ = 0;
   Nanos next_change_ = 0;
   Nanos next_look_ = 0;  // At whether the folder is still the same.
+  Nanos next_listing_ = 0;
+  Nanos next_retry_ = 0;
   std::string change_problem_;
+  std::string removal_problem_;
   std::string read_problem_;
   std::uint64_t written_bytes_ = 0;
+  std::uint64_t checked_bytes_ = 0;
   std::uint64_t failures_ = 0;
   std::uint64_t damaged_files_ = 0;
 };

@@ -16,6 +16,8 @@ class Residence {
 
   // Whether this server's part in the shard gives it all of the segment.
   [[nodiscard]] bool is_whole(const Segment& segment, Epoch sealed_epoch) const;
+  // Whether the shard may lack blocks of it that have been written.
+  [[nodiscard]] bool has_gaps(const Segment& segment) const;
   // Whether readers may find blocks of it missing that have been written.
   [[nodiscard]] bool needs_loading(const Segment& segment) const;
   // Those that the shard has.
@@ -41,7 +43,6 @@ class Residence {
 
  private:
   [[nodiscard]] bool is_loaded_in(ShardId place, const Segment& segment) const;
-  [[nodiscard]] bool has_gaps(const Segment& segment) const;
   void forget_omission(Segment segment);
 
   Replica& replica_;

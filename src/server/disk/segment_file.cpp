@@ -25,6 +25,8 @@ constexpr std::size_t entry_offset(std::size_t place) {
   return sizeof(Head) + place * sizeof(Entry);
 }
 
+bool passes(const BlockCopy& copy) { return checksum(copy.key, copy.data) == copy.crc; }
+
 }  // namespace
 
 std::string name_of(std::uint64_t cluster_id, const Segment& segment) {
@@ -43,15 +45,21 @@ std::optional<Segment> segment_named(std::uint64_t cluster_id, const std::string
   return name_of(cluster_id, segment) == name ? std::optional(segment) : std::nullopt;
 }
 
-std::optional<SegmentFile> SegmentFile::open(const Segment& segment, std::size_t block_bytes,
-                                             FileBytes bytes) {
-  if (bytes.size() < sizeof(Head)) return std::nullopt;
-  const auto head = read_head<Head>(bytes.span());
+SegmentFile SegmentFile::open(const Segment& segment, std::size_t block_bytes, FileBytes bytes) {
+  const Head head = bytes.size() < sizeof(Head) ? Head{} : read_head<Head>(bytes.span());
   SegmentFile file(segment, block_bytes, head[kBlocksWord]);
   file.bytes_ = std::move(bytes);
-  if (file.bytes_.size() != file.offset_of(file.blocks_) || file.head() != head) {
-    return std::nullopt;
+  file.has_head_ = file.bytes_.size() >= entry_offset(file.blocks_) && file.head() == head;
+  const std::size_t size = file.offset_of(file.blocks_);
+  if (file.has_head_ && file.bytes_.size() != size) {
+    const FileBytes resized(size);
+    std::ranges::fill(resized.span(), std::byte{});
+    std::copy_n(file.bytes_.span().data(), std::min(file.bytes_.size(), resized.size()),
+                resized.span().data());
+    file.bytes_ = resized;
+    file.has_head_ = resized.size() == size;
   }
+  if (!file.has_head_) file.blocks_ = 0;
   return file;
 }
 
@@ -70,6 +78,19 @@ void SegmentFile::put(std::size_t place, const BlockCopy& block) {
   std::ranges::copy(block.data, &bytes_.span()[offset_of(place)]);
 }
 
+bool SegmentFile::mend(std::size_t place, const SegmentFile& other) {
+  BlockCopy block = at(place);
+  if (place < other.blocks() && other.at(place).key == block.key) {
+    block = other.at(place);
+  } else if (offset_of(place + 1) <= other.bytes_.size()) {
+    // A file with no head is laid out as this one is, whose checksum then judges its bytes.
+    block.data = other.bytes_.span().subspan(offset_of(place), block_bytes_);
+  }
+  if (!passes(block)) return false;
+  put(place, block);
+  return true;
+}
+
 void SegmentFile::finish() { std::memcpy(bytes_.span().data(), head().data(), sizeof(Head)); }
 
 BlockCopy SegmentFile::at(std::size_t place) const {
@@ -78,6 +99,20 @@ BlockCopy SegmentFile::at(std::size_t place) const {
           .version = {static_cast<Epoch>(entry.epoch), entry.sequence},
           .crc = entry.crc,
           .data = bytes_.span().subspan(offset_of(place), block_bytes_)};
+}
+
+bool SegmentFile::is_sound(std::size_t place) const { return passes(at(place)); }
+
+bool SegmentFile::is_sound() const {
+  for (std::size_t place = 0; place < blocks_; ++place) {
+    if (!is_sound(place)) return false;
+  }
+  return has_head_;
+}
+
+std::size_t SegmentFile::blocks_in(std::uint64_t file_bytes, std::size_t block_bytes) {
+  return file_bytes < sizeof(Head) ? 0
+                                   : (file_bytes - sizeof(Head)) / (sizeof(Entry) + block_bytes);
 }
 
 std::size_t SegmentFile::offset_of(std::size_t place) const {

@@ -14,19 +14,27 @@ std::optional<Segment> segment_named(std::uint64_t cluster_id, const std::string
 
 class SegmentFile {
  public:
-  // Empty unless its head is sound and is this segment's. Each block has its own checksum.
-  static std::optional<SegmentFile> open(const Segment& segment, std::size_t block_bytes,
-                                         FileBytes bytes);
+  // Any bytes will do. Each block has its own checksum, and those that are cut off read as zeros.
+  static SegmentFile open(const Segment& segment, std::size_t block_bytes, FileBytes bytes);
   // To be given every block and then finished. Empty if there is no memory for it.
   static std::optional<SegmentFile> begin(const Segment& segment, std::size_t block_bytes,
                                           std::size_t blocks);
   void put(std::size_t place, const BlockCopy& block);
+  // Puts in a sound copy of that block, if the other file has one.
+  bool mend(std::size_t place, const SegmentFile& other);
   void finish();
 
   [[nodiscard]] const Segment& segment() const { return segment_; }
   [[nodiscard]] const FileBytes& bytes() const { return bytes_; }
+  // Whether its head is sound and is this segment's. Otherwise it has no blocks.
+  [[nodiscard]] bool has_head() const { return has_head_; }
   [[nodiscard]] std::size_t blocks() const { return blocks_; }
   [[nodiscard]] BlockCopy at(std::size_t place) const;
+  [[nodiscard]] bool is_sound(std::size_t place) const;
+  // The head, and every block.
+  [[nodiscard]] bool is_sound() const;
+  // How many a file of that size has.
+  static std::size_t blocks_in(std::uint64_t file_bytes, std::size_t block_bytes);
 
  private:
   SegmentFile(const Segment& segment, std::size_t block_bytes, std::size_t blocks)
@@ -39,6 +47,7 @@ class SegmentFile {
   Segment segment_;
   std::size_t block_bytes_;
   std::size_t blocks_;
+  bool has_head_ = true;
   FileBytes bytes_;
 };
 

@@ -24,14 +24,20 @@ void SegmentSource::begin_next(Line& line, Nanos now) {
   ++line.begun;
   const Task& task = tasks_[++last_task_] = line.waiting.front();
   line.waiting.pop_front();
-  const auto then = [this, id = last_task_](Finding finding, std::optional<SegmentFile> file,
-                                            Nanos later) {
-    if (finding != Finding::kFound || !file) return refuse(id, finding == Finding::kUnsure, later);
-    tasks_.at(id).bytes = file->bytes();
-    queue(id, later);
-  };
   finder_.find(task.wanted.segment, task.wanted.sealed_epoch, Finder::Scope::kThisServer, now,
-               then);
+               std::bind_front(&SegmentSource::answer, this, last_task_));
+}
+
+// A damaged file is sent too, since its other blocks may be the last sound ones.
+void SegmentSource::answer(std::uint64_t id, Finding finding,
+                           const std::optional<SegmentFile>& file, Nanos now) {
+  Task& task = tasks_.at(id);
+  // Under a later map the file may have gone to a server that has already been asked.
+  task.is_unsure = finding == Finding::kFound || finding == Finding::kUnsure ||
+                   replica_.maps.epoch() != task.wanted.map_epoch;
+  if (!file || file->bytes().size() == 0) return refuse(id, task.is_unsure, now);
+  task.bytes = file->bytes();
+  queue(id, now);
 }
 
 void SegmentSource::queue(std::uint64_t id, Nanos now) {
@@ -50,16 +56,15 @@ void SegmentSource::serve(const Transfer& transfer, Nanos now) {
   const Bytes rest = task.bytes.span().subspan(task.sent);
   const SegmentBytes message{.id = task.wanted.id,
                              .total = static_cast<std::uint32_t>(task.bytes.size()),
+                             .is_unsure = task.is_unsure,
                              .bytes = {rest.first(std::min(kSliceBytes, rest.size()))}};
   replica_.network.send(transfer.link, Lane::kBulk, message);
   task.sent += message.bytes.size();
   queue(transfer.task, now);
 }
 
-// Under a later map the file may have gone to a server that has already been asked.
 void SegmentSource::refuse(std::uint64_t id, bool is_unsure, Nanos now) {
   const Task& task = tasks_.at(id);
-  is_unsure = is_unsure || replica_.maps.epoch() != task.wanted.map_epoch;
   replica_.network.send(task.link, Lane::kBulk, SegmentBytes{task.wanted.id, 0, is_unsure});
   end(id, now);
 }

@@ -19,6 +19,7 @@ class SegmentSource {
     LinkId link = kNoLink;
     SegmentWanted wanted;
     bool needs_disk = false;
+    bool is_unsure = true;  // As in SegmentBytes.
     FileBytes bytes;
     std::size_t sent = 0;
   };
@@ -29,6 +30,7 @@ class SegmentSource {
 
   Line& line_of(const Task& task) { return lines_[task.needs_disk ? 1 : 0]; }
   void begin_next(Line& line, Nanos now);
+  void answer(std::uint64_t id, Finding finding, const std::optional<SegmentFile>& file, Nanos now);
   void queue(std::uint64_t id, Nanos now);
   void refuse(std::uint64_t id, bool is_unsure, Nanos now);
   void end(std::uint64_t id, Nanos now);

@@ -1,0 +1,41 @@
+#include <gtest/gtest.h>
+
+#include "controller/capacity.h"
+#include "sim/scripted_cluster.h"
+
+namespace ff::sim {
+namespace {
+
+// Servers 0 and 2 are one rack. The operator asks to drain both, and the other rack dies.
+TEST(RackDrain, LosesNothingWhenTheOtherRackDies) {
+  constexpr std::uint32_t kBlocks = 32 * kExtentBlocks;
+  for (Nanos delay_ns = 0; delay_ns < 2 * kSecond; delay_ns += 130 * kMillisecond) {
+    ScriptedCluster cluster({.servers = 4, .shards = 8, .racks = 2});
+    const RegionId region = cluster.open_region(kBlocks);
+    for (BlockKey key{region, 0}; key.block < kBlocks; key.block += kExtentBlocks) {
+      ASSERT_EQ(cluster.write(key, 7), FF_OK);
+    }
+    cluster.control.edit([](ClusterMap& next) {
+      for (const ServerId id : {0, 2}) {
+        next.servers[id].draining = true;
+        try {
+          require_copies_to_stay_apart(next, id);
+        } catch (const Error&) {
+          next.servers[id].draining = false;
+        }
+      }
+    });
+    ASSERT_TRUE(cluster.map().servers[0].draining);
+    cluster.wait(delay_ns);
+    for (const ServerId id : {1, 3}) cluster.servers[id].stop(false);
+    for (const ServerId id : {1, 3}) cluster.servers[id].start(nullptr);
+    cluster.wait(2 * kSecond);
+    ASSERT_TRUE(cluster.await_whole());
+    for (BlockKey key{region, 0}; key.block < kBlocks; key.block += kExtentBlocks) {
+      ASSERT_EQ(cluster.read(key).value, 7) << "after " << delay_ns << " ns";
+    }
+  }
+}
+
+}  // namespace
+}  // namespace ff::sim
