@@ -3,6 +3,7 @@
 A rule needs a row's whole gradient in one place, so each row has one rank that sums and stores it.
 """
 
+import contextlib
 import pickle
 from typing import Any, Iterable, NamedTuple
 
@@ -81,18 +82,26 @@ class Ranks(NamedTuple):
         No rank's part ends before all are stored, so a snapshot has all of them or none. A rank
         that wrote nothing can't say so, since others may have written.
         """
-        with one_step(tables):
-            try:
-                store_own()
-            except Error as error:
-                self.tell_all(failure := in_doubt(f"rank {self.group.rank()} failed: {error}"))
-                raise failure from error
-            except Exception as error:
-                reason = f"rank {self.group.rank()} failed to store its part of a step: {error}"
-                self.tell_all(RuntimeError(reason))
-                raise
-            if failures := [each for each in self.tell_all(None) if each]:
-                raise failures[0]
+        def begin_and_store() -> None:
+            step.enter_context(one_step(tables))
+            store_own()
+
+        with contextlib.ExitStack() as step:
+            self._together(begin_and_store)
+            self._together(step.close)  # It fails in a rank whose node was out of touch meanwhile.
+
+    def _together(self, write: Write) -> None:
+        try:
+            write()
+        except Error as error:
+            self.tell_all(failure := in_doubt(f"rank {self.group.rank()} failed: {error}"))
+            raise failure from error
+        except Exception as error:
+            reason = f"rank {self.group.rank()} failed to store its part of a step: {error}"
+            self.tell_all(RuntimeError(reason))
+            raise
+        if failures := [each for each in self.tell_all(None) if each]:
+            raise failures[0]
 
 
 def require_agreement(plans: list[Any]) -> None:
