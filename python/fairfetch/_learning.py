@@ -12,7 +12,7 @@ from ._compiling import outside_graphs
 from ._kernels import Ids, Rows
 from ._piles import Pile
 from ._steps import Gradient, Rule, take_steps
-from ._switch_gradients import RowsGradient, pile_in, spent_gradient
+from ._switch_gradients import RowsGradient, note_use, pile_in, spent_gradient
 from ._tensors import dtype_of
 from ._trainers import trainers_of
 from ._weak import WeakSet
@@ -125,6 +125,7 @@ class Learn:
             Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)
             for place, ids, values in parts
         ))
+        note_use(pile, id(learner.table_switch))
         for trainer in trainers_of(learner.table_switch):
             for key in (each.rule.key for each in pile.own):
                 pile.ties[key] = trainer._ties.setdefault(key, WeakSet())

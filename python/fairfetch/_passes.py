@@ -22,6 +22,7 @@ _thread = threading.local()
 class _Pass:
     def __init__(self) -> None:
         self.parts: Parts = {}
+        self.notes: dict[Hashable, set[Hashable]] = {}
         self.has_ended = False
 
     @outside_graphs
@@ -88,6 +89,13 @@ def note_lookup() -> None:
     """
     if is_running():
         _thread.outer = weakref.ref(_current())
+
+
+def note(key: Hashable, fact: Hashable) -> set[Hashable]:
+    """Gives all that the pass under way has noted under this key."""
+    facts = _current().notes.setdefault(key, set())
+    facts.add(fact)
+    return facts
 
 
 def defer(key: Hashable, step: Step, gradient: Any) -> None:

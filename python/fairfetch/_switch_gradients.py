@@ -11,16 +11,22 @@ from typing import Any, Callable, NoReturn, Optional
 import torch
 
 from . import _passes
+from ._calls import arguments_of
 from ._compiling import outside_graphs
 from ._piles import Pile, why_mixed
 
 aten = torch.ops.aten
 
+_AS_WHOLE = -1  # In place of the id of a module's switch.
+_IN_PARTS = (
+    "several modules have each a part of this table's gradient: clip it with "
+    "fairfetch.torch.clip_grad_norm_, or look the table up through one module"
+)
+
 
 class RowsGradient(torch.Tensor):  # type: ignore[misc]
     """It has the switch's shape. Its memory is unused, but `share_memory_` crashes with none."""
 
-    __torch_function__ = torch._C._disabled_torch_function_impl
     pile: Pile
 
     @staticmethod
@@ -30,6 +36,14 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
             self = torch.Tensor._make_subclass(cls, torch.zeros(like.shape, **kind))
         self.pile = pile
         return self
+
+    @classmethod
+    @outside_graphs
+    def __torch_function__(
+        cls, function: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
+    ) -> Any:
+        """Every operation of the program's comes through here, and none of autograd's own."""
+        return torch._C._disabled_torch_function_impl(function, types, arguments, keywords or {})
 
     @classmethod
     @outside_graphs
@@ -85,18 +99,25 @@ def _refuse(kind: object) -> NoReturn:
     )
 
 
+def note_use(pile: Pile, user: int) -> None:
+    """In a pass, a hook may take one module's part for the whole before another's has come."""
+    for each in pile.own + pile.share:
+        users = _passes.note(each.rule.key, user)
+        if _AS_WHOLE in users and len(users) > 2:
+            raise RuntimeError(_IN_PARTS)
+
+
 def _require_whole_rows(pile: Pile) -> None:
     """For what is not linear, and so needs all of a row's gradient in one place."""
     if reason := why_mixed([pile]):
         raise RuntimeError(reason)
+    if _passes.is_running():
+        note_use(pile, _AS_WHOLE)
     for key, modules in pile.ties.items():
         piles = filter(None, map(pile_in, {each.table_switch for each in modules}))
         parts = ([x for x in each.own + each.share if x.rule.key == key] for each in piles)
         if sum(map(bool, parts)) > 1:
-            raise RuntimeError(
-                "several modules have each a part of this table's gradient: clip it with "
-                "fairfetch.torch.clip_grad_norm_, or look the table up through one module"
-            )
+            raise RuntimeError(_IN_PARTS)
 
 
 def _view(kind: Any, gradient: RowsGradient, *shape: Any) -> RowsGradient:
@@ -134,8 +155,8 @@ def _add(kind: Any, gradient: RowsGradient, other: Any, alpha: float = 1) -> Row
     if isinstance(other, RowsGradient):
         factor = -alpha if kind in (aten.sub, aten.sub_) else alpha
         result.pile.add(other.pile if factor == 1 else _change(aten.mul, other, factor).pile)
-    elif not _passes.is_running():  # A pass may reach the switch's own value, which means nothing.
-        _refuse(kind)
+    elif arguments_of(RowsGradient.__torch_function__) is not None:
+        _refuse(kind)  # What autograd adds is for the switch's own value, which means nothing.
     return result
 
 
@@ -179,7 +200,7 @@ def _measure(kind: Any, gradient: RowsGradient, *how: Any, dtype: Any = None) ->
     values, size = [each.values for each in parts], sum(each.rule.table.size for each in parts)
     if not 0 < size == sum(each.numel() for each in values):
         values.append(torch.zeros(1))  # For the rows that weren't looked up.
-    if kind is aten.linalg_vector_norm:
+    if kind is aten.linalg_vector_norm and not any(how[1:2]):  # Its axes aren't the table's.
         result = norm_of(values, how[0] if how else 2)
     elif how:
         _refuse(kind)

@@ -121,7 +121,7 @@ class _Tables(Learner):
         """Each lookup begins with it."""
         if is_tracing():
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
-        if self.persistent and ("weight" in vars(self) or "weight" in self._parameters):
+        if "weight" in vars(self) or "weight" in self._parameters:
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
         learn = self._learner()
         return None if learn is None else (self.table_switch, learn)

@@ -60,7 +60,8 @@ def test_it_is_changed_and_measured_as_a_parameters_is(pair, statement, mode):
 
 @pytest.mark.parametrize(
     "statement",
-    ["g += 1", "g += p", "g.clamp_(1, 2)", "g.normal_()", "g.item()", "g.data = p", "g[0] = 1"],
+    ["g += 1", "g += p", "g.clamp_(1, 2)", "g.normal_()", "g.item()", "g.data = p", "g[0] = 1"]
+    + ["g.norm(dim=-1, keepdim=True)", "torch.linalg.vector_norm(g, 2, 0)"],
 )
 def test_or_else_it_refuses(pair, statement):
     pair.backward(9)
@@ -79,6 +80,38 @@ def test_hooks_change_it_and_step_by_it(pair):
         for _ in range(3):
             pair.backward()
             pair.check()
+
+
+@pytest.mark.parametrize(
+    "change", [lambda g: g + torch.randn(1), lambda g: torch.add(g, 1), lambda g: g.sub_(g.mean())]
+)
+@pytest.mark.parametrize("is_late", [False, True])
+def test_a_hook_cannot_add_to_every_row(pair, change, is_late):
+    if is_late:
+        pair.far.table_switch.register_post_accumulate_grad_hook(
+            lambda switch: setattr(switch, "grad", change(switch.grad))
+        )
+    else:
+        pair.far.table_switch.register_hook(change)
+    with pytest.raises(RuntimeError, match="gradient of `table_switch`"):
+        pair.far(IDS).sum().backward()
+
+
+@pytest.mark.parametrize("lr", [None, 1])
+@pytest.mark.parametrize("hooked", [0, 1])
+def test_a_hook_cannot_clip_a_part_of_a_rows_gradient(job, lr, hooked):  # noqa: F811
+    table = store(job, torch.zeros(4, 2))
+    model = torch.nn.ModuleList(far.Embedding(table, lr=lr) for _ in range(2))
+    optimizers = [] if lr else [far.SGD(model, 1)]
+    model[hooked].table_switch.register_hook(lambda gradient: gradient.clamp(-1, 1))
+    with pytest.raises(RuntimeError, match="several modules"):
+        sum(5 * each(IDS).sum() for each in model).backward()
+    model.zero_grad()
+    for each in model:  # In a pass of its own, each has the whole.
+        (5 * each(IDS).sum()).backward()
+    for each in optimizers:
+        each.step()
+    assert table[1].tolist() == [-6, -6]
 
 
 def test_a_pass_for_other_inputs_adds_nothing(pair):

@@ -182,8 +182,10 @@ def test_a_trace_is_refused(job, trace):
         trace(far, torch.tensor([1, 2]))
 
 
-def test_other_weights_are_not_ignored(job):
-    far, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH))), torch.tensor([1])
+@pytest.mark.parametrize("persistent", [True, False])
+def test_other_weights_are_not_ignored(job, persistent):
+    far = Embedding(store(job, torch.zeros(ROWS, WIDTH)), persistent=persistent)
+    ids = torch.tensor([1])
     with pytest.raises(RuntimeError, match="not `weight`"):
         torch.func.functional_call(far, {"weight": torch.ones(ROWS, WIDTH)}, ids)
     assert not far(ids).any()
