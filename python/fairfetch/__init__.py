@@ -8,6 +8,7 @@ fairfetch.torch, fairfetch.pyg and fairfetch.fsspec each need the library that t
 """
 
 from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
+from ._uncompiled import keep_compiler_out as _keep_compiler_out
 from .file import File
 from .graph import Graph, Sample
 from .job import Entry, Job, RegionEntry
@@ -40,3 +41,5 @@ __all__ = [
     "map_sealed",
     "set_stream",
 ]
+
+_keep_compiler_out()

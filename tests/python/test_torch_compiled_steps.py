@@ -1,5 +1,8 @@
 """Any part of a training step may be under torch.compile."""
 
+import subprocess
+import sys
+
 import pytest
 import torch
 from test_torch_passes import ROWS, WIDTH, job, store  # noqa: F401
@@ -41,3 +44,23 @@ def train(job, lr, part):  # noqa: F811
 @pytest.mark.parametrize("part", ["model", "passes", "step", "whole"])
 def test_it_gives_the_same_weights(job, lr, part):  # noqa: F811
     torch.testing.assert_close(train(job, lr, part), train(job, lr, None))
+
+
+CALLS = """
+job = fairfetch.Job()
+graph = fairfetch.Graph(np.arange(5), np.array([1, 2, 3, 0]))
+ragged = job.store_ragged("ragged", [[1], [2, 3], [], [4]], replace=True)
+for call in (
+    lambda ids: graph.sample(ids + 1, [1], rng=1).vertices,
+    lambda ids: graph.walk(ids + 1, 3, rng=1),
+    lambda ids: ragged[ids + 1][0],
+    lambda ids: job.store("ids", ids + 1, replace=True)[:],
+):
+    ids = torch.arange(2)
+    assert np.array_equal(torch.compile(call, backend="eager")(ids), call(ids))
+"""
+
+
+@pytest.mark.parametrize("imports", ["fairfetch, torch", "torch._dynamo, fairfetch"])
+def test_any_call_may_be_in_a_compiled_function(job, imports):  # noqa: F811
+    subprocess.run([sys.executable, "-c", f"import numpy as np, {imports}{CALLS}"], check=True)
