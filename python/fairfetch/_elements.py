@@ -5,7 +5,7 @@ from typing import Any, Optional
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._values import plain, plain_array
+from ._values import ColumnPlaces, plain, plain_array
 
 # NumPy has no such type. This one survives a .npy file, and can't pass for integers.
 BFLOAT16 = np.dtype([("bfloat16", "<u2")])
@@ -38,6 +38,8 @@ def as_rows(
     loses = adds and not are_integers and not np.can_cast(given.dtype, dtype, "same_kind")
     if given.size > 0 and (loses or (given.dtype == BFLOAT16) != (dtype == BFLOAT16)):
         raise TypeError(f"a table of {dtype} can't take {given.dtype}: convert the rows first")
+    if dtype.names and given.dtype.names:
+        ColumnPlaces(dtype.names).require(given.dtype.names)
     rows = np.empty(shape, dtype)
     rows[...] = given if adds or hasattr(source, "__array__") else source
     return rows

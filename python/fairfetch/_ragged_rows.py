@@ -56,7 +56,11 @@ def _as_numpy_time(value: Any) -> Any:
         return value.to_numpy()
     if isinstance(value, datetime.date):
         return np.datetime64(value)
-    return np.timedelta64(value) if isinstance(value, datetime.timedelta) else value
+    if not isinstance(value, datetime.timedelta):
+        return value
+    if np.timedelta64(value).item() != value:
+        raise TypeError(f"this list would lose {value}, which is too long for NumPy's times")
+    return np.timedelta64(value)
 
 
 def _of_list(row: Any) -> NDArray[Any]:

@@ -13,7 +13,7 @@ from . import _npy
 from ._abi import BLOCK_SIZE
 from ._layout import Layout
 from ._progress import Display
-from ._values import bytes_of, exact_array
+from ._values import bytes_of, exact_array, exact_chunks
 from .region import STEP_BYTES, Region
 
 Report = Callable[[int, Optional[int]], None]  # Rows that are done, and in all if that is known.
@@ -93,7 +93,7 @@ def store(create: Create, source: Any, is_padded: bool, report: Report) -> Regio
 def _store_chunks(
     create: Create, chunks: Iterator[ArrayLike], is_padded: bool, report: Report
 ) -> Region:
-    arrays = map(exact_array, chunks)
+    arrays = exact_chunks(chunks)
     if (chunk := next(arrays, None)) is None:
         raise ValueError("there are no chunks, so the rows' dtype and shape are unknown")
     dtype, row_shape, axes, rows = chunk.dtype, chunk.shape[1:], chunk.ndim, 0

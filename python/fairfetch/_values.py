@@ -3,7 +3,7 @@
 import collections
 import re
 import sys
-from typing import Any, Iterator, cast
+from typing import Any, Iterator, Sequence, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
@@ -120,6 +120,44 @@ def exact_array(source: ArrayLike) -> NDArray[Any]:
             f"{values.dtype}: store its parts apart, or as a structured array"
         )
     return values
+
+
+class ColumnPlaces:
+    """NumPy goes by the columns' places alone, so a name must not move to another."""
+
+    def __init__(self, names: Sequence[object] = ()) -> None:
+        self._places: dict[object, list[int]] = {}
+        self.require(names)
+
+    def require(self, names: Sequence[object]) -> None:
+        new: dict[object, list[int]] = {}
+        for place, name in enumerate(names):
+            if name not in self._places:
+                new.setdefault(name, []).append(place)
+            elif place not in self._places[name]:
+                raise ValueError(
+                    f"the column {name!r} was at place {self._places[name][0]}, and is now at "
+                    f"{place}: give the columns in one order"
+                )
+        self._places |= new
+
+
+def _column_names(source: Any) -> Sequence[object]:
+    if type(getattr(source, "dtype", None)).__name__ == "Struct":  # Of Polars.
+        return list(source.struct.fields)
+    kind = type(source)  # Arrow's have the first, and pandas' the second.
+    names = (getattr(source, each) for each in ("column_names", "columns") if hasattr(kind, each))
+    return list(next(names, ()))
+
+
+def exact_chunks(chunks: Iterator[ArrayLike]) -> Iterator[NDArray[Any]]:
+    places = ColumnPlaces()
+
+    def checked(chunk: ArrayLike) -> NDArray[Any]:
+        places.require(_column_names(chunk))
+        return exact_array(chunk)
+
+    return map(checked, chunks)
 
 
 def bytes_of(array: NDArray[Any]) -> NDArray[np.uint8]:

@@ -5,6 +5,7 @@ import datetime
 import numpy as np
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 import fairfetch
@@ -85,3 +86,32 @@ GENRES = ["drama", None, "comedy", "drama"]
 )
 def test_categories_come_back_as_strings(job, column):
     assert job.store_ragged("genres", column, replace=True)[:] == GENRES
+
+
+def test_a_time_too_long_for_numpy_is_refused(job):
+    with pytest.raises(TypeError, match="would lose"):
+        job.store_ragged("times", [[datetime.timedelta.max]], replace=True)
+
+
+@pytest.mark.parametrize(
+    "frame", [pd.DataFrame, pa.table, pa.record_batch, lambda x: pl.DataFrame(x).to_struct()]
+)
+def test_chunks_keep_each_column_in_its_place(job, frame):
+    def stored(*names):
+        chunks = (frame({name: [place] for place, name in enumerate(each)}) for each in names)
+        return job.store("chunks", chunks, replace=True)[:].tolist()
+
+    assert stored("xy", "ab", "ab") == [[0, 1]] * 3
+    with pytest.raises(ValueError, match="'b' was at place 1, and is now at 0"):
+        stored("xy", "ab", "ba")
+
+
+def test_writes_keep_each_field_in_its_place(job):
+    frame = pd.DataFrame({"age": [30], "price": [1000]})
+    table = job.store("records", frame.to_records(index=False), writable=True, replace=True)
+    swapped = frame[["price", "age"]].to_records(index=False)
+    with pytest.raises(ValueError, match="'price' was at place 1"):
+        table.append(swapped)
+    with pytest.raises(ValueError, match="'price' was at place 1"):
+        table[[0]] = swapped
+    assert table[:].tolist() == [(30, 1000)]
