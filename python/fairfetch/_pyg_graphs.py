@@ -3,7 +3,7 @@
 import contextvars
 import copy
 import functools
-from typing import Any, Iterable, Mapping, NamedTuple, Optional, Sequence, Union
+from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Sequence, Union
 
 import numpy as np
 import torch
@@ -33,6 +33,16 @@ def generator() -> np.random.Generator:
     return np.random.default_rng(int(torch.randint(1 << 62, ())))
 
 
+def require_given_order(graph: Graph, what: str) -> None:
+    if graph._has_lost_order:
+        raise ValueError(
+            f"Graph.from_edges has sorted the edges, so {what} can't be matched to them: build the "
+            "graph from edges that are sorted by source and then target, or give them to "
+            "put_edge_index. If the feature has the order of graph.indices, use "
+            "Graph(graph.indptr, graph.indices, graph.weights)"
+        )
+
+
 class _Relation(NamedTuple):
     """The edges of one type, by destination."""
 
@@ -43,6 +53,13 @@ class _Relation(NamedTuple):
     def with_weights(self, weights: Rows) -> "_Relation":
         graph = self.graph._weighted(weights if self.edge_ids is None else weights[self.edge_ids])
         return _Relation(graph, self.originals and (*self.originals, weights), self.edge_ids)
+
+    def with_nodes(self, count: int) -> "_Relation":
+        graph = self.graph
+        if count <= graph.vertex_count:
+            return self
+        starts = np.pad(graph.indptr[:], (0, count - graph.vertex_count), "edge")
+        return self._replace(graph=Graph(starts, graph.indices, threads=graph.threads))
 
     def copies_a_writable_table(self) -> bool:
         tables = [rows for rows in self.originals if isinstance(rows, Table)]
@@ -79,9 +96,7 @@ def _relation(row: Rows, col: Rows, attr: data.EdgeAttr, threads: int) -> _Relat
         destinations = checked_ids(col[:], size[1], "destination")
         order = np.argsort(destinations, kind="stable")
         row, col = row[:][order], np.cumsum(np.bincount(destinations + 1, minlength=1))
-    if len(col) <= max(size):
-        col = np.pad(col[:], (0, max(size) + 1 - len(col)), "edge")
-    return _Relation(Graph(col, row, threads=threads), originals, order)
+    return _Relation(Graph(col, row, threads=threads), originals, order).with_nodes(max(size))
 
 
 def _described(col: Rows, attr: data.EdgeAttr) -> data.EdgeAttr:
@@ -115,6 +130,13 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
             self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc")
             self._relations[edge_type] = _Relation(graph)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        if "_summaries" not in state:  # As release 0.3.0 pickled it. Only weights aren't in _edges.
+            graphs = {each: relation.graph for each, relation in state["_relations"].items()}
+            kept = {each: _Relation(x) for each, x in graphs.items() if x.weights is not None}
+            state |= {"_summaries": Summaries(), "_relations": kept}
+        self.__dict__.update(state)
+
     def get_all_edge_attrs(self) -> list[data.EdgeAttr]:
         return [_described(starts, attr) for _, starts, attr in self._edges.values()]
 
@@ -124,8 +146,7 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
             if getattr(ids, "ndim", 0) != 1 or ids.dtype.kind not in "iu":
                 raise TypeError("edges must be two tensors, ndarrays or tables of integers")
         self._edges[attr.edge_type, attr.layout] = row, col, copy.copy(attr)
-        if self._first_put(attr.edge_type)[2].layout == attr.layout:
-            self._relations.pop(attr.edge_type, None)
+        self._forget(attr)
         return True
 
     def _get_edge_index(self, attr: data.EdgeAttr) -> Optional[tuple[torch.Tensor, ...]]:
@@ -136,38 +157,37 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
     def _remove_edge_index(self, attr: data.EdgeAttr) -> bool:
         if (attr.edge_type, attr.layout) not in self._edges:
             return False
-        if self._first_put(attr.edge_type)[2].layout == attr.layout:
-            self._relations.pop(attr.edge_type, None)
+        self._forget(attr)
         del self._edges[attr.edge_type, attr.layout]
         return True
 
+    def _forget(self, attr: data.EdgeAttr) -> None:
+        if self._first_put(attr.edge_type)[2].layout == attr.layout:
+            self._relations.pop(attr.edge_type, None)
+            self._summaries = self._summaries.without(repr(attr.edge_type))
+
     def _first_put(self, edge_type: EdgeType) -> tuple[Rows, Rows, data.EdgeAttr]:
         """Of a type's layouts, this one gives its edges their ids."""
-        return next(edges for (each, _), edges in self._edges.items() if each == edge_type)
+        for edges in (edges for (each, _), edges in self._edges.items() if each == edge_type):
+            return edges
+        raise KeyError(f"the edges of type {edge_type} were removed")
 
-    def _relation(self, edge_type: EdgeType) -> _Relation:
-        """A copy is made again if its originals have changed, which takes a pass over them."""
-        relation = self._relations.get(edge_type)
+    def _relation(self, edge_type: EdgeType, nodes: int = 0) -> _Relation:
+        """A copy is made again if its originals have changed, which takes a pass over them.
+
+        Edges with no types and no size, as "coo", say nothing of the last nodes without any. Their
+        graph has at least so many `nodes`.
+        """
+        relation, (*ends, attr) = self._relations.get(edge_type), self._first_put(edge_type)
         if relation is None or relation.originals:
-            edges = self._first_put(edge_type)
-            make = functools.partial(_relation, *edges, self._threads)
-            relation = self._summaries.get(repr(edge_type), edges[:2], make, self._threads)
+            make = functools.partial(_relation, ends[0], ends[1], attr, self._threads)
+            relation = self._summaries.get(repr(edge_type), ends, make, self._threads)
             self._relations[edge_type] = relation
-        return relation
+        is_unsized = edge_type is None and not attr.size and attr.layout == EdgeLayout.COO
+        return relation.with_nodes(nodes) if is_unsized else relation
 
-    def _all_relations(self) -> dict[EdgeType, _Relation]:
-        return {edge_type: self._relation(edge_type) for edge_type, _ in self._edges}
-
-    def _with_node_count(self, count: int) -> "GraphStore":
-        """Edges with no types and no size, as "coo", say nothing of the last nodes without any."""
-        if (None, EdgeLayout.COO) not in self._edges or any(kind for kind, _ in self._edges):
-            return self
-        row, col, attr = self._first_put(None)
-        if attr.size or attr.layout != EdgeLayout.COO or max(_size(row, col, attr)) >= count:
-            return self
-        sized = GraphStore(threads=self._threads)
-        sized.put_edge_index((row, col), None, "coo", size=(count, count))
-        return sized
+    def _all_relations(self, nodes: int = 0) -> dict[EdgeType, _Relation]:
+        return {edge_type: self._relation(edge_type, nodes) for edge_type, _ in self._edges}
 
 
 class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
@@ -192,7 +212,7 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         are_triples = [isinstance(each, tuple) and len(each) == 3 for each in self.relations]
         if self.is_typed and not (are_triples and all(are_triples)):
             raise ValueError(f"edge types must be triples, or one None, not {list(self.relations)}")
-        self._weights = {each: as_numpy(values) for each, values in (weights or {}).items()}
+        self._weights, self._least_nodes = dict(weights or {}), 0
         self._summaries = Summaries()
         self._refresh(self._weights)
         given: Any = num_neighbors
@@ -205,13 +225,25 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
     def _refresh(self, edge_types: Iterable[EdgeType]) -> None:
         """Brings the copies of these types' edges and weights up to date."""
         for edge_type in edge_types:
-            relation = self.store._relation(edge_type)
-            if (weights := self._weights.get(edge_type)) is not None:
+            relation = self.store._relation(edge_type, self._least_nodes)
+            if (weights := as_numpy(self._weights.get(edge_type))) is not None:
+                require_given_order(relation.graph, "the weights")
                 lists = relation.originals or (relation.graph.indptr, relation.graph.indices)
                 check_weights(weights, relation.graph.edge_count)
                 make = functools.partial(relation.with_weights, weights)
-                relation = self._summaries.get(repr(edge_type), (*lists, weights), make)
+                form = repr(self.store._first_put(edge_type)[2]), self._least_nodes
+                relation = self._summaries.get(repr(edge_type), (*lists, weights), make, owner=form)
             self.relations[edge_type] = relation
+
+    def _on_local_change(self, act: Callable[[], None]) -> None:
+        """Acts if a copy of this sampler from the last call's time would now draw otherwise."""
+        given: list[Any] = [each for edges in self.store._edges.values() for each in edges[:2]]
+        given += map(as_numpy, self._weights.values())
+        given += (each.graph.weights for each in self.store._relations.values())
+        arrays = [each for each in given if isinstance(each, np.ndarray)]
+        tables = (each for each in given if isinstance(each, Table))
+        form = repr(self.store.get_all_edge_attrs()), self._least_nodes, *tables
+        self._summaries.get("copies", arrays, act, owner=form)
 
     def _generator(self) -> np.random.Generator:
         if self.rng is not None and (worker := torch.utils.data.get_worker_info()) is not None:

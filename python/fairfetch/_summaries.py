@@ -45,7 +45,7 @@ class Summaries:
         arrays: Sequence[Rows],
         make: Callable[[], Summary],
         threads: int = 1,
-        owner: int = 0,
+        owner: Hashable = 0,
     ) -> Summary:
         """What `make` gives for these arrays as they are now. No other `owner` gets the same."""
         def versions() -> Hashable:
@@ -68,9 +68,10 @@ class Summaries:
         for number, copy in enumerate(self._copies):
             if rows is copy and not copy.flags.writeable:
                 return number
+        place = None  # A summary may go on reading a table, so an equal one won't do.
         if isinstance(rows, Table):
-            len(rows)  # Brings its shape up to date.
-        form, tail = (rows.dtype, rows.shape), b""
+            place = rows.region._id, rows._offset, len(rows)  # That brings its shape up to date.
+        form, tail = (place, rows.dtype, rows.shape), b""
         if isinstance(rows, np.ndarray) and rows.flags.c_contiguous:  # Whole words are faster.
             content = np.asarray(rows).view(np.uint8)
             words, rest = np.split(content, [len(content) // 8 * 8])

@@ -2,6 +2,7 @@
 
 import collections
 import contextvars
+import copy
 import functools
 from typing import Any, Callable, Iterator, Optional, Union
 
@@ -10,7 +11,9 @@ from torch_geometric import data, loader
 from torch_geometric.data.storage import N_KEYS
 
 from ._pyg_features import FeatureStore, Key, Started, label, names_edges, names_nodes
-from ._pyg_graphs import EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng
+from ._pyg_graphs import (
+    EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng, require_given_order
+)
 from ._staging import in_background
 from .graph import Graph
 
@@ -19,12 +22,17 @@ __all__ = ["FeatureStore", "GraphStore", "NeighborLoader", "NeighborSampler"]
 _BATCHES_AHEAD = 1  # Whose features are on their way, besides the one that is being sampled.
 
 
+def _changed(original: Any, **attributes: Any) -> Any:
+    vars(twin := copy.copy(original)).update(attributes)
+    return twin
+
+
 class _GraphFeatures:
     """Knows which of a store's features are a graph's nodes', and which its edges'."""
 
     def __init__(self, store: FeatureStore, edges: GraphStore) -> None:
         self.store = store
-        self.follow(edges._all_relations())
+        self.follow(edges._all_relations(store._node_count(None) or 0))
 
     def follow(self, relations: dict[EdgeType, Any]) -> None:
         self._graphs = {each: relation.graph for each, relation in relations.items()}
@@ -67,13 +75,7 @@ class _GraphFeatures:
         """Whether each feature is of edges."""
         found = self._sort_out()
         for key in filter(found.get, found):
-            if self._graphs[key[0] if self.is_typed else None]._has_lost_order:
-                raise ValueError(
-                    f"Graph.from_edges has sorted the edges, so {label(key)} can't be matched to "
-                    "them: build the graph from edges that are sorted by source and then target, "
-                    "or give them to put_edge_index. If the feature has the order of "
-                    "graph.indices, use Graph(graph.indptr, graph.indices, graph.weights)"
-                )
+            require_given_order(self._graphs[key[0] if self.is_typed else None], label(key))
         return found
 
     def _sort_out(self) -> dict[Key, bool]:
@@ -139,32 +141,66 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         **keywords: Any,
     ) -> None:
         edges = graph if isinstance(graph, GraphStore) else GraphStore({None: graph})
-        edges = edges._with_node_count(features._node_count(None) or 0)
         self._features, self._transform = _GraphFeatures(features, edges), transform
-        weights = None if weight_attr is None else self._features.weights(weight_attr)
-        sampler = NeighborSampler(edges, num_neighbors, replace, weights)
+        self._weight_attr = weight_attr
+        self.node_sampler = NeighborSampler(edges, num_neighbors, replace)
+        self._follow_stores()
         super().__init__(
             (FeatureStore(), edges),  # PyG would read each feature by node, and none ahead.
-            sampler,
-            self._seeds(input_nodes, sampler),
+            self.node_sampler,
+            self._seeds(input_nodes),
             filter_per_worker=filter_per_worker,
             **keywords,
         )
 
-    def _seeds(self, given: Any, sampler: NeighborSampler) -> Any:
+    def _follow_stores(self) -> None:
+        sampler, features = self.node_sampler, self._features
+        sampler._least_nodes = features.store._node_count(None) or 0
+        if self._weight_attr is not None:  # Which feature that is depends on the graph's counts.
+            features.follow(sampler.store._all_relations(sampler._least_nodes))
+            sampler._weights = features.weights(self._weight_attr)
+        sampler._refresh(list(sampler.relations))
+        features.follow(sampler.relations)
+
+    def _seeds(self, given: Any) -> Any:
         given = (given, None) if isinstance(given, str) else given
         are_typed = isinstance(given, (tuple, list)) and bool(given) and isinstance(given[0], str)
-        sampler._check_seeds(are_typed)
+        self.node_sampler._check_seeds(are_typed)
         node_type, ids = given if are_typed else (None, given)
-        if ids is None:
-            count = self._features.store._node_count(node_type)
-            if not are_typed and count not in (None, nodes := sampler.node_count(None)):
-                raise ValueError(
-                    f"'x' has {count} rows, but the graph has {nodes} nodes: give the graph that "
-                    "many as its size or vertex_count, or give input_nodes"
-                )
-            ids = torch.arange(sampler.node_count(node_type) if count is None else count)
-        return (node_type, torch.as_tensor(ids)) if are_typed else torch.as_tensor(ids)
+        self._has_all_nodes = ids is None
+        ids = torch.arange(self._count_all(node_type)) if ids is None else torch.as_tensor(ids)
+        return (node_type, ids) if are_typed else ids
+
+    def _count_all(self, node_type: Optional[str]) -> int:
+        count = self._features.store._node_count(node_type)
+        if node_type is None and count not in (None, nodes := self.node_sampler.node_count(None)):
+            raise ValueError(
+                f"'x' has {count} rows, but the graph has {nodes} nodes: give the graph that "
+                "many as its size or vertex_count, or give input_nodes"
+            )
+        return self.node_sampler.node_count(node_type) if count is None else count
+
+    def _take_nodes(self, count: int) -> None:
+        """A DataLoader refuses a new dataset. Its parts are replaced, since a pass may be open."""
+        if count == len(self.dataset):
+            return
+        parts: dict[str, Any] = {"dataset": range(count)}
+        if getattr(self.sampler, "data_source", None) is self.dataset:
+            parts["sampler"] = _changed(self.sampler, data_source=parts["dataset"])
+            if getattr(self.batch_sampler, "sampler", None) is self.sampler:
+                parts["batch_sampler"] = _changed(self.batch_sampler, sampler=parts["sampler"])
+        self.__dict__.update(parts, input_data=_changed(self.input_data, node=torch.arange(count)))
+        self._dismiss_workers()
+
+    def _dismiss_workers(self) -> None:
+        self._iterator = None
+
+    def __len__(self) -> int:
+        coming = copy.copy(self)
+        if self._has_all_nodes:  # Loops ask this for each batch, so it reads no edges.
+            count = self._features.store._node_count(node_type := self.input_data.input_type)
+            coming._take_nodes(self.node_sampler.node_count(node_type) if count is None else count)
+        return int(loader.NodeLoader.__len__(coming))
 
     def filter_fn(self, out: Any, started: Optional[Started] = None) -> Any:
         batch = super().filter_fn(out)
@@ -173,8 +209,11 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
 
     def __iter__(self) -> Iterator[data.Data]:
         self.node_sampler.rng = None
-        self.node_sampler._refresh(list(self.node_sampler.relations))
-        self._features.follow(self.node_sampler.relations)
+        self._follow_stores()
+        if self._has_all_nodes:
+            self._take_nodes(self._count_all(self.input_data.input_type))
+        if self.persistent_workers:
+            self.node_sampler._on_local_change(self._dismiss_workers)
         batches: Iterator[data.Data] = super().__iter__()
         return batches if self.filter_per_worker else self._with_features(batches)
 

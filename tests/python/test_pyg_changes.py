@@ -1,5 +1,7 @@
 """The loader goes by present edges and weights, and never guesses what a feature's rows mean."""
 
+import pickle
+
 import numpy as np
 import pytest
 import torch
@@ -122,3 +124,82 @@ def test_the_workers_of_a_seeded_sampler_draw_apart():
         return [tuple(batch.n_id.tolist()) for _ in range(2) for batch in loader]
 
     assert len(set(first := samples())) == 8 and samples() == first
+
+
+def nodes_of(loader):
+    return [node for batch in loader for node in batch.n_id.tolist()]
+
+
+@pytest.mark.parametrize("weights", [None, "edge_weight"])
+def test_equal_edges_in_other_tables_take_the_place_of_the_old(job, weights):
+    old, new = (job.store(name, [1, 2], writable=True, replace=True) for name in ("old", "new"))
+    edges = edges_of((old, starts := np.array([0, 1, 2, 2])), "csc")
+    store = FeatureStore({"edge_weight": np.ones(2)})
+    loader = NeighborLoader(store, edges, [1], [0], weight_attr=weights)
+    edges.put_edge_index((new, starts), None, "csc")
+    old[0] = 2
+    assert nodes_of(loader) == [0, 1]
+
+
+def test_a_pass_draws_by_weights_that_were_put_since():
+    graph = Graph(np.array([0, 2, 2, 2]), np.array([1, 2]))
+    store = FeatureStore({"edge_weight": np.array([1.0, 0.0])})
+    loader = NeighborLoader(store, graph, [1], [0], weight_attr="edge_weight")
+    store.put_tensor(np.array([0.0, 1.0]), None, "edge_weight", None)
+    assert nodes_of(loader) == [0, 2]
+
+
+@pytest.mark.parametrize("nodes", [4, 5])
+def test_edges_with_no_size_go_by_x_in_every_pass(nodes):
+    edges = edges_of(torch.tensor([[3], [0]]), "coo")
+    loader = NeighborLoader(FeatureStore({"x": np.zeros(nodes)}), edges, [1], [0, 3])
+    edges.put_edge_index(torch.tensor([[2], [0]]), None, "coo")
+    assert nodes_of(loader) == [0, 2, 3]
+
+
+@pytest.mark.parametrize("shuffle", [False, True])
+def test_a_pass_over_all_nodes_has_those_that_were_appended(job, shuffle):
+    x = job.store("x", np.zeros(3), writable=True, replace=True)
+    edges = edges_of(torch.tensor([[1], [0]]), "coo")
+    loader = NeighborLoader(FeatureStore({"x": x}), edges, [0], shuffle=shuffle)
+    x.append([0])
+    assert sorted(nodes_of(loader)) == [0, 1, 2, 3]
+    x.append([0])
+    assert len(loader) == 5
+
+
+@pytest.mark.parametrize("layout, ends", [("coo", [0, 1]), ("csc", [0, 1, 2, 2])])
+def test_workers_persist_only_while_their_edges_do(layout, ends):
+    edges = edges_of((sources := np.array([1, 2]), np.array(ends)), layout)
+    loader = NeighborLoader(FeatureStore(), edges, [1], [0], num_workers=1, persistent_workers=True)
+    assert nodes_of(loader) == [0, 1]
+    workers = loader._iterator
+    assert nodes_of(loader) == [0, 1] and loader._iterator is workers
+    sources[0] = 2
+    assert nodes_of(loader) == [0, 2]
+
+
+def test_removed_edges_do_not_end_a_pass_in_silence(job):
+    tables = [job.store(name, [0], writable=True, replace=True) for name in ("from", "to")]
+    edges = edges_of(tables, "coo", size=(3, 3))
+    stores = FeatureStore({"x": np.zeros((3, 1))}), edges
+    loader = NodeLoader(stores, NeighborSampler(edges, [-1]), torch.tensor([0]))
+    edges.remove_edge_index(None, "coo")
+    with pytest.raises(KeyError, match="were removed"):
+        list(loader)
+
+
+def test_a_sampler_takes_no_weights_for_edges_that_were_moved(job):
+    graph = Graph.from_edges(job, "moved", [([0, 0], [2, 1])])
+    with pytest.raises(ValueError, match="from_edges has sorted the edges"):
+        NeighborSampler(graph, [1], weights={None: np.array([1.0, 0.0])})
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_a_graph_store_loads_as_release_0_3_0_pickled_it(is_copied):
+    graph = Graph(np.array([0, 2, 2, 2]), np.array([1, 2]), np.array([0.0, 1.0]))
+    edges = edges_of(torch.tensor([[2], [0]]), "coo") if is_copied else GraphStore({None: graph})
+    edges._relations[None] = edges._relation(None)._replace(originals=(3, 3))  # It was the size.
+    del edges._summaries
+    loaded = pickle.loads(pickle.dumps(edges))
+    assert nodes_of(NeighborLoader(FeatureStore(), loaded, [2], [0])) == [0, 2]
