@@ -111,7 +111,6 @@ TEST_F(CoherenceTest, ABatchThatIsPartlyWrittenDoesNotReportATimeout) {
   EXPECT_EQ(read(region, packed.back()), 3);
 }
 
-// The test answers for the paused agent, so that later writes start just before earlier ones fail.
 TEST_F(CoherenceTest, CallsThatNeverWaitReportAnAgentThatStaysDeadAndFindTheNext) {
   const auto job = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 2000});
   const auto region = create(job, "data", 4, FF_REGION_SEALED);

@@ -244,6 +244,7 @@ TEST_F(LongLeasesTest, NoMoreWritableBlocksAreUnderWayThanTwoTimeoutsAllow) {
   EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
 }
 
+// The test answers for the paused agent, so that later writes start just before earlier ones fail.
 TEST_F(TimeoutsTest, AFailedBatchDoesNotWaitOutASecondTimeout) {
   constexpr Nanos kBatchTimeout = 2 * kSecond;
   create(job, "batch", 512);
