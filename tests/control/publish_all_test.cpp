@@ -1,7 +1,9 @@
 // Many regions that get their names at one moment.
+#include "base/pack.h"
 #include "client/c_api_regions.h"
 #include "control/control_fixture.h"
 #include "runtime/catalog_client.h"
+#include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {
@@ -30,7 +32,37 @@ class PublishAllTest : public ControlTest {
   static std::uint64_t generation(const fairfetch::Job& job, std::size_t at) {
     return job.open(name(at)).info().size_bytes;
   }
+  // Each name has an intent of its own, and all wait for the ledger together. Gives their answers.
+  Json publish_apart(const std::vector<std::string>& names) {
+    const ControllerClient controllers(cluster->config());
+    const JobRef job{9};
+    Json each = Json::array();
+    for (const std::string& text : names) {
+      const RegionRecord draft{
+          .spec = {text, 1}, .tenant = 1, .creator = job, .request = each.size() + 1};
+      const std::string made =
+          controllers.call("/region/create", {{"draft", pack(draft)}}, kPatience);
+      const Intent intent{.job = job, .regions = {unpack<RegionInfo>(made).id}};
+      each.push_back(Json::object({{"intent", pack(intent)}}));
+    }
+    const Json reply = controllers.call("/region/publish_all", {{"each", each}}, kPatience);
+    return reply.is_object() ? reply.at("reply") : reply;
+  }
 };
+
+TEST_F(PublishAllTest, IntentsThatComeTogetherAreAllCarriedOut) {
+  up();
+  const std::vector<std::string> names{"a", "b", "c"};
+  publish_apart(names);
+  for (const std::string& each : names) EXPECT_EQ(attach().open(each).info().size_bytes, 1);
+}
+
+TEST_F(PublishAllTest, NothingTakesANameBetweenAnIntentAndItsSteps) {
+  up();
+  const Json rival = publish_apart({"best", "best"}).at(1);
+  ASSERT_TRUE(rival.is_object());
+  EXPECT_EQ(rival.at("status"), FF_EXISTS);
+}
 
 TEST_F(PublishAllTest, OneNameThatIsTakenLeavesAllHidden) {
   up();

@@ -198,13 +198,16 @@ bool Ledger::outwait_announcement() {
 }
 
 // Each decision sees the edits before it. They are undone again before anyone can peek.
+// A new intent ends the batch, since nothing may be decided until it has been carried out.
 std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   const std::lock_guard lock(peek_);
   const StoredMap stored_map = state_.stored_map;
+  const bool had_intent = state_.catalog.has_intent();
   std::set<std::string> keys;
   std::size_t count = 0;
   for (std::size_t bytes = 0;
        count < calls.size() && keys.size() < kBatchKeys && bytes < kBatchBytes; ++count) {
+    if (state_.catalog.has_intent() && !had_intent) break;
     Call& call = *calls[count];
     Edit edit;
     call.error = nullptr;

@@ -1,0 +1,13 @@
+# Snapshots that were taken together never got their names
+
+**Found by.** Independent testing of the catalog's fixes.
+
+**How it showed.** Eight jobs took snapshots of their own tables at the same time, with no fault. Of 200 that returned, 117 didn't exist.
+
+**Cause.** The ledger carries out an intent before each batch of calls, but went on with a batch in which one was recorded. There is one key for the intent, so the next call overwrote it, and both succeeded.
+
+**Fix.** A call that records an intent is the last of its batch.
+
+**Test.** `PublishAllTest.IntentsThatComeTogetherAreAllCarriedOut`.
+
+**Cost.** Snapshots share no commits as they take their names.
