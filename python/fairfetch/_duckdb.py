@@ -7,11 +7,13 @@ from typing import Callable, Optional
 
 # DuckDB writes either in one piece. Python's gzip writes its header in several.
 _STARTS_OF_STREAMS = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff", b"\x28\xb5\x2f\xfd"
+_SCRIPTS_OF_EXPORT = "/schema.sql", "/load.sql"
 
 
-def begins_compressed_copy(first_write: memoryview) -> bool:
-    """DuckDB never closes a file that it has compressed, and only drops it."""
-    return "duckdb" in sys.modules and bytes(first_write[:10]).startswith(_STARTS_OF_STREAMS)
+def is_never_closed(name: str, first_write: memoryview) -> bool:
+    """DuckDB only drops a file that it has compressed, and the scripts of an exported database."""
+    is_compressed = bytes(first_write[:10]).startswith(_STARTS_OF_STREAMS)
+    return "duckdb" in sys.modules and (is_compressed or name.endswith(_SCRIPTS_OF_EXPORT))
 
 
 def undoubled(name: str, listed_folder: str) -> Optional[str]:

@@ -40,3 +40,15 @@ def region_name(path: str) -> str:
 def marker_of(folder: str) -> str:
     """The path that keeps a folder while it is empty."""
     return type(folder)(f"{folder}/")
+
+
+def folders_of(path: str) -> list[str]:
+    """Those that it lies in, from the top."""
+    return [path[:at] for at, letter in enumerate(path) if letter == "/"]
+
+
+def refuse_clashes(paths: set[str]) -> None:
+    """The catalog would refuse only the second of two such files."""
+    for path in paths:
+        for folder in paths.intersection(folders_of(path)):
+            raise OSError(errno.EINVAL, f"'{folder}' can't be both a file and a folder", path)

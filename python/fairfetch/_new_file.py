@@ -15,7 +15,8 @@ from fsspec.transaction import Transaction
 
 from ._abi import Error, Status
 from ._calls import calls_of, is_leaving_failed_block
-from ._duckdb import begins_compressed_copy
+from ._duckdb import is_never_closed
+from ._file_names import refuse_clashes
 from ._new_version import NewVersion
 
 
@@ -26,6 +27,7 @@ class _Closing:
     """
 
     _is_in_block = _is_wrapper_dropped = _is_closed = False
+    _handled_before_block: Optional[BaseException] = None
 
     @property
     def closed(self) -> bool:
@@ -52,18 +54,19 @@ class _Closing:
     def close(self) -> None:
         is_unasked, self._is_wrapper_dropped = self._is_wrapper_dropped, False
         self._is_closed = True
-        if is_unasked or self._is_in_block and sys.exc_info()[0] is not None:
+        may_be_failing = sys.exc_info()[1] not in (None, self._handled_before_block)
+        if is_unasked or self._is_in_block and may_be_failing:
             return
         caller = getattr(inspect.currentframe(), "f_back", None)
         has_failed = is_leaving_failed_block(caller) or self._ends_failed_block_of_fsspec()
         self.discard() if has_failed else self.finish()
 
     def __enter__(self) -> Any:
-        self._is_in_block = True
+        self._is_in_block, self._handled_before_block = True, sys.exc_info()[1]
         return self
 
     def __exit__(self, kind: object, *exception: object) -> None:
-        self._is_in_block = False
+        self._is_in_block, self._handled_before_block = False, None
         self.finish() if kind is None else self.discard()
 
 
@@ -97,7 +100,7 @@ class NewFile(_Closing, io.RawIOBase):
             raise ValueError(f"the file '{self.name}' is closed, or is another process's")
         whole = rest = memoryview(data).cast("B")
         if self._may_be_duckdbs and not self._is_in_block:
-            self._is_finished_by_dropping = begins_compressed_copy(whole)
+            self._is_finished_by_dropping = is_never_closed(f"/{self.name}", whole)
         self._may_be_duckdbs = False
         try:
             if self._is_finished_by_dropping:  # A finalizer can't raise.
@@ -111,8 +114,7 @@ class NewFile(_Closing, io.RawIOBase):
 
     def load(self) -> None:
         """Does all of `commit` that can be refused for lack of room."""
-        if not self._spool.closed:
-            self._version.load(self._spool)
+        self._version.load(self._spool)
 
     def commit(self) -> None:
         """Does nothing if it has been committed or discarded."""
@@ -145,10 +147,12 @@ class NewFiles(Transaction):  # type: ignore[misc]
     """A transaction that publishes none of its files unless the cluster has taken them all."""
 
     def complete(self, commit: bool = True) -> None:
+        # A caching filesystem adds files of its own.
+        files = [f for f in self.files if commit and isinstance(f, NewFile) and not f._spool.closed]
         try:
-            for file in self.files if commit else ():
-                if isinstance(file, NewFile):  # A caching filesystem adds its own.
-                    file.load()
+            refuse_clashes({file.name for file in files})
+            for file in files:
+                file.load()
         except BaseException as error:
             # Those past the regions that a process may have open are loaded as others close.
             if not isinstance(error, Error) or error.status != Status.LIMIT:

@@ -26,7 +26,7 @@ from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
 from ._calls import arguments_of
 from ._duckdb import Footers, undoubled
-from ._file_names import ERRNOS, OwnName, as_os_errors, marker_of, region_name
+from ._file_names import ERRNOS, OwnName, as_os_errors, folders_of, marker_of, region_name
 from ._new_file import NewCompressed, NewFile, NewFiles, NewText
 from ._new_version import NewVersion
 from .file import File
@@ -391,6 +391,17 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         )
         return bool(plain in (0, Status.NOT_FOUND) and star == Status.INVALID)
 
+    def _keep_own(self, target: Any) -> None:
+        """Names that fsspec joins to "/TENANT" lose the "/", so that folder must exist first."""
+        for name in self._strip_protocol(target if isinstance(target, list) else [target]):
+            folders = folders_of(f"{name}/") if isinstance(name, OwnName) and name else []
+            if any(map(self._is_tenants_root, folders)):
+                self.makedirs(OwnName(folders[0]), exist_ok=True)
+
+    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
+        self._keep_own(rpath)
+        super().put(lpath, rpath, *arguments, **options)
+
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         """Writers call it for "TENANT/NAME" too, where a new folder would hide all such names."""
         name = self._strip_protocol(path)
@@ -505,6 +516,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         **options: object,
     ) -> None:
         """Renames each file in one step. The base class deletes even what it has not copied."""
+        self._keep_own(path2)
         moves = self._moves(path1, path2, recursive, maxdepth)
         files = {old: new for old, new in moves.items() if not self.isdir(old)}
         if len(set(files.values()) - set(files)) < len(files):

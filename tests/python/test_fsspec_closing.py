@@ -122,3 +122,38 @@ def test_duckdbs_overwrite_of_a_folder_never_keeps_old_rows(files):
         files.rm("a/sales", recursive=True)
         database.execute(copy)
     assert files.find("a") == ["a/sales/data_0.parquet"]
+
+
+def test_a_close_publishes_while_an_earlier_exception_is_handled(files):
+    try:
+        raise KeyError
+    except KeyError:
+        with files.open("saved", "wb") as file:
+            file.close()
+            assert files.exists("saved")
+
+
+def test_a_transaction_whose_names_clash_publishes_nothing(files):
+    with pytest.raises(OSError, match="folder"), files.transaction:
+        files.pipe({"z": b"", "a": b"", "a/b/c": b""})
+    assert files.find("") == ["file"]
+
+
+def test_duckdbs_export_has_its_scripts(files):
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(files)
+        database.execute("create table sales as select 1; export database 'fairfetch://out'")
+    assert b"sales" in files.cat("out/schema.sql") and b"sales" in files.cat("out/load.sql")
+
+
+@pytest.mark.xfail(strict=True, reason="a finalizer publishes it, and can't raise")
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_duckdbs_compressed_copy_raises_if_its_publication_fails(files, monkeypatch):
+    def fail(region):
+        raise TimeoutError
+
+    monkeypatch.setattr("fairfetch.Region.seal", fail)
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(files)
+        with pytest.raises((OSError, duckdb.Error)):
+            database.execute("copy (select 1) to 'fairfetch://a/out.csv.gz'")

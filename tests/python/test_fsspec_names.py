@@ -66,3 +66,20 @@ def test_ranges_of_more_files_than_a_process_may_have_open():
             region.close()
     files.pipe("last", b"data")
     assert files.cat_ranges([*names, "last"], 1, 3) == [b""] * len(names) + [b"at"]
+
+
+@pytest.mark.parametrize("write", [
+    lambda files, folder: files.put(__file__, f"{folder}/notes"),
+    lambda files, folder: files.mv("other/notes", f"{folder}/"),
+    lambda files, folder: files.cp("other/*", f"{folder}/"),
+    pytest.param(
+        lambda files, folder: files.get_mapper(folder).update(notes=b"other"),
+        marks=pytest.mark.xfail(strict=True, reason="a mapper drops the leading slash"),
+    ),
+])
+def test_a_write_into_a_folder_of_the_tenants_name_replaces_nothing_outside(write, tmp_path):
+    files = tenant(tmp_path.name)
+    files.pipe({"notes": b"kept", "other/notes": b"other"})
+    write(files, f"/{tmp_path.name}")
+    files.invalidate_cache()
+    assert files.cat("notes") == b"kept" and files.exists(f"/{tmp_path.name}/notes")
