@@ -64,12 +64,13 @@ std::optional<bool> is_told_to_end(pid_t thread) {
 }
 
 // Following the links in fd/ would ask other filesystems, and may wait for an exec to finish.
-bool has_open_for_writing(pid_t thread, std::uint64_t inode) {
+bool has_open(pid_t thread, std::uint64_t inode, int mode) {
   std::error_code error;
   for (fs::directory_iterator each(folder_of(thread) / "fdinfo", error); each != end(each);
        each.increment(error)) {
     if (number_after("ino:", *each, 10) != inode) continue;
-    if ((number_after("flags:", *each, 8).value_or(0) & O_ACCMODE) != O_RDONLY) return true;
+    const auto flags = static_cast<int>(number_after("flags:", *each, 8).value_or(0));
+    if ((flags & kModeFlags) == mode) return true;
   }
   return false;
 }

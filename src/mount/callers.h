@@ -1,6 +1,7 @@
 // What a request leaves unsaid about the thread that made it, read from /proc.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -11,12 +12,15 @@ namespace ff::mount {
 // The kernel gives this id to every thread outside the mount's PID namespace.
 inline constexpr pid_t kUnknownCaller = 0;
 
+// The flags that make an opening's mode.
+inline constexpr int kModeFlags = O_ACCMODE | O_APPEND;
+
 // Whether a signal that asks it to end is waiting, or is ending it. Empty if the thread can't be
 // seen.
 std::optional<bool> is_told_to_end(pid_t thread);
 
 // These are false if the thread can't be seen.
-bool has_open_for_writing(pid_t thread, std::uint64_t inode);
+bool has_open(pid_t thread, std::uint64_t inode, int mode);
 bool are_of_one_process(pid_t thread, pid_t other);
 // Whether it is in sendfile(2) or splice(2). It must be waiting for the mount's reply.
 bool is_splicing(pid_t thread);

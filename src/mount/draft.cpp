@@ -98,8 +98,22 @@ void Draft::displace() {
   end(loss_of_name());
 }
 
+SharedMode Draft::open(int mode) {
+  const std::scoped_lock lock(users_mutex_);
+  SharedMode shared = modes_[mode].lock();
+  if (!shared) modes_[mode] = shared = std::make_shared<int>(mode);
+  return shared;
+}
+
+bool Draft::is_open_only_to_append() {
+  const std::scoped_lock lock(users_mutex_);
+  return std::ranges::all_of(modes_, [](const auto& each) {
+    return each.first == (O_WRONLY | O_APPEND) || each.second.expired();
+  });
+}
+
 Draft::Share Draft::share_of(const Author& author) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(users_mutex_);
   const auto found = authors_.find(author.handle);
   if (found == authors_.end()) return Share::kNothing;
   if (found->second.empty()) return Share::kUnsignedChanges;
@@ -108,8 +122,10 @@ Draft::Share Draft::share_of(const Author& author) {
 
 bool Draft::catch_up() {
   const std::scoped_lock lock(mutex_);
-  if (state_ != State::kPublished) return has_changes();
+  if (state_ == State::kChanged || state_ == State::kEnded) return has_changes();
   Version latest = store_.open(path_);
+  if (latest && latest->id() != id_of(version_) && !is_open_only_to_append()) return false;
+  if (state_ == State::kCreated && (!latest || latest->id() == id_of(version_))) return true;
   if (!is_sealed(latest)) {
     end(loss_of_name());
     return false;
@@ -118,6 +134,7 @@ bool Draft::catch_up() {
     version_ = std::move(latest);
     size_bytes_ = size_of(version_);
     file_ = {};
+    state_ = State::kPublished;
   }
   return true;
 }
@@ -147,18 +164,23 @@ void Draft::extend_file(std::uint64_t size_bytes) {
   }
 }
 
+void Draft::note_author(const Author& author) {
+  const std::scoped_lock lock(users_mutex_);
+  std::set<std::uint64_t>& processes = authors_[author.handle];
+  if (author.process != 0) processes.insert(author.process);
+}
+
 void Draft::note_change(const Author& author, bool is_append) {
   state_ = State::kChanged;
   has_only_appends_ = has_only_appends_ && is_append;
-  std::set<std::uint64_t>& processes = authors_[author.handle];
-  if (author.process != 0) processes.insert(author.process);
+  note_author(author);
 }
 
 void Draft::create(const Author& author) {
   const std::scoped_lock lock(mutex_);
   if (!version_) reserve(author, 0);  // That checks the name too.
   claim_id_ = id_of(version_);
-  authors_.try_emplace(author.handle);
+  note_author(author);
   state_ = State::kCreated;
 }
 
@@ -199,6 +221,7 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
   const std::scoped_lock lock(mutex_);
   or_end([&] {
     note_change(author, /*is_append=*/false);
+    has_mapped_changes_ = true;
     for (std::size_t written = 0; written < bytes.size();) {
       written += write_at(author, offset + written, bytes.subspan(written));
     }
@@ -208,7 +231,7 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
 void Draft::resize(const Author& author, std::uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kCreated && size_bytes == 0) {
-    authors_.try_emplace(author.handle);
+    note_author(author);
     return;
   }
   reserve(author, size_bytes);
@@ -233,21 +256,33 @@ void Draft::append_to_latest() {
   version_ = std::move(latest);
 }
 
-void Draft::publish() {
+void Draft::publish(bool is_awaited) {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kPublished || path_.empty()) return;
+  const bool was_interrupted = std::exchange(has_tried_to_publish_, true);
+  const auto check_name = [&] {
+    if (is_awaited || authors_.size() > 1) return;
+    const bool is_replaced = id_of(store_.open(path_)) != id_of(version_);
+    if (is_replaced && (was_interrupted || Patience::has_met_outage())) {
+      std::rethrow_exception(loss_of_name());
+    }
+  };
   or_end([&] {
     if (state_ == State::kChanged) {
+      if (has_only_appends_) append_to_latest();
       // An interrupted publication may take effect, and must not then be appended to.
-      if (std::exchange(has_only_appends_, false)) append_to_latest();
-      version_ = store_.publish(room_, path_, size_bytes(), bytes_of(file_));
+      has_only_appends_ = false;
+      version_ = store_.publish(room_, path_, size_bytes(), bytes_of(file_), check_name);
     } else if (!version_) {
       version_ = store_.claim(path_, std::move(room_));
     }
   });
   room_ = {};
+  const std::scoped_lock users(users_mutex_);
   authors_.clear();
   has_only_appends_ = true;
+  has_tried_to_publish_ = false;
+  has_mapped_changes_ = false;
   state_ = State::kPublished;
   claim_id_ = 0;
 }

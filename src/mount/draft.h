@@ -24,6 +24,9 @@ struct Author {
   std::uint64_t process = 0;
 };
 
+// One for all of a draft's openings that have the same mode, so its users count them.
+using SharedMode = std::shared_ptr<const int>;
+
 // Thread-safe.
 class Draft {
  public:
@@ -42,9 +45,12 @@ class Draft {
   [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
     return has_changes() && claim_id_ == version_id;
   }
+  // These three never wait for the cluster, since a child's exec closes all that it has inherited.
+  SharedMode open(int mode);
   Share share_of(const Author& author);
-  // For a new writer. If it has no changes, it takes the bytes of its name's latest version. False
-  // if it has ended, as it does here if the name has lost its file.
+  [[nodiscard]] bool has_mapped_changes() const { return has_mapped_changes_; }
+  // Whether a new writer can join it. With no changes, it must have its name's latest version, and
+  // takes that only if all who have it open merely append. It ends if the name has lost its file.
   bool catch_up();
 
   // Makes it a new, empty file, which replaces nothing unless it is changed.
@@ -58,7 +64,9 @@ class Draft {
   void write_mapped(const Author& author, std::uint64_t offset, Bytes bytes);
   void resize(const Author& author, std::uint64_t size_bytes);
   // Does nothing if it is published or has no name.
-  void publish();
+  void publish() { publish(/*is_awaited=*/true); }
+  // The same for a writer that has gone. After an outage, it leaves another's later version alone.
+  void publish_remains() { publish(/*is_awaited=*/false); }
   // Publishes it, and returns once it is on the servers' disks.
   void sync();
   // Calls `change` while no publication runs, and then takes the path. An empty one is no name.
@@ -80,11 +88,15 @@ class Draft {
   std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes);
   void note_change(const Author& author, bool is_append);
   void append_to_latest();
+  void publish(bool is_awaited);
+  void note_author(const Author& author);
+  bool is_open_only_to_append();
 
   Store& store_;
   std::atomic<std::uint64_t> size_bytes_;
   std::atomic<State> state_ = State::kPublished;
   std::atomic<std::uint64_t> claim_id_ = 0;
+  std::atomic<bool> has_mapped_changes_ = false;
 
   PatientMutex mutex_;
   std::string path_;
@@ -93,8 +105,13 @@ class Draft {
   Room room_;
   std::exception_ptr cause_of_end_;
   // Since the last publication:
-  std::map<const void*, std::set<std::uint64_t>> authors_;  // The processes of each handle.
   bool has_only_appends_ = true;
+  bool has_tried_to_publish_ = false;
+
+  std::mutex users_mutex_;
+  std::map<int, SharedMode::weak_type> modes_;
+  // The processes of each handle, since the last publication. A change takes both mutexes.
+  std::map<const void*, std::set<std::uint64_t>> authors_;
 };
 
 }  // namespace ff::mount

@@ -18,6 +18,7 @@ using FileIdentity = std::shared_ptr<const std::monostate>;
 
 struct OpenFile : Content {
   FileIdentity identity;
+  SharedMode mode;  // If it has a draft.
   pid_t opener = 0;
   std::uint32_t stream = 0;
   std::atomic<bool> has_read = false;

@@ -1,5 +1,6 @@
 #include "mount/patience.h"
 
+#include <atomic>
 #include <cstdio>
 #include <thread>
 
@@ -10,6 +11,8 @@ namespace {
 
 constexpr std::chrono::milliseconds kCheckingPeriod{100};
 
+std::atomic<std::uint64_t> pauses = 0;
+thread_local std::uint64_t pauses_before_request = 0;
 thread_local std::function<bool()> is_request_given_up;
 
 }  // namespace
@@ -22,6 +25,7 @@ void report(std::string_view cause) {
 
 Patience::Patience(std::function<bool()> is_given_up) {
   is_request_given_up = std::move(is_given_up);
+  pauses_before_request = pauses;
 }
 
 Patience::~Patience() { is_request_given_up = nullptr; }
@@ -31,11 +35,18 @@ std::chrono::system_clock::time_point Patience::next_check() {
   return std::chrono::system_clock::now() + kCheckingPeriod;
 }
 
+bool Patience::has_met_outage() { return pauses != pauses_before_request; }
+
+void Patience::pause_for_outage() {
+  ++pauses;
+  std::this_thread::sleep_until(next_check());
+}
+
 void Patience::outwait(const fairfetch::Error& error, bool is_first) {
   const ff_status status = error.status();
   if (status != FF_UNAVAILABLE && status != FF_TIMEOUT && status != FF_WRITE_UNKNOWN) throw error;
   if (is_first) report(fmt::format("a program waits, since {}", error.what()));
-  std::this_thread::sleep_until(next_check());
+  pause_for_outage();
 }
 
 }  // namespace ff::mount

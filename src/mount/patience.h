@@ -26,6 +26,9 @@ class Patience {
   // Gives the time at which a wait should ask again, or throws. ThreadSanitizer follows a timed
   // mutex only on the wall clock.
   static std::chrono::system_clock::time_point next_check();
+  // Whether any request has had to wait for the cluster since this thread's began.
+  static bool has_met_outage();
+  static void pause_for_outage();
   // Returns after a pause if the error is an outage's, and else throws it.
   static void outwait(const fairfetch::Error& error, bool is_first);
 };

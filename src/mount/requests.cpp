@@ -42,6 +42,7 @@ int errno_of(ff_status status) {
 bool is_given_up(fuse_req_t request) {
   const Served& mount = served(request);
   if (mount.is_ending || fuse_session_exited(mount.session) != 0) return true;
+  if (!Patience::has_met_outage()) return false;
   return is_told_to_end(caller(request)).value_or(fuse_req_interrupted(request) != 0);
 }
 
@@ -225,11 +226,19 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
 
 // The kernel reports the closing of every descriptor, also of one that a child has merely
 // inherited, or that a shell has just duplicated for `command > file`.
-bool ends_changes(const OpenFile& file, InodeNumber inode, std::uint64_t process, pid_t closer) {
-  const Draft::Share share = file.draft->share_of({&file, process});
-  if (share != Draft::Share::kUnsignedChanges) return share == Draft::Share::kOwnWrites;
-  if (file.draft->size_bytes() != 0 && are_of_one_process(closer, file.opener)) return true;
-  return !has_open_for_writing(file.opener, inode);
+bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* info) {
+  const OpenFile& file = file_of(info);
+  const Draft::Share share = file.draft->share_of({&file, info->lock_owner});
+  if (share == Draft::Share::kOwnWrites) return true;
+  // The kernel writes a page through the handle of any mapping, whichever has changed it.
+  const bool may_have_mapped = (*file.mode & O_RDWR) != 0 && file.draft->has_mapped_changes();
+  if (share != Draft::Share::kUnsignedChanges && !may_have_mapped) return false;
+  if (are_of_one_process(caller(request), file.opener)) {
+    if (file.draft->size_bytes() != 0) return true;
+    tree(request).releases().await([&](const OpenFile* each) { return each->draft == file.draft; });
+    if (file.mode.use_count() > 1) return true;  // A like opening would pass for a duplicate.
+  }
+  return !has_open(file.opener, inode, *file.mode);
 }
 
 void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
@@ -238,9 +247,7 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
     served(request).locks.drop(file.identity.get(),
                                [&](const Lock& lock) { return lock.owner == info->lock_owner; });
   };
-  if (file.draft && ends_changes(file, inode, info->lock_owner, caller(request))) {
-    file.draft->publish();
-  }
+  if (file.draft && ends_changes(request, inode, info)) file.draft->publish();
   std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
 }
@@ -258,11 +265,12 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
   absl::Cleanup finish = [&] {
     served(request).locks.drop(file->identity.get(),
                                [&](const Lock& lock) { return lock.handle == file.get(); });
+    file->mode.reset();
     tree(request).releases().finish(file.get());
   };
   const auto& draft = file->draft;
   if (draft && draft->has_changes() && draft->share_of({file.get()}) != Draft::Share::kNothing) {
-    draft->publish();
+    draft->publish_remains();
   }
   std::move(finish).Invoke();
   fuse_reply_err(request, 0);

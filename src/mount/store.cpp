@@ -138,10 +138,13 @@ void Store::reserve(Room& room, const std::string& path, std::uint64_t size_byte
 
 // A load that has failed may have writes in doubt, so the next try is on a new region.
 Version Store::publish(Room& room, const std::string& path, std::uint64_t size_bytes,
-                       const ByteSource& source) {
+                       const ByteSource& source, const std::function<void()>& check) {
   const auto load_and_seal = [&] {
     load_region(*room.region, source);
-    patiently([&] { room.region->seal(); });
+    patiently([&] {
+      check();
+      room.region->seal();
+    });
   };
   const auto try_once = [&] {
     with_freed_room([&] {
@@ -151,7 +154,7 @@ Version Store::publish(Room& room, const std::string& path, std::uint64_t size_b
     room.path.clear();
     return succeeds({FF_NOT_FOUND}, load_and_seal);
   };
-  while (!patiently(try_once)) std::this_thread::sleep_until(Patience::next_check());
+  while (!patiently(try_once)) Patience::pause_for_outage();
   last_change_at_ = clock_now();
   return std::exchange(room, {}).region;
 }

@@ -60,9 +60,9 @@ class Store {
 
   // Makes the room at least this large.
   void reserve(Room& room, const std::string& path, std::uint64_t size_bytes);
-  // Uses the room up, and returns the new version.
+  // Uses the room up, and returns the new version. `check` may throw, before each try to seal it.
   Version publish(Room& room, const std::string& path, std::uint64_t size_bytes,
-                  const ByteSource& source);
+                  const ByteSource& source, const std::function<void()>& check);
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
   void rename(const std::string& from, const std::string& to, bool replaces);

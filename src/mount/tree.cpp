@@ -14,13 +14,6 @@ constexpr std::size_t kMostNewlyKept = 256;
 
 using Chance = ComingWriters::Chance;
 
-// Calls `change` while the draft, if there is one, is not being published, and gives it its new
-// path.
-void move_draft(const std::shared_ptr<Draft>& draft, const std::string& path,
-                const std::function<void()>& change) {
-  draft ? draft->move(path, change) : change();
-}
-
 template <typename Value>
 void move_key(std::map<std::string, Value>& values, const std::string& from,
               const std::string& to) {
@@ -112,6 +105,9 @@ void Tree::let_go() {
   old = std::exchange(kept_[1], std::exchange(kept_[0], {}));
   const auto has_expired = [](const auto& each) { return each.second.expired(); };
   std::erase_if(drafts_, has_expired);
+  for (auto& [path, drafts] : earlier_drafts_)
+    std::erase_if(drafts, std::mem_fn(&std::weak_ptr<Draft>::expired));
+  std::erase_if(earlier_drafts_, [](const auto& each) { return each.second.empty(); });
   std::erase_if(identities_, has_expired);
   const Nanos oldest = clock_now() - kMostReturningNs;
   std::erase_if(rewritten_, [&](const auto& each) { return each.second.at < oldest; });
@@ -196,8 +192,21 @@ std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* 
   auto draft = std::make_shared<Draft>(store_, path, base);
   if (is_exclusive || !base) draft->create({creator});
   const std::scoped_lock lock(mutex_);
+  if (known) earlier_drafts_[path].push_back(known);
   drafts_[path] = draft;
   return draft;
+}
+
+void Tree::move_drafts(const std::string& from, const std::string& to,
+                       std::function<void()> change) {
+  std::unique_lock lock(mutex_);
+  auto drafts = earlier_drafts_[from];
+  drafts.push_back(drafts_[from]);
+  lock.unlock();
+  for (const auto& each : drafts) {
+    if (const auto draft = each.lock()) change = [&to, draft, change] { draft->move(to, change); };
+  }
+  change();
 }
 
 std::vector<std::string> Tree::drafts_within(const std::string& folder) {
@@ -267,6 +276,12 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
   return {version};
 }
 
+void Tree::finish_opening(const std::string& path, int flags, OpenFile& file) {
+  if (file.draft) file.mode = file.draft->open(flags & kModeFlags);
+  if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
+  file.identity = identity_of(path);
+}
+
 void Tree::open(InodeNumber number, int flags, OpenFile& file) {
   const Inode inode = find(number);
   if (opens_to_write(flags)) {
@@ -274,15 +289,13 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
   } else {
     static_cast<Content&>(file) = content_to_read(inode, file.opener);
   }
-  if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
-  file.identity = identity_of(inode.path);
+  finish_opening(inode.path, flags, file);
 }
 
 Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
   const std::string path = find(parent).path + name;
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
-  if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
-  file.identity = identity_of(path);
+  finish_opening(path, flags, file);
   return refer_to_draft(path, file.draft);
 }
 
@@ -355,7 +368,7 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   keep_folder(folder);
   const std::scoped_lock naming(naming_);
   const auto draft = draft_of(path);
-  move_draft(draft, "", [&] {
+  move_drafts(path, "", [&] {
     if (!draft || store_.find(path)) store_.remove(path);
   });
   const std::scoped_lock lock(mutex_);
@@ -373,8 +386,7 @@ void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_p
   if (!store_.find(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
   if (parent != new_parent) keep_folder(folder);
   const std::scoped_lock naming(naming_);
-  move_draft(draft_of(to), "",
-             [&] { move_draft(draft_of(from), to, [&] { store_.rename(from, to, replaces); }); });
+  move_drafts(to, "", [&] { move_drafts(from, to, [&] { store_.rename(from, to, replaces); }); });
   const std::scoped_lock lock(mutex_);
   move_key(drafts_, from, to);
   move_key(identities_, from, to);

@@ -103,6 +103,9 @@ class Tree {
   std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
   Content content_to_read(const Inode& inode, pid_t caller);
   FileIdentity identity_of(const std::string& path);
+  void finish_opening(const std::string& path, int flags, OpenFile& file);
+  // Calls `change` while no draft of the path is being published, and gives them all the new one.
+  void move_drafts(const std::string& from, const std::string& to, std::function<void()> change);
   // The paths of drafts with changes, in this folder or below it.
   std::vector<std::string> drafts_within(const std::string& folder);
 
@@ -115,7 +118,9 @@ class Tree {
   std::map<InodeNumber, std::pair<Identity, Inode>> inodes_;
   std::map<Identity, InodeNumber> numbers_;
   InodeNumber last_number_ = 0;
-  std::map<std::string, std::weak_ptr<Draft>> drafts_;  // All of a name's writers share one.
+  std::map<std::string, std::weak_ptr<Draft>> drafts_;  // The one that new writers join.
+  // Those that stay with a version which another node has replaced, for whoever has them open.
+  std::map<std::string, std::vector<std::weak_ptr<Draft>>> earlier_drafts_;
   std::map<std::string, FileIdentity::weak_type> identities_;
   std::map<std::string, Rewritten> rewritten_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.

@@ -7,7 +7,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import FAIRFETCH, wait_for
+from harness import FAIRFETCH, attempt, wait_for
 
 needs_shared_mappings = pytest.mark.skipif(
     list(map(int, os.uname().release.split(".")[:2])) < [6, 6], reason="it needs Linux 6.6"
@@ -40,3 +40,7 @@ def mounted(node=0, local="16M", before=(), stderr=None, **environment):
             process.terminate()
     wait_for(lambda: str(folder) not in Path("/proc/mounts").read_text())
     folder.rmdir()
+
+
+def start_agent(node):
+    wait_for(lambda: attempt(FAIRFETCH, "cluster", "start", "agent", node).returncode == 0)

@@ -7,6 +7,7 @@ import mmap
 import os
 import resource
 import subprocess
+import threading
 from pathlib import Path
 
 import fairfetch
@@ -18,9 +19,13 @@ MIB = 1 << 20
 
 
 @pytest.fixture
-def cramped(tmp_path):
+def credential(tmp_path):
+    return output(FAIRFETCH, "tenant", "add", tmp_path.name, "--quota=4M").split()[-1]
+
+
+@pytest.fixture
+def cramped(credential):
     """A mount with room for 4 MiB, and a file on it."""
-    credential = output(FAIRFETCH, "tenant", "add", tmp_path.name, "--quota=4M").split()[-1]
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
         (folder / "file").write_bytes(b"old")
         yield folder / "file"
@@ -147,7 +152,17 @@ def test_nor_does_it_once_a_mapping_has_touched_them(here, tmp_path):
     assert 0 not in (tmp_path / "sink").read_bytes()
 
 
-def test_callers_outside_its_pid_namespace_meet_whole_versions():
+@pytest.fixture
+def contained():
+    """A file on a mount that has a PID namespace of its own."""
+    with mounted(before=unshared("--pid", "--fork")) as (folder, process):
+        (folder / "contained").write_bytes(b"whole")
+        yield folder / "contained"
+        output("fusermount3", "-uz", folder)
+        process.wait()
+
+
+def test_callers_outside_its_pid_namespace_meet_whole_versions(contained):
     def rewrite():
         for _ in range(60):
             path.write_bytes(b"whole")
@@ -156,16 +171,67 @@ def test_callers_outside_its_pid_namespace_meet_whole_versions():
         while not writer.done():
             assert path.stat().st_size == 5 and path.read_bytes() == b"whole"
 
-    with mounted(before=unshared("--pid", "--fork")) as (folder, process):
-        try:
-            path = folder / "contained"
-            path.write_bytes(b"whole")
-            with concurrent.futures.ThreadPoolExecutor() as threads:
-                writer = threads.submit(rewrite)
-                for each in writer, threads.submit(read), threads.submit(read):
-                    each.result()
-            with open(path, "rb") as file:
-                assert os.fstat(file.fileno()) == path.stat()
-        finally:
-            output("fusermount3", "-uz", folder)
-            process.wait()
+    path = contained
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        writer = threads.submit(rewrite)
+        for each in writer, threads.submit(read), threads.submit(read):
+            each.result()
+    with open(path, "rb") as file:
+        assert os.fstat(file.fileno()) == path.stat()
+
+
+def race(*steps):
+    """Repeats each step on a thread of its own, until one raises or a minute has passed."""
+    def repeat(step):
+        while not ended.is_set():
+            step()
+
+    ended = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(len(steps)) as threads:
+        runs = [threads.submit(repeat, step) for step in steps]
+        concurrent.futures.wait(runs, 60, concurrent.futures.FIRST_EXCEPTION)
+        ended.set()
+    for run in runs:
+        run.result()
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel gives all of those callers one id")
+def test_one_of_them_that_opens_to_read_and_write_disturbs_no_other(contained):
+    def look():
+        assert contained.stat().st_size == 5
+
+    with open(contained, "ab", 0) as file:
+        file.write(b" and more")
+        race(lambda: open(contained, "r+b").close(), look, look)
+
+
+@pytest.mark.xfail(strict=True, reason="the catalog can't replace just the version that was read")
+def test_two_nodes_that_append_at_once_keep_each_others_bytes(here, there):
+    def append(path):
+        with open(path, "ab") as file:
+            file.write(b"x")
+        closed.append(None)
+        assert len(closed) <= path.stat().st_size
+
+    closed = []
+    race(lambda: append(here / "log"), lambda: append(there / "log"))
+
+
+@pytest.mark.xfail(strict=True, reason="a close sheds its spare room in two commits")
+def test_no_other_job_takes_a_files_room_during_its_close(cramped, credential):
+    def write():
+        with open(cramped, "wb", 0) as file:
+            for _ in range(3):
+                file.write(bytes(MIB))
+            is_closing.set()
+        is_closing.clear()
+        cramped.unlink()
+
+    def take():
+        if is_closing.wait(0.1):
+            with contextlib.suppress(fairfetch.Error):
+                job.create("taken", 2 * MIB, "shared")
+
+    is_closing = threading.Event()
+    with fairfetch.Job(credential=credential) as job:
+        race(write, take)

@@ -6,10 +6,11 @@ import signal
 import subprocess
 import sys
 import threading
+from pathlib import Path
 
 import pytest
-from harness import FAIRFETCH, attempt, kill_all, local_cluster, wait_for
-from mounts import mounted
+from harness import kill_all, local_cluster, wait_for
+from mounts import mounted, start_agent
 
 
 @pytest.fixture
@@ -39,12 +40,13 @@ def test_lookups_and_closes_wait_out_an_outage(outage):
     closer = threading.Thread(target=file.close)
     closer.start()
     await_waiter()
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job would ignore it.
     for ending in signal.SIGINT, signal.SIGKILL:
         with subprocess.Popen([sys.executable, "-c", f"open('{folder}/old')"]) as program:
             await_waiter()
             program.send_signal(ending)
         assert program.returncode == -ending
-    wait_for(lambda: attempt(FAIRFETCH, "cluster", "start", "agent", 0).returncode == 0)
+    start_agent(0)
     asker.join()
     closer.join()
     assert found == [0] and (folder / "new").read_bytes() == b"new"
@@ -56,3 +58,50 @@ def test_it_unmounts_while_a_program_waits(outage):
         await_waiter()
         process.terminate()
     assert (program.returncode, process.wait()) == (1, 0)
+
+
+def test_a_child_starts_while_its_parents_write_waits(outage):
+    _, _, file, await_waiter = outage
+    writer = threading.Thread(target=file.write, args=[bytes(100_000)])
+    writer.start()
+    await_waiter()
+    child = os.fork()
+    if child == 0:
+        os._exit(0)
+    wait_for(lambda: os.waitpid(child, os.WNOHANG)[0])
+    start_agent(0)
+    writer.join()
+
+
+@pytest.mark.xfail(strict=True, reason="each call that waits takes one of the mount's 32 threads")
+def test_the_mount_attends_to_any_number_of_programs_that_wait(outage):
+    def ask(path):
+        thread = threading.Thread(target=os.path.exists, args=[path])
+        thread.start()
+        return thread
+
+    for number in range(40):
+        place = Path(f"/proc/{ask(outage[0] / str(number)).native_id}/wchan")
+        wait_for(lambda: "request_wait_answer" in place.read_text())
+    needs_no_cluster = ask(outage[0])
+    needs_no_cluster.join(10)
+    assert not needs_no_cluster.is_alive()
+
+
+def test_a_handled_signal_fails_no_call_without_an_outage(here):
+    def create(folder):
+        folder.mkdir()
+        for number in range(30):
+            results.append(libc.close(libc.creat(bytes(folder / str(number)), 0o644)))
+
+    libc, results = ctypes.CDLL(None), []
+    threads = [threading.Thread(target=create, args=[here / name]) for name in "abc"]
+    handler = signal.signal(signal.SIGHUP, lambda *_: None)
+    for thread in threads:
+        thread.start()
+    while alive := [thread for thread in threads if thread.is_alive()]:
+        for thread in alive:
+            libc.tgkill(os.getpid(), thread.native_id, signal.SIGHUP)
+        alive[0].join(0.001)
+    signal.signal(signal.SIGHUP, handler)
+    assert results == [0] * 90

@@ -61,6 +61,45 @@ def test_a_mapping_that_outlives_its_descriptor_is_read_once_it_ends(here):
         assert set((here / "file").read_bytes()) == {byte}
 
 
+@needs_shared_mappings
+def test_a_mappings_close_publishes_while_a_later_mapping_lasts(here, there):
+    (here / "file").write_bytes(b"old")
+    with open(here / "file", "r+b") as first, open(here / "file", "r+b") as second:
+        with mmap.mmap(first.fileno(), 0) as view, mmap.mmap(second.fileno(), 0):
+            view[:] = b"new"
+            first.close()
+            assert (there / "file").read_bytes() == b"new"
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_RDWR])
+def test_a_file_is_emptied_at_once_by_a_program_that_has_it_open_twice(here, there, flags):
+    for _ in range(10):
+        (here / "file").write_bytes(b"old")
+        with open(os.open(here / "file", flags), "wb"):
+            open(here / "file", "wb").close()
+            assert (there / "file").stat().st_size == 0
+
+
+@pytest.mark.parametrize("name", ["file", "moved"])
+def test_a_writer_keeps_its_version_when_another_opens_the_next(here, there, name):
+    (here / "file").write_bytes(b"1111")
+    with open(here / "file", "r+b", 0) as early:
+        (there / "file").write_bytes(b"2222")
+        with open(here / "file", "r+b") as late:
+            assert (early.read(2), late.read()) == (b"11", b"2222")
+        os.rename(here / "file", here / name)
+        early.write(b"x")
+    assert {path.name: path.read_bytes() for path in there.iterdir()} == {name: b"11x1"}
+
+
+@pytest.mark.parametrize("mode", ["ab", "wb"])
+def test_a_mere_creation_hides_nothing_from_a_later_writer(here, there, mode):
+    with open(here / "file", mode):
+        (there / "file").write_bytes(b"data")
+        with open(here / "file", "r+b") as late:
+            assert late.read() == b"data"
+
+
 @pytest.mark.parametrize("flag", [os.O_SYNC, os.O_DSYNC])
 def test_a_synchronous_write_needs_no_close(here, there, flag):
     with open(os.open(here / "file", os.O_WRONLY | os.O_CREAT | flag), "wb", 0) as file:
