@@ -6,7 +6,7 @@
 
 **Cause.** The catalog refuses such a name only once the other is published.
 
-**Fix.** The transaction compares its own names first.
+**Fix.** The transaction compares its own names first. Debian's fsspec ignored `transaction_type`, so the filesystem now makes its transaction itself.
 
 **Test.** `test_a_transaction_whose_names_clash_publishes_nothing`, in tests/python/test_fsspec_closing.py.
 

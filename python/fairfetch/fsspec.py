@@ -120,7 +120,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     protocol = "fairfetch"
     cachable = False  # Each reader gets its own versions.
-    transaction_type = NewFiles
+    _transaction: object
     _listed_by_url = ""  # The last such folder.
 
     def __init__(
@@ -145,6 +145,13 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self._versions: dict[str, int] = state["_versions"]
         self._open_versions: dict[str, weakref.ref[_Version]] = {}
         self._footers = Footers()
+
+    @property
+    def transaction(self) -> NewFiles:
+        """Debian's fsspec has no `transaction_type`."""
+        if not isinstance(self._transaction, NewFiles):
+            self._transaction = NewFiles(self)
+        return self._transaction
 
     @property
     def _fs_token(self) -> str:

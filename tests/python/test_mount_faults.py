@@ -19,13 +19,9 @@ MIB = 1 << 20
 
 
 @pytest.fixture
-def credential(tmp_path):
-    return output(FAIRFETCH, "tenant", "add", tmp_path.name, "--quota=4M").split()[-1]
-
-
-@pytest.fixture
-def cramped(credential):
+def cramped(tmp_path):
     """A mount with room for 4 MiB, and a file on it."""
+    credential = output(FAIRFETCH, "tenant", "add", tmp_path.name, "--quota=4M").split()[-1]
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
         (folder / "file").write_bytes(b"old")
         yield folder / "file"
@@ -218,20 +214,10 @@ def test_two_nodes_that_append_at_once_keep_each_others_bytes(here, there):
 
 
 @pytest.mark.xfail(strict=True, reason="a close sheds its spare room in two commits")
-def test_no_other_job_takes_a_files_room_during_its_close(cramped, credential):
-    def write():
-        with open(cramped, "wb", 0) as file:
-            for _ in range(3):
-                file.write(bytes(MIB))
-            is_closing.set()
-        is_closing.clear()
-        cramped.unlink()
-
-    def take():
-        if is_closing.wait(0.1):
-            with contextlib.suppress(fairfetch.Error):
-                job.create("taken", 2 * MIB, "shared")
-
-    is_closing = threading.Event()
-    with fairfetch.Job(credential=credential) as job:
-        race(write, take)
+def test_a_file_keeps_its_room_through_its_close(cramped, tmp_path):
+    """A lower quota stands for a job that takes whatever room comes free."""
+    with open(cramped, "wb", 0) as file:
+        for _ in range(2):
+            file.write(bytes(100_000))
+        output(FAIRFETCH, "tenant", "set", tmp_path.name, "--quota=64K")
+    assert cramped.stat().st_size == 200_000
