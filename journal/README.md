@@ -16,6 +16,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [failed-saves](failed-saves.md): A save that fails, and a load that fails
 - [control-state](control-state.md): Keeping the map and the catalog in etcd
 - [whose-etcd](whose-etcd.md): Whose records are these, and are they current?
+- [many-names-at-one-moment](many-names-at-one-moment.md): Giving many regions their names at one moment
 - [held-regions](held-regions.md): When a region may be freed
 - [deadlines](deadlines.md): One timeout for a call
 - [bound-handshake](bound-handshake.md): Binding the handshake to its ends
@@ -94,6 +95,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 
 ## Programs
 
+- [gradient-of-rows](gradient-of-rows.md): A table's gradient is its switch's `grad`
 - [reattaching](reattaching.md): Workers in one job, and handles that outlive the agent
 - [python](python.md): The Python package
 - [python-glue](python-glue.md): PyTorch, PyG and DuckDB on tables
@@ -147,3 +149,4 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [standalone-wheel](standalone-wheel.md): A wheel that needs only the C and C++ runtimes
 - [local-ports](local-ports.md): Ports for clusters that share a machine
 - [daemon-logs](daemon-logs.md): What daemons log
+- [work-after-0.3.0](work-after-0.3.0.md): The work that followed 0.3.0 and never landed
