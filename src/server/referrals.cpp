@@ -4,6 +4,14 @@
 #include "server/range_reader.h"
 
 namespace ff {
+namespace {
+
+// For a block that a step has yet to be paid to.
+Reason why_withheld(const Block& block, const ShardConfig& shard, RegionId region) {
+  return !block.written() && shard.is_lost(region) ? Reason::kLost : Reason::kRetry;
+}
+
+}  // namespace
 
 void Referrals::advance(Nanos now) {
   for (const Referral& referral : replica_.reads.referrals.take_all()) take(referral, now);
@@ -55,8 +63,7 @@ void Referrals::decide(const Case& each, Nanos now) {
   if (replica_.stood_in_for.contains(shard)) return refuse_damaged(Reason::kCorrupt);
   if (Block* block = replica_.store.find(shard, key)) {
     if (block->is_owed && !block->is_damaged) {
-      const bool is_lost = !block->written() && replica_.map().shards[shard].is_lost(key.region);
-      return refuse(each, is_lost ? Reason::kLost : Reason::kRetry);
+      return refuse(each, why_withheld(*block, replica_.map().shards[shard], key.region));
     }
     const bool is_doubtful = part.sealed_epoch == 0 && block->doubtful;
     // A base may have a sound copy, which settling this one would outrank.

@@ -231,6 +231,39 @@ std::string describe_outage(const ClusterMap& map, const std::vector<ServerRepor
                      name_servers(awaited), successors, advice_on(awaited));
 }
 
+struct ShardCounts {
+  std::ptrdiff_t loading = 0;
+  std::ptrdiff_t degraded = 0;
+  std::ptrdiff_t in_one_rack = 0;
+  std::ptrdiff_t away = 0;
+  std::ptrdiff_t on_one_host = 0;
+  std::ptrdiff_t moving = 0;
+};
+
+ShardCounts count_shards(const ClusterMap& map, const std::vector<bool>& is_damaged,
+                         const std::vector<bool>& is_loading) {
+  const ClusterMap whole = undrained({.servers = map.servers});
+  const bool has_two_hosts = spans_hosts(whole);
+  const bool has_two_racks = spans_racks(whole);
+  ShardCounts counts;
+  for (std::size_t id = 0; id < map.shards.size(); ++id) {
+    const ShardConfig& shard = map.shards[id];
+    counts.away += is_away(map, static_cast<ShardId>(id)) ? 1 : 0;
+    if (is_degraded(map, shard) || is_damaged[id]) {
+      ++counts.degraded;
+    } else if (has_two_hosts && is_on_one_host(map, shard)) {
+      ++counts.on_one_host;
+    } else if (has_two_racks && is_in_one_rack(map, shard)) {
+      ++counts.in_one_rack;
+    } else if (is_loading[id]) {
+      ++counts.loading;
+    } else if (shard.filling) {
+      ++counts.moving;
+    }
+  }
+  return counts;
+}
+
 Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport>& reports,
                       bool is_cut_off) {
   // A failure shows as soon as it is noticed, so that nobody takes the next step on stale news.
@@ -239,32 +272,8 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
     map.servers[id].up &=
         reports[id].heard && reports[id].incarnation == map.servers[id].incarnation;
   }
-  const ClusterMap whole = undrained({.servers = map.servers});
-  const bool has_two_hosts = spans_hosts(whole);
-  const bool has_two_racks = spans_racks(whole);
-  std::ptrdiff_t loading = 0;
-  std::ptrdiff_t degraded = 0;
-  std::ptrdiff_t in_one_rack = 0;
-  std::ptrdiff_t away = 0;
-  std::ptrdiff_t on_one_host = 0;
-  std::ptrdiff_t moving = 0;
-  const std::vector<bool> is_damaged = damaged_shards(map, reports);
-  const std::vector<bool> is_loading = loading_shards(state);
-  for (std::size_t id = 0; id < map.shards.size(); ++id) {
-    const ShardConfig& shard = map.shards[id];
-    away += is_away(map, static_cast<ShardId>(id)) ? 1 : 0;
-    if (is_degraded(map, shard) || is_damaged[id]) {
-      ++degraded;
-    } else if (has_two_hosts && is_on_one_host(map, shard)) {
-      ++on_one_host;
-    } else if (has_two_racks && is_in_one_rack(map, shard)) {
-      ++in_one_rack;
-    } else if (is_loading[id]) {
-      ++loading;
-    } else if (shard.filling) {
-      ++moving;
-    }
-  }
+  const auto [loading, degraded, in_one_rack, away, on_one_host, moving] =
+      count_shards(map, damaged_shards(map, reports), loading_shards(state));
   const auto unavailable = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
     return is_unavailable(map, shard) || map.awaits_nodes(shard) ||
            !(reports[shard.primary].heard ||

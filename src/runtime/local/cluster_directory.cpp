@@ -27,9 +27,10 @@ constexpr const char* kDaemonPattern = "@(etcd|controller|server|agent)-+([0-9])
 
 // What daemons keep from one start to the next.
 std::string data_pattern() {
-  return std::string(kDaemonPattern) +
-         ".@(mark|holds|roll?(-+([0-9]))|owner|sealed|"
-         "data?(.partial|.@(damaged|unused|stray)?(-+([0-9]))))";
+  return fmt::format(
+      "{}.@(mark|holds|roll?(-+([0-9]))|owner|sealed|"
+      "data?(.partial|.@(damaged|unused|stray)?(-+([0-9]))))",
+      kDaemonPattern);
 }
 
 std::string text_of(const fs::path& file) {

@@ -216,6 +216,106 @@ std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
   return wanted;
 }
 
+// One reading of a save, under one map.
+class Salvager::Pass {
+ public:
+  Pass(Salvager& salvager, Save& save, MapPtr map, std::map<ShardId, Recovery> wanted,
+       const std::stop_token& stop)
+      : salvager_(salvager),
+        save_(save),
+        map_(std::move(map)),
+        wanted_(std::move(wanted)),
+        stop_(stop),
+        courier_(salvager.host_, salvager.server_, salvager.timing_, stop) {}
+
+  // Returns the segments that the save has left out.
+  std::vector<Segment> give_saved(std::istream& in) {
+    auto omitted = for_each_saved_block(in, salvager_.id_, std::bind_front(&Pass::is_wanted, this),
+                                        std::bind_front(&Pass::give_back, this));
+    courier_.flush();
+    return omitted;
+  }
+
+  void give_omitted(std::vector<Segment> omitted) {
+    std::ranges::sort(omitted);
+    std::ranges::rotate(omitted, std::ranges::upper_bound(omitted, save_.last_searched));
+    for (const Segment& segment : omitted) {
+      const ShardId shard = segment.shard;
+      if (!is_wanted(shard, {segment.region, segment.first})) continue;
+      auto file = read_sound_file(segment, map_->cluster_id, salvager_.file_.sealed_folder());
+      // Readers get these blocks from the disks anyway, so they are fetched only to end an era.
+      if (!file && !incomplete_.contains(shard)) file = fetch(segment);
+      for (std::size_t place = 0; file && place < file->blocks(); ++place) {
+        give_back(shard, file->at(place));
+      }
+    }
+    courier_.flush();
+  }
+
+  void report(const fs::path& path) {
+    std::erase_if(wanted_, [&](const auto& each) { return courier_.has_put_off(each.first); });
+    if (wanted_.empty()) return;
+    std::size_t whole = 0;
+    for (const auto& [shard, recovery] : wanted_) {
+      tries_[shard].eras = map_->shards[shard].eras.size();
+      save_.spent[recovery] = tries_[shard];
+      if (incomplete_.contains(shard)) continue;
+      ++whole;
+      const Host::Guard guard(salvager_.host_);
+      salvager_.server_.salvaging().report(recovery);
+    }
+    spdlog::info("gave back {} lost shards from {}", whole, path.string());
+    if (whole == wanted_.size()) return;
+    spdlog::warn(
+        "{} more are back only in part: blocks are damaged, or may have been overwritten "
+        "in data that is missing too",
+        wanted_.size() - whole);
+  }
+
+ private:
+  bool is_wanted(ShardId shard, BlockKey key) {
+    if (stop_.stop_requested()) throw Stopped{};
+    const auto found = wanted_.find(shard);
+    if (found == wanted_.end() || courier_.has_put_off(shard) || map_->is_deleted(key.region))
+      return false;
+    if (!map_->shards[shard].is_lost_since(found->second.era_end, key.region)) return true;
+    incomplete_.insert(shard);
+    return false;
+  }
+
+  void give_back(ShardId shard, const BlockCopy& block) {
+    const Recovery& recovery = wanted_.at(shard);
+    if (checksum(block.key, block.data) == block.crc) {
+      courier_.add({++salvager_.last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
+    } else {
+      incomplete_.insert(shard);
+    }
+  }
+
+  std::optional<SegmentFile> fetch(const Segment& segment) {
+    Found found = may_search_ ? salvager_.search(save_.last_searched = segment, stop_) : Found{};
+    if (found.finding == Finding::kUnsure) {
+      may_search_ = false;
+      courier_.put_off(segment.shard);
+    } else if (found.finding != Finding::kFound) {
+      incomplete_.insert(segment.shard);
+      tries_[segment.shard] = {.unfound = segment.region, .map = map_};
+    }
+    return std::move(found.file);
+  }
+
+  Salvager& salvager_;
+  Save& save_;
+  const MapPtr map_;
+  std::map<ShardId, Recovery> wanted_;
+  const std::stop_token& stop_;
+  Courier courier_;
+  std::set<ShardId> incomplete_;
+  std::map<ShardId, Try> tries_;
+  // After a search in vain the rest wait for the next look, which goes on from there.
+  bool may_search_ = true;
+};
+
 void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& stop) {
   std::ifstream in(path, std::ios::binary);
   check_system(in ? 0 : -1, "open", FF_UNAVAILABLE);
@@ -226,73 +326,9 @@ void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& 
   // The name may have gone to another file.
   if (read_origin(in.seekg(0), id_).incarnation != save.origin->incarnation)
     return save.origin.reset();
-
-  Courier courier(host_, server_, timing_, stop);
-  std::set<ShardId> incomplete;
-  const auto is_wanted = [&](ShardId shard, BlockKey key) {
-    if (stop.stop_requested()) throw Stopped{};
-    const auto found = wanted.find(shard);
-    if (found == wanted.end() || courier.has_put_off(shard) || map->is_deleted(key.region))
-      return false;
-    if (!map->shards[shard].is_lost_since(found->second.era_end, key.region)) return true;
-    incomplete.insert(shard);
-    return false;
-  };
-  const auto give_back = [&](ShardId shard, const BlockCopy& block) {
-    const Recovery& recovery = wanted.at(shard);
-    if (checksum(block.key, block.data) == block.crc) {
-      courier.add({++last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
-    } else {
-      incomplete.insert(shard);
-    }
-  };
-  std::vector<Segment> omitted = for_each_saved_block(in.seekg(0), id_, is_wanted, give_back);
-  courier.flush();
-
-  std::map<ShardId, Try> tries;
-  // After a search in vain the rest wait for the next look, which goes on from there.
-  bool may_search = true;
-  std::ranges::sort(omitted);
-  std::ranges::rotate(omitted, std::ranges::upper_bound(omitted, save.last_searched));
-  for (const Segment& segment : omitted) {
-    const ShardId shard = segment.shard;
-    if (!is_wanted(shard, {segment.region, segment.first})) continue;
-    Found found{.file = read_sound_file(segment, map->cluster_id, file_.sealed_folder())};
-    if (!found.file) {
-      // Readers get these blocks from the disks anyway, so they are fetched only to end an era.
-      if (incomplete.contains(shard)) continue;
-      if (may_search) found = search(save.last_searched = segment, stop);
-      if (found.finding == Finding::kUnsure) {
-        may_search = false;
-        courier.put_off(shard);
-      } else if (found.finding != Finding::kFound) {
-        incomplete.insert(shard);
-        tries[shard] = {.unfound = segment.region, .map = map};
-      }
-    }
-    for (std::size_t place = 0; found.file && place < found.file->blocks(); ++place) {
-      give_back(shard, found.file->at(place));
-    }
-  }
-  courier.flush();
-
-  std::erase_if(wanted, [&](const auto& each) { return courier.has_put_off(each.first); });
-  if (wanted.empty()) return;
-  std::size_t whole = 0;
-  for (const auto& [shard, recovery] : wanted) {
-    tries[shard].eras = map->shards[shard].eras.size();
-    save.spent[recovery] = tries[shard];
-    if (incomplete.contains(shard)) continue;
-    ++whole;
-    const Host::Guard guard(host_);
-    server_.salvaging().report(recovery);
-  }
-  spdlog::info("gave back {} lost shards from {}", whole, path.string());
-  if (whole == wanted.size()) return;
-  spdlog::warn(
-      "{} more are back only in part: blocks are damaged, or may have been overwritten "
-      "in data that is missing too",
-      wanted.size() - whole);
+  Pass pass(*this, save, map, std::move(wanted), stop);
+  pass.give_omitted(pass.give_saved(in.seekg(0)));
+  pass.report(path);
 }
 
 }  // namespace ff

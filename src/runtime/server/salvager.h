@@ -45,6 +45,7 @@ class Salvager {
 
     std::map<ShardId, Recovery> wanted_by(const ClusterMap& map);
   };
+  class Pass;
 
   void look_for_saves(const std::stop_token& stop);
   void salvage(const std::filesystem::path& path, Save& save, const std::stop_token& stop);
