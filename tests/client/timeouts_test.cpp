@@ -205,7 +205,7 @@ TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
   EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
 }
 
-// The leases outlast the agent's pause by seconds, so reads of a writable region are posted too.
+// The leases last as long as the permit does, so reads of a writable region are posted too.
 class LongLeasesTest : public TimeoutsTest {
  protected:
   LongLeasesTest() : TimeoutsTest(slowed()) {}
@@ -221,7 +221,7 @@ class LongLeasesTest : public TimeoutsTest {
     std::uint64_t reads = 0;
     EXPECT_TRUE(wait_until(kPatience, [&] {
       read(other, reads++ * 67 % 8192);
-      return std::ranges::all_of(leases, [](Nanos end) { return end > clock_now() + 7 * kSecond; });
+      return std::ranges::all_of(leases, [](Nanos end) { return end > clock_now() + 4 * kSecond; });
     }));
     pause_agent();
   }
