@@ -1,6 +1,7 @@
 #include "client/reattachment.h"
 
 #include "client/forks.h"
+#include "protocol/kept_placement.h"
 
 namespace ff {
 
@@ -16,7 +17,7 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
         {handle->number, handle->full_id, handle->writable, handle->is_owner});
     Restoration& added = steps_.back().call.restorations.back();
     added.size_bytes = handle->info().size_bytes;
-    added.placement = handle->info().placement_digest(added.size_bytes);
+    added.placement = kept_placement(handle->info(), added.size_bytes);
     if (earlier != nullptr && handle->refusal == FF_OK)
       handle->served = earlier->leases().served_map();
     added.served = handle->served;

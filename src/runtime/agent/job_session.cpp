@@ -7,6 +7,7 @@
 #include "base/beacon.h"
 #include "base/clock.h"
 #include "base/pack.h"
+#include "protocol/kept_placement.h"
 #include "runtime/agent/session_snapshots.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
@@ -338,7 +339,7 @@ class JobSession {
       const Restoration& asked = wanted[at];
       RegionInfo& region = all[at].region;
       if (region.size_bytes < asked.size_bytes ||
-          region.placement_digest(asked.size_bytes) != asked.placement) {
+          kept_placement(region, asked.size_bytes) != asked.placement) {
         all[at] = {FF_NOT_FOUND, "a restore has undone the region's growth"};
         continue;
       }
