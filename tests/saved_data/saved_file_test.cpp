@@ -6,6 +6,7 @@
 #include <fstream>
 #include <numeric>
 #include <sstream>
+#include <thread>
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
@@ -36,6 +37,9 @@ struct Start {
     file.settle(server->has_resumed());
   }
   fs::path save() { return file.save(*server); }
+  [[nodiscard]] std::vector<std::uint64_t> crashed() const {
+    return server->archive().report(0).crashed;
+  }
 
   NoNetwork network;
   std::uint64_t incarnation;
@@ -71,9 +75,10 @@ TEST_F(SavedFiles, AServerWhoseSaveNeverEndedCountsAsCrashed) {
   first.join();
   first.file.note_joining(first.server->map());
   const auto crashed = [&] {
-    const ScratchDirectory copy;
-    fs::copy(directory_ / "server-1.owner", copy.path());
-    return Start(copy.path(), 89).server->archive().report(0).crashed;
+    const std::string note = text_of(directory_ / "server-1.owner");
+    const Start next(directory_, 89);
+    write_private_file(directory_ / "server-1.owner", note);
+    return next.crashed();
   };
   fs::create_directory(directory_ / "server-1.data.partial");
   EXPECT_THROW(first.save(), Error);
@@ -81,6 +86,18 @@ TEST_F(SavedFiles, AServerWhoseSaveNeverEndedCountsAsCrashed) {
   fs::remove(directory_ / "server-1.data.partial");
   first.save();
   EXPECT_THAT(crashed(), testing::IsEmpty());
+}
+
+TEST_F(SavedFiles, ACopyOfARunningServersFolderShowsNoCrash) {
+  Start first(directory_, 88);
+  first.join();
+  first.file.note_joining(first.server->map());
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));  // Times of birth move in ticks.
+  const ScratchDirectory copy;
+  fs::copy(directory_, copy.path());
+  for (const std::uint64_t incarnation : {89, 90})
+    EXPECT_THAT(Start(copy.path(), incarnation).crashed(), testing::IsEmpty());
+  EXPECT_THAT(Start(directory_, 91).crashed(), ElementsAre(88));
 }
 
 TEST_F(SavedFiles, AStopBeforeJoiningWritesNoSecondCopyAndIsRemembered) {

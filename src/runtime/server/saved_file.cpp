@@ -1,5 +1,6 @@
 #include "runtime/server/saved_file.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
@@ -8,6 +9,7 @@
 
 #include "base/files.h"
 #include "base/pack.h"
+#include "runtime/control/crypto.h"
 #include "runtime/server/file_storage.h"
 #include "runtime/server/postscripts.h"
 
@@ -15,7 +17,22 @@ namespace ff {
 
 namespace fs = std::filesystem;
 
+namespace {
+
 constexpr std::size_t kMostPredecessors = 1000;
+
+// It outlasts a reboot. A copy of the folder has another, and so has its disk on another machine.
+std::uint64_t place_of(const fs::path& folder) {
+  struct statx found {};
+  statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &found);
+  const std::uint64_t born_at = found.stx_btime.tv_sec * kSecond + found.stx_btime.tv_nsec;
+  std::string machine;
+  std::ifstream("/etc/machine-id") >> machine;
+  // An overlay may give a folder a new number at any time.
+  return hash_number(fmt::format("{} {}", machine, born_at != 0 ? born_at : found.stx_ino));
+}
+
+}  // namespace
 
 struct SavedFile::NoteOfFormatThree {
   Note note;
@@ -64,7 +81,9 @@ fs::path SavedFile::sealed_folder() const {
 
 std::unique_ptr<Server> SavedFile::load(Network& network) {
   ServerOptions options = options_;
-  options.crashed = read_note().crashed();
+  // The owner of the folder that this is a copy of may be running yet.
+  if (const Note last = read_note(); last.place == 0 || last.place == place_of(file_.parent_path()))
+    options.crashed = last.crashed();
   std::unique_ptr<Server> server = load_server(options, network, file_);
   if (server->saved_incarnation() != 0) own_ = stamp();
   Note note = read_note();
@@ -96,6 +115,7 @@ void SavedFile::note_joining(MapPtr map) {
   if (note.owner != options_.entry.incarnation) return;
   note.joined = MapName::of(*joined_);
   note.unsaved = note.owner;
+  note.place = place_of(file_.parent_path());
   try_to_write(note);
 }
 

@@ -46,10 +46,11 @@ class SavedFile {
     // Only ever taken over from a note of format 3, whose saves don't say this themselves.
     Unjoined of_old_saves;
     std::uint64_t unsaved = 0;  // The last owner that has joined, until its save is written.
+    std::uint64_t place = 0;    // The machine and folder where it joined. 0 from earlier releases.
 
     [[nodiscard]] std::vector<std::uint64_t> crashed() const;  // As in DiskReport.
     void add_to(std::vector<std::uint64_t>& unjoined, std::uint64_t saved) const;
-    FF_FIELDS(owner, predecessors, joined, of_old_saves, unsaved)
+    FF_FIELDS(owner, predecessors, joined, of_old_saves, unsaved, place)
   };
   struct NoteOfFormatThree;
 
