@@ -6,8 +6,8 @@
 
 **Cause.** Only the sealing handle hears of the seal. The others go on reading under leases, which the agent had stopped renewing.
 
-**Fix.** The agent keeps the leases up if the job had other handles of the region when it was sealed. A worker that was forked before the seal, and makes its first call only after it, still stalls.
+**Fix.** The agent keeps the leases up if the job had other handles of the region when it was sealed. That left out a worker which makes its first call only after the seal, or follows a restarted agent. So a process that attaches now asks whether the regions that others were loading have been sealed.
 
-**Test.** `Seal.EndsItsRegionsLeasesOnlyIfNoOtherHandleReadsUnderThem`.
+**Test.** `Seal.EndsItsRegionsLeasesOnlyIfNoOtherHandleReadsUnderThem` and `PinsTest.AWorkerThatJoinsAfterASealLearnsOfIt`.
 
-**Cost.** Such a job renews leases until it closes the region.
+**Cost.** Such a job renews leases until it closes the region. Attaching takes one more call for each such handle.

@@ -93,6 +93,19 @@ class AgentLink::Turn {
 
   explicit operator bool() const { return is_held_; }
 
+  // For a turn that has not come: what it would have sent goes out at the end of another.
+  void leave_closes() const {
+    const std::lock_guard lock(link_.mutex_);
+    link_.has_left_closes_ = true;
+  }
+  // The agent does a close in its turn, whether or not anybody waits. A program that cleans up
+  // after a timeout must not meet another for each of its regions.
+  void finish_closes(Nanos deadline) const {
+    AgentSocket& socket = link_.attachment_->socket();
+    const bool is_behind = socket.is_owed_a_reply();
+    if (link_.send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
+  }
+
   // From when the turn that is held now counts as slow, as one that waits for a controller is.
   static Nanos slow_from(const AgentLink& link) {
     const std::lock_guard lock(link.mutex_);
@@ -313,18 +326,29 @@ void AgentLink::resize(RegionHandle& handle, const JobCall& request) {
   handle.describe(std::move(reply.region));
 }
 
+// An unpin may be part of a close, and so waits no more than that does. It stays among the
+// declarations until it has been sent with the closes.
 void AgentLink::declare(const JobCall& request) {
-  call(request, call_deadline(), [&] {
+  const auto check = [&] {
     const ForkGuard guard;
     for (const auto& handle : handles_) {
       if (handle->number == request.handle) check_not_refused(*handle);
     }
-  });
-  const ForkGuard guard;
-  std::erase_if(declarations_, [&](const JobCall& earlier) {
-    return earlier.handle == request.handle && earlier.target == request.target;
-  });
-  declarations_.push_back(request);
+  };
+  const Nanos deadline = call_deadline();
+  const bool is_unpin = request.verb == JobVerb::kUnpin;
+  if (!is_unpin) call(request, deadline, check);
+  {
+    const ForkGuard guard;
+    std::erase_if(declarations_, [&](const JobCall& earlier) {
+      return earlier.handle == request.handle && earlier.target == request.target;
+    });
+    declarations_.push_back(request);
+  }
+  if (!is_unpin) return;
+  const Turn turn(*this, std::min(deadline, Turn::slow_from(*this)));
+  if (!turn) return turn.leave_closes();
+  if (attachment_ && !attachment_->is_lost()) turn.finish_closes(deadline);
 }
 
 void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
@@ -340,19 +364,11 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
   if (is_away) let_go(handle);
   const Turn turn(*this,
                   is_away && !handle.is_owner ? 0 : std::min(deadline, Turn::slow_from(*this)));
-  if (!turn) {
-    const std::lock_guard lock(mutex_);
-    has_left_closes_ = true;
-    return;
-  }
+  if (!turn) return turn.leave_closes();
   if (!attachment_ || attachment_->is_lost()) {
     if (!handle.is_owner || !(attempt_ || connect()) || !advance(deadline)) return;
   }
-  // The agent does a close in its turn, whether or not anybody waits. A program that cleans up
-  // after a timeout must not meet another for each of its regions.
-  AgentSocket& socket = attachment_->socket();
-  const bool is_behind = socket.is_owed_a_reply();
-  if (send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
+  turn.finish_closes(deadline);
 } catch (const std::exception&) {
   return;  // The agent never had it open, or turns the job away, or a later call tells it.
 }
@@ -370,14 +386,20 @@ void AgentLink::let_go(const RegionHandle& closed) const {
 
 bool AgentLink::send_closes() noexcept {
   const ForkGuard guard;
-  return 0 != std::erase_if(handles_, [&](const auto& handle) {
-           try {
-             return handle->is_closed &&
-                    attachment_->socket().send({.verb = JobVerb::kClose, .handle = handle->number});
-           } catch (const std::bad_alloc&) {
-             return false;
-           }
-         });
+  const auto send = [&](JobVerb verb, HandleId handle) {
+    try {
+      return attachment_->socket().send({.verb = verb, .handle = handle});
+    } catch (const std::bad_alloc&) {
+      return false;
+    }
+  };
+  const std::size_t unpins = std::erase_if(declarations_, [&](const JobCall& declared) {
+    return declared.verb == JobVerb::kUnpin && send(declared.verb, declared.handle);
+  });
+  const std::size_t closes = std::erase_if(handles_, [&](const auto& handle) {
+    return handle->is_closed && send(JobVerb::kClose, handle->number);
+  });
+  return unpins + closes != 0;
 }
 
 // ---- Attachments ----

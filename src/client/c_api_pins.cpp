@@ -19,17 +19,19 @@ bool is_pinned_by_any_opening(const ff_region& region) {
   });
 }
 
-void unpin(ff_region& region) {
+void unpin(ff_region& region, bool awaits_agent) {
   ff::AgentLink& link = region.job->client.link();
   set_pinned(region, false);
   if (is_pinned_by_any_opening(region)) return;
-  link.declare({.verb = ff::JobVerb::kUnpin, .handle = region.handle->number});
+  const ff::JobCall request{.verb = ff::JobVerb::kUnpin, .handle = region.handle->number};
+  if (awaits_agent) link.call(request, link.call_deadline());
+  link.declare(request);
 }
 
 // It leaves the message of an earlier failure as it is.
 void try_to_unpin(ff_region& region) noexcept try {
   const ff::NoCancellation uncancelled;
-  unpin(region);
+  unpin(region, /*awaits_agent=*/false);
 } catch (const std::exception&) {
   return;  // The pin has gone with its region or its agent, or else goes with its handle.
 }
@@ -84,6 +86,6 @@ ff_status ff_pin(ff_region* region) {
 ff_status ff_unpin(ff_region* region) {
   return ff::guarded([&] {
     ff::require(region);
-    unpin(*region);
+    unpin(*region, /*awaits_agent=*/true);
   });
 }

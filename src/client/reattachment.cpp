@@ -23,6 +23,12 @@ Reattachment::Reattachment(std::unique_ptr<AgentSocket> socket, const AttachCall
     added.served = handle->served;
     steps_.back().handles.push_back(handle);
   }
+  // Another process may have sealed a region, and its leases have then ended.
+  for (const auto& handle : handles) {
+    if (handle->kind != RegionKind::kSealed || handle->info().sealed_epoch != 0 || handle->is_owner)
+      continue;
+    steps_.push_back({{.verb = JobVerb::kRefresh, .handle = handle->number}, {handle}});
+  }
   for (const JobCall& declaration : declarations) steps_.push_back({declaration});
   if (call.job.incarnation != 0) steps_.push_back({{.verb = JobVerb::kReturned}});
   socket_->greet(call);
@@ -58,12 +64,18 @@ bool Reattachment::take(const Step& step, Nanos until) {
   try {
     reply = socket().take_reply();
   } catch (const Error& error) {
+    if (step.call.verb == JobVerb::kRefresh) return true;
     const bool is_declaration =
         step.call.verb != JobVerb::kRestore && step.call.verb != JobVerb::kReturned;
     if (!is_declaration || error.status() == FF_UNAVAILABLE) throw;
     return true;
   }
   if (!reply) return false;
+  if (step.call.verb == JobVerb::kRefresh) {
+    const ForkGuard guard;
+    step.handles.front()->describe(std::move(reply->region));
+    return true;
+  }
   for (std::size_t at = 0; at < step.handles.size(); ++at) {
     RegionHandle& handle = *step.handles[at];
     const auto [status, writable] = reply->restored.at(at);

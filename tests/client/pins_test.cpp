@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "base/random.h"
 #include "child.h"
 #include "cluster_fixture.h"
@@ -217,6 +219,40 @@ TEST_F(PinsTest, ACachedOpeningsPinEndsWithTheLastThatMadeIt) {
   EXPECT_TRUE(is_pinned(table));
   ff_close(openings[1]);
   EXPECT_FALSE(is_pinned(table));
+}
+
+TEST_F(PinsTest, ACachedOpeningsCloseWaitsForNoAgentToEndItsPin) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto patient = attach(0, {.timeout_ms = 120'000});
+  ff_region* opening = nullptr;
+  ASSERT_EQ(ff_open_cached(patient.get(), "table", &opening), FF_OK);
+  ASSERT_EQ(ff_pin(opening), FF_OK);
+  cluster.kill(Role::kAgent, 0);
+  std::atomic<bool> is_closed = false;
+  const std::jthread closer([&] {
+    ff_close(opening);
+    is_closed = true;
+  });
+  EXPECT_TRUE(wait_until(30 * kSecond, [&] { return is_closed.load(); }));
+  cluster.start(Role::kAgent, 0);
+  cluster.wait_ready(Role::kAgent, 0);
+  const auto table = patient.open("table");
+  EXPECT_TRUE(attachment_of(patient).rows().pinned(table.get()->handle->id).empty());
+}
+
+TEST_F(PinsTest, AWorkerThatJoinsAfterASealLearnsOfIt) {
+  auto table = create(job, "table", kBlocks, FF_REGION_SEALED);
+  load(table, 0);
+  const Signpost sealed;
+  Child worker([&] {
+    job.inherit();
+    sealed.await();
+    EXPECT_EQ(read(table, 3), 3);
+    EXPECT_NE(table.get()->handle->info().sealed_epoch, 0);
+  });
+  table.seal();
+  sealed.reach();
+  EXPECT_TRUE(worker.passes());
 }
 
 TEST_F(PinsTest, AStrayWriteInOneProcessSpoilsNothingForAnother) {
