@@ -11,7 +11,7 @@
 One decision checks that every region can be published, and commits only their ids. That is the moment. A controller that finds an intent publishes its regions, in as many commits as
 they need, before it decides or answers anything else. Nothing can come between the check and those steps, so none of them can be refused, and any controller can finish what another began.
 
-**Cost.** One more commit for each such call. Other calls, and new maps, wait while the records follow: a commit for each 12 tables at worst, when the longest names replace others.
+**Cost.** Steps that fit share the intent's commit. Other calls, and new maps, wait while the records follow: a commit for each 12 tables at worst, when the longest names replace others.
 If etcd fills up between the intent and its last step, names can't be looked up until it has room again.
 
 **Test.** `PublishAllTest`.

@@ -6,8 +6,8 @@
 
 **Cause.** The seal was decided after the snapshot's intent, in the same batch, and found the name free. The intent's step was then refused for ever, and nothing is decided until it is taken.
 
-**Fix.** A call that records an intent is the last of its batch, so its steps meet just the state that it was checked in.
+**Fix.** A new intent's steps follow it at once, in its own batch as far as they fit, and no call is decided in between. So they meet just the state that it was checked in.
 
 **Test.** `PublishAllTest.NothingTakesANameBetweenAnIntentAndItsSteps`.
 
-**Cost.** Snapshots share no commits as they take their names.
+**Cost.** None. A first fix ended the batch with the intent, and 150 snapshots at once then took 3 s, against 1 s, on a busy machine.

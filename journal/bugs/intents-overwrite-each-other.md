@@ -6,8 +6,8 @@
 
 **Cause.** The ledger carries out an intent before each batch of calls, but went on with a batch in which one was recorded. There is one key for the intent, so the next call overwrote it, and both succeeded.
 
-**Fix.** A call that records an intent is the last of its batch.
+**Fix.** A new intent's steps follow it at once, in its own batch as far as they fit, and no call is decided in between.
 
 **Test.** `PublishAllTest.IntentsThatComeTogetherAreAllCarriedOut`.
 
-**Cost.** Snapshots share no commits as they take their names.
+**Cost.** None. A first fix ended the batch with the intent, and 150 snapshots at once then took 3 s, against 1 s, on a busy machine.

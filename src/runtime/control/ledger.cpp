@@ -62,6 +62,10 @@ bool share_a_region(const Edit& edit, const Edit& earlier) {
   });
 }
 
+void take_step_of_intent(const Ledger::State& state, Edit& edit) {
+  state.catalog.pursue_intent(edit);
+}
+
 void refuse_all(const auto& calls, const char* reason) {
   for (auto* call : calls) call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, reason));
 }
@@ -170,7 +174,7 @@ std::size_t Ledger::serve(const Calls& calls) {
 // What comes before the roll call concerns no name. Other controllers may take some of the steps.
 void Ledger::pursue_intent(bool needs_roll_call) {
   constexpr std::size_t kMostSteps = 1024;
-  const Decision decide = [](const State& state, Edit& edit) { state.catalog.pursue_intent(edit); };
+  const Decision decide = take_step_of_intent;
   Nanos deadline = clock_now() + timeout_ns_;
   while (needs_roll_call && state_.catalog.has_intent()) {
     if (clock_now() >= deadline) fail(FF_UNAVAILABLE, "can't finish a change of several names");
@@ -198,17 +202,19 @@ bool Ledger::outwait_announcement() {
 }
 
 // Each decision sees the edits before it. They are undone again before anyone can peek.
-// A new intent ends the batch, since nothing may be decided until it has been carried out.
+// A new intent's steps come before any later call, and those that don't fit are left for the next.
 std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   const std::lock_guard lock(peek_);
   const StoredMap stored_map = state_.stored_map;
   const bool had_intent = state_.catalog.has_intent();
+  const Decision pursue = take_step_of_intent;
+  Call step{pursue};
   std::set<std::string> keys;
   std::size_t count = 0;
-  for (std::size_t bytes = 0;
-       count < calls.size() && keys.size() < kBatchKeys && bytes < kBatchBytes; ++count) {
-    if (state_.catalog.has_intent() && !had_intent) break;
-    Call& call = *calls[count];
+  for (std::size_t bytes = 0; keys.size() < kBatchKeys && bytes < kBatchBytes;) {
+    const bool is_step = state_.catalog.has_intent() && !had_intent;
+    if (!is_step && count == calls.size()) break;
+    Call& call = is_step ? step : *calls[count];
     Edit edit;
     call.error = nullptr;
     try {
@@ -217,12 +223,11 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
       call.error = std::current_exception();
       edit.clear();
     }
-    if (share_a_region(edit, merged)) break;
+    if (step.error || share_a_region(edit, merged)) break;
     call.changed = !edit.empty();
-    if (call.changed && call.is_announced && !has_announcement()) {
-      ++count;
-      break;  // All are decided again once that is committed.
-    }
+    if (!is_step) ++count;
+    // All are decided again once the announcement is committed.
+    if (call.changed && call.is_announced && !has_announcement()) break;
     for (auto& [key, value] : edit) {
       state_.apply(key, value);
       bytes += records_.note_keys(key, value, keys);
