@@ -9,6 +9,7 @@
 #include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/node_holds.h"
+#include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/http/message.h"
 #include "runtime/life_sign.h"
@@ -341,6 +342,64 @@ TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilItsRoomIs
   EXPECT_EQ(regions(), 3);
   EXPECT_TRUE(gets_a_versions_room(2 * kFew + 1));
   EXPECT_EQ(regions(), 2);
+}
+
+class VanishedNodeTest : public ClaimsTest {
+ protected:
+  // Node 1 has the replaced version open, and its agent gets the signal.
+  fairfetch::Region vanish(int signal) {
+    up();
+    publish(attach(), 100);
+    fairfetch::Region reader = attach(1).open("table");
+    publish(attach(), 200);
+    EXPECT_TRUE(comes_to_be_listed_in(&HoldRecord::regions));
+    fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+    cluster->signal(Role::kAgent, 1, signal);
+    for (std::size_t id = 0; signal == SIGSTOP && id < cluster->config().servers.size(); ++id) {
+      cluster->stop(Role::kServer, id);  // That ends its link.
+      restart(Role::kServer, id);
+      cluster->wait_healthy();
+    }
+    set_reap_after(kMillisecond);
+    restart_controller();
+    EXPECT_TRUE(comes_to_be_listed_in(&HoldRecord::doubted));
+    return reader;
+  }
+  bool comes_to_be_listed_in(std::vector<RegionId> HoldRecord::*list) {
+    ClusterConfig patient = cluster->config();
+    patient.timing = patient.timing.slowed(20);
+    EtcdClient etcd(patient);
+    return wait_until(kPatience, [&] {
+      const auto found = etcd.read({{"holds/1"}});
+      return !found.empty() && !(unpack<HoldRecord>(found.begin()->second).*list).empty();
+    });
+  }
+};
+
+TEST_F(VanishedNodeTest, ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway) {
+  const fairfetch::Region reader = vanish(SIGKILL);
+  const fairfetch::Job job = attach();
+  const auto expect_refusal = [&](std::uint64_t size_bytes, ff_status status) {
+    EXPECT_THAT([&] { return job.create("huge", {size_bytes}); }, Fails(status, ""));
+    EXPECT_EQ(regions(), 2);
+  };
+  expect_refusal(std::uint64_t{1} << 40, FF_FULL);
+  expect_refusal(std::uint64_t{1} << 50, FF_LIMIT);
+  OperatorClient(cluster->config()).set_tenant("default", {.quota_bytes = 2 * kFew * kBlockBytes});
+  expect_refusal(kFew * kBlockBytes + 1, FF_FULL);
+}
+
+TEST_F(VanishedNodeTest, ItKeepsNoVersionThatIsMadeAfterwards) {
+  const fairfetch::Region reader = vanish(SIGKILL);
+  for (const std::uint64_t stamp : {300, 400, 500}) publish(attach(), stamp);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 3; }));
+}
+
+TEST_F(VanishedNodeTest, OnceItIsBackItHoldsItsVersionAgain) {
+  const fairfetch::Region reader = vanish(SIGSTOP);
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_TRUE(comes_to_be_listed_in(&HoldRecord::regions));
+  EXPECT_EQ(read(reader, 5), 105);
 }
 
 TEST_F(ClaimsTest, AnAgentThatWasPausedForLongKeepsAndFreesVersionsAfterwards) {

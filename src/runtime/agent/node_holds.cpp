@@ -126,8 +126,9 @@ void NodeHolds::review(const Version& version) {
 void NodeHolds::note_replaced(const std::vector<RegionId>& regions) {
   for (const RegionId region : regions) {
     const auto hold = holds_.lower_bound({region, 0});
-    if (hold != holds_.end() && hold->first.first == region)
-      has_changed_ |= replaced_.insert(region).second;
+    if (hold == holds_.end() || hold->first.first != region) continue;
+    replaced_.insert(region);
+    has_changed_ = true;  // Even if that was known: the catalog may have doubted the hold since.
   }
 }
 

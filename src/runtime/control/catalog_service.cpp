@@ -514,20 +514,67 @@ Json answer_each(std::vector<Json> replies, std::span<const Ledger::Outcome> out
   return replies;
 }
 
+// What a creation or a growth asks for.
+struct Want {
+  TenantId tenant = 0;
+  std::uint64_t blocks = 0;
+
+  Want(const Json& request, const Catalog& catalog) {
+    RegionInfo region;
+    std::uint64_t size_bytes = 0;
+    if (request.contains("draft")) {
+      const auto draft = packed<RegionRecord>(request, "draft");
+      tenant = draft.tenant;
+      size_bytes = draft.spec.size_bytes;
+      if (draft.spec.block_bytes != 0) region.block_bytes = draft.spec.block_bytes;
+      region.first_block_bytes = draft.spec.first_block_bytes;
+    } else {
+      tenant = request.at("tenant");
+      size_bytes = request.at("size_bytes");
+      const FullRegionId id = request.at("id");
+      region = catalog.regions().at(static_cast<RegionId>(id)).info;
+    }
+    size_bytes = std::min(size_bytes, region.layout().start_of(kMaxRegionBlocks));
+    blocks = region.layout().blocks_for(size_bytes) - region.blocks();
+  }
+
+  [[nodiscard]] bool fits_without_doubted_versions(const State& state) const {
+    const Catalog& catalog = state.catalog;
+    std::set<RegionId> doubted;
+    for (const auto& [node, record] : catalog.holds())
+      doubted.insert(record.doubted.begin(), record.doubted.end());
+    if (doubted.empty()) return false;
+    for (const auto& [node, record] : catalog.holds()) {
+      for (const RegionId id : record.regions) doubted.erase(id);
+    }
+    std::uint64_t all = catalog.reserved_blocks() + blocks;
+    std::uint64_t own = catalog.used_bytes(tenant) / kBlockBytes + blocks;
+    for (const RegionId id : doubted) {
+      if (!catalog.is_replaced(id)) continue;
+      const RegionRecord& version = catalog.regions().at(id);
+      all -= version.info.blocks();
+      if (version.tenant == tenant) own -= version.info.blocks();
+    }
+    const std::uint64_t quota_bytes = catalog.tenant(tenant).quota_bytes;
+    return all <= room_blocks(*state.map) && (quota_bytes == 0 || own * kBlockBytes <= quota_bytes);
+  }
+};
+
 // Why a region was refused its room.
 struct Shortage {
   TenantId owner = 0;  // Whose room would help. 0: anybody's.
   bool may_pass = false;
+  bool versions_would_help = false;
 
   static std::optional<Shortage> behind(const Error& error, const Json& request,
                                         const State& state) {
     if (error.status() != FF_FULL && error.status() != FF_LIMIT) return std::nullopt;
-    TenantId owner = 0;
-    if (error.status() == FF_LIMIT || dynamic_cast<const OverQuota*>(&error) != nullptr) {
-      owner = request.contains("draft") ? packed<RegionRecord>(request, "draft").tenant
-                                        : request.at("tenant").get<TenantId>();
-    }
-    return Shortage{owner, error.status() == FF_FULL && state.catalog.has_undecided_room(owner)};
+    const Want want(request, state.catalog);
+    const bool is_own =
+        error.status() == FF_LIMIT || dynamic_cast<const OverQuota*>(&error) != nullptr;
+    const TenantId owner = is_own ? want.tenant : 0;
+    return Shortage{owner, error.status() == FF_FULL && state.catalog.has_undecided_room(owner),
+                    want.fits_without_doubted_versions(state)};
   }
 
   // False if it is no use to ask again.
@@ -536,6 +583,7 @@ struct Shortage {
       std::this_thread::sleep_for(std::chrono::milliseconds(5));
       return true;
     }
+    if (!versions_would_help) return false;
     return ledger.update([&](const State& state, Edit& edit) {
       state.catalog.give_up_a_version(owner, edit, *state.leases);
     });

@@ -84,7 +84,20 @@ bool Reaper::look(Nanos now) {
       changed |= life == Life::kAlive ? settle() : doubt_holds(agent, /*has_vanished=*/true);
     }
   }
+  note_returns(elsewhere.value_or(std::set<NodeId>{}));
   return changed;
+}
+
+// Without its leases an agent lists what it has open, and then stores its holds anew.
+void Reaper::note_returns(const std::set<NodeId>& linked_elsewhere) {
+  std::erase_if(unseen_from_, [&](const auto& entry) {
+    const NodeId node = entry.first.first;
+    const auto end_leases = [&](const Catalog& catalog, Edit& edit) {
+      catalog.set_lease_token(node, 0, edit);
+    };
+    return (hearing_.is_linked(node) || linked_elsewhere.contains(node)) &&
+           reap(fmt::format("agent {} is back: asking what it holds", node), end_leases);
+  });
 }
 
 void Reaper::note_deaths(Nanos now) {
@@ -192,6 +205,8 @@ bool Reaper::doubt_holds(const Start& agent, bool has_vanished) {
   return settle(agent, [&](const Ledger::State& state, Edit& edit) {
     const Catalog& catalog = state.catalog;
     std::set<RegionId> versions = unsettled_versions(state, agent.first);
+    const RegionId unseen = unseen_from_.try_emplace(agent, catalog.next_region()).first->second;
+    versions.erase(versions.lower_bound(unseen), versions.end());
     if (const auto record = catalog.holds().find(agent.first);
         has_vanished && record != catalog.holds().end())
       versions.insert(record->second.regions.begin(), record->second.regions.end());

@@ -55,6 +55,7 @@ class Reaper {
   [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
   void note_deaths(Nanos now);
+  void note_returns(const std::set<NodeId>& linked_elsewhere);
   bool reap_unreadable(Nanos step);
   bool settle_for(const Start& agent);
   bool answer_for(NodeId silent);
@@ -76,6 +77,8 @@ class Reaper {
   Times dead_since_;
   Times ended_for_;
   Times unlinked_for_;
+  // For each agent whose holds were doubted, the first region that was made since it has gone.
+  std::map<Start, RegionId> unseen_from_;
   std::map<RegionId, Nanos> unreadable_for_;
 };
 
