@@ -112,7 +112,15 @@ def test_every_way_to_look_finds_another_nodes_rows(job, other):
     assert_array_equal(pickle.loads(sent)[-1], ROWS[-1] + 1)
 
 
-@pytest.mark.parametrize("dtype", ["i8", [("a", "<u2"), ("b", "<U3")]])
+@pytest.mark.parametrize(
+    "dtype",
+    [
+        "i8",
+        [("a", "<u2"), ("b", "<U3")],
+        [("id", "i8"), ("vector", "f4", (16,))],
+        [(("<a 7>", "a"), [("b", "m8[ns]"), ("c", "u2", (2, 3))], (5,))],
+    ],
+)
 def test_a_grown_table_survives_get_and_put(job, tmp_path, dtype):
     rows = ROWS[:900].astype(dtype)
     job.empty("log", (0, 3), dtype).append(rows[:500])
