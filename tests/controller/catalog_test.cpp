@@ -378,7 +378,13 @@ TEST_F(CatalogTest, VersionsThatWereStoredWithNoLineageStayTogether) {
   store(2, false);
   catalog.apply("counters", pack(std::tuple(3, 3)));
   hold({0, 1, 1, {1, 2}});
-  new_version();
+  // Such records don't say whether they were synced, so their successor must be.
+  const RegionId next = stage({"r", 1, RegionKind::kSealed, true});
+  EXPECT_THAT([&] { publish(next); }, Fails(FF_PENDING, "has been synced"));
+  edit.clear();
+  catalog.end_sync(next, edit);
+  commit();
+  publish(next);
   sweep();
   EXPECT_EQ(catalog.regions().size(), 3);
   EXPECT_EQ(catalog.reopen(kAnn, kJob, 1).id, 1);
