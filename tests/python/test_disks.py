@@ -2,12 +2,13 @@
 
 import json
 import os
+import subprocess
 from pathlib import Path
 
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, kill_all, output, wait_for
+from harness import FAIRFETCH, first, kill_all, local_cluster, output, wait_for
 from mounts import mounted
 
 
@@ -43,3 +44,33 @@ def test_fsync_returns_once_the_file_is_on_the_disks():
         os.fsync(file)
         kept = Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.sealed/*[0-9a-f]")
         assert sum(data in each.read_bytes() for each in kept) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the map keeps no size with a loss")
+def test_what_a_region_grows_by_after_a_loss_is_not_lost():
+    with fairfetch.Job(timeout_ms=60_000) as job:
+        region = job.create("log", 1 << 20)
+        lose_every_server()
+        region.grow(2 << 20)
+        try:
+            region.gather([1 << 20], 1 << 20)
+        except fairfetch.Error as error:
+            assert error.status != fairfetch.Status.DATA_LOST
+            raise
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may trace the agent")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each opening writes to that disk")
+def test_a_node_whose_disk_hangs_opens_sealed_regions():
+    with local_cluster(), fairfetch.Job(timeout_ms=10_000) as job:
+        output(FAIRFETCH, "put", "sealed", "-", "--seal", "--node", 1, input="data")
+        holds = Path(os.environ["FAIRFETCH_DIR"], "agent-0.holds")
+        hang = "strace", "-f", f"-p{first('agent')}", f"-P{holds}", "--inject=all:delay_enter=600s"
+        with subprocess.Popen(hang, stderr=subprocess.PIPE, text=True) as tracer:
+            try:
+                assert "attached" in tracer.stderr.readline()
+                job.open("sealed")
+            except fairfetch.Error as error:
+                raise TimeoutError from error
+            finally:
+                tracer.kill()
