@@ -28,8 +28,9 @@ void Backlog::note(const Seal& seal, const Segment& segment, Finding finding) {
   if (finding != Finding::kStranded && finding != Finding::kLost) return;
   const Key key{seal.number, segment};
   if (!due_.contains(key) && !aside_.contains(key)) return;
-  set(seal, segment, false);
-  aside_[key] = {likely_bytes(seal, segment), finding};
+  const std::uint32_t bytes = likely_bytes(seal, segment);
+  bytes_ -= due_.erase(key) * bytes;
+  aside_[key] = {bytes, finding};
 }
 
 bool Backlog::is_lost(const Seal& seal, const Segment& segment) const {
