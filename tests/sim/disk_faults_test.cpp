@@ -123,6 +123,19 @@ TEST_F(DiskFaults, AFileThatIsCopiedBackUnderARunningServerIsFound) {
   EXPECT_EQ(sync().obstacle, "");
 }
 
+TEST_F(DiskFaults, FilesThatAreCopiedBackDoNotWaitBehindOtherLosses) {
+  const std::vector<std::byte> copy = file(0);
+  for (int count = 0; count < 400; ++count) store(1);
+  cut_power();
+  for (ServerHost& server : servers) server.disk().replace();
+  start_all_but();
+  ASSERT_THAT(read(region), ElementsAre(FF_DATA_LOST));
+  wait(kSecond);
+  for (ServerHost& server : servers) server.disk().bytes_of(name) = copy;
+  wait(3 * kSecond);
+  EXPECT_THAT(read(region), ElementsAre(FF_OK));
+}
+
 TEST_F(DiskFaults, AFileThatCannotBeRemovedHoldsUpNoOther) {
   disk(0).immutable = name;
   const RegionInfo other = store(20 * kExtentBlocks);

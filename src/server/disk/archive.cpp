@@ -20,7 +20,14 @@ constexpr Nanos kScrubNsPerByte = 120;
 
 Archive::Archive(Replica& replica) : replica_(replica) {
   disk_.on_change = [this](const Segment* segment) {
-    segment != nullptr ? duties_.review(*segment) : duties_.review_all();
+    if (segment != nullptr) {
+      duties_.review(*segment);
+    } else {  // What was lost may have turned up.
+      duties_.review_all();
+      duties_.unsaved.retry_all();
+      duties_.unloaded.retry_all();
+      loader_.forget_losses();
+    }
     has_news_ = has_news_ || duties_.unsaved.bytes() == 0;
   };
   replica.why_missing = std::bind_front(&Archive::why_missing, this);

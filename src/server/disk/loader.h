@@ -14,6 +14,7 @@ class SegmentLoader {
 
   // For a read. False if no server has a copy.
   bool urge(const Segment& segment, Nanos now);
+  void forget_losses() { lost_.clear(); }
 
   // As Server::pause_fills.
   void pause(bool is_paused) { is_paused_ = is_paused; }
