@@ -1,0 +1,105 @@
+"""Sealed regions in a cluster whose servers have all crashed at once."""
+
+import json
+import os
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+import fairfetch
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
+
+MIB = 1 << 20
+
+
+def status():
+    answer = {}
+
+    def has_a_map():
+        answer.update(json.loads(output(FAIRFETCH, "status", "--json")))
+        return "epoch" in answer
+
+    wait_for(has_a_map)
+    return answer
+
+
+def folder(server):
+    return Path(os.environ["FAIRFETCH_DIR"], f"server-{server}.sealed")
+
+
+def files():
+    return set(Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.sealed/*"))
+
+
+def store_sparse(name, size):
+    with fairfetch.Job() as job:
+        region = job.create(name, size, "sealed")
+        region.write([0], bytes(4096))
+        region.seal()
+        job.sync()
+
+
+def crash_servers():
+    kill_all("server")
+    wait_for(lambda: all(each["role"] != "server" for each in status()["processes"]))
+
+
+def stop_server(server):
+    output(FAIRFETCH, "cluster", "stop", "server", server)
+    wait_for(lambda: not status()["servers"][server]["up"])
+
+
+def comes_to(member, value, seconds=15):
+    deadline = time.monotonic() + seconds
+    while status()[member] != value and time.monotonic() < deadline:
+        time.sleep(0.1)
+    return status()[member] == value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the map doesn't say that it's empty")
+def test_a_server_that_was_drained_and_stopped_hides_no_loss():
+    with local_cluster(servers=4):
+        store_sparse("table", 4 * MIB)
+        output(FAIRFETCH, "drain", 3)
+        stop_server(3)
+        crash_servers()
+        for server in range(3):
+            shutil.rmtree(folder(server))
+        for server in range(3):
+            output(FAIRFETCH, "cluster", "start", "server", server)
+        assert comes_to("lost_sealed_regions", 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="room is kept for finished loads")
+def test_an_earlier_crash_keeps_no_room_from_second_copies():
+    with local_cluster("--capacity", "128M", servers=4):
+        output(FAIRFETCH, "put", "old", __file__)
+        crash_servers()
+        output(FAIRFETCH, "cluster", "up")
+        store_sparse("sparse", status()["room_bytes"] - 16 * MIB)
+        for server in 3, 2:
+            wait_for(lambda: status()["degraded_shards"] == 0)
+            stop_server(server)
+        assert comes_to("degraded_shards", 0)
+
+
+# Not strict, since each server's round of lost segments may be about to reach these.
+@pytest.mark.xfail(raises=AssertionError, reason="no server hears of another's new files")
+def test_files_that_one_server_gets_back_do_not_wait_behind_other_losses():
+    with local_cluster(servers=3):
+        for number in range(4):
+            store_sparse(f"other{number}", 64 * MIB)
+        others = files()
+        store_sparse("table", 4 * MIB)
+        crash_servers()
+        kept = {path.name: path.read_bytes() for path in files() - others}
+        for path in files():
+            path.unlink()
+        output(FAIRFETCH, "cluster", "up")
+        wait_for(lambda: status()["lost_sealed_regions"] == 5)
+        for name, data in kept.items():
+            (folder(0) / name).write_bytes(data)
+        assert comes_to("lost_sealed_regions", 4)
+        assert attempt(FAIRFETCH, "get", "table", "-").returncode == 0
