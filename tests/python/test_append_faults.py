@@ -72,6 +72,7 @@ def test_killed_appends_leave_no_rows(job, tmp_path, deaths):
         assert len(table) == 1
     assert table.append(ROWS[1:5]) == range(1, 5)
     assert_array_equal(table[:], ROWS[:5])
+    assert not table._appends.read()[1].claims
     output(FAIRFETCH, "get", "log", tmp_path / "log.npy")
     assert_array_equal(np.load(tmp_path / "log.npy"), ROWS[:5])
     output(FAIRFETCH, "put", "back", tmp_path / "log.npy")
@@ -94,7 +95,8 @@ def test_an_append_that_fails_gives_its_rows_to_a_later_one(job, other):
 
 
 @pytest.mark.parametrize("good_reads", range(4))
-def test_an_append_that_says_timeout_has_added_nothing(job, other, good_reads):
+def test_an_append_that_says_timeout_has_added_nothing(job, other, monkeypatch, good_reads):
+    monkeypatch.setattr(_appends, "TERMS_MS", _appends.TERMS_MS[-1:])  # A renewal reads once more.
     table = job.store("log", ROWS[:1], writable=True)
     reads = iter([table._appends._read_text] * good_reads)
     table._appends._read_text = lambda: next(reads, time_out)()
