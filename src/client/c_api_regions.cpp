@@ -129,29 +129,42 @@ ff::JobReply ask_to_publish(std::span<ff_region* const> regions, const ff::JobCa
   }
 }
 
-void seal_and_sync(const ff_region* region) {
+// Regions that are to replace synced ones are all sealed before any is waited for, so that the
+// servers write them together.
+void seal_hidden(const ff_region* region) {
   if (region->handle->kind != RegionKind::kSealed) return;
   doubt_publication(region);
   check_publishable(*region);
-  ff::sync_successor(*region);
+  ff::seal_successor(*region);
 }
 
-// For a region that is to replace a synced one.
-ff::JobReply publish_from_disk(ff_region* region) {
-  try {
-    seal_and_sync(region);
-    return ask_to_publish({&region, 1}, publication(*region));
-  } catch (const ff::Error& error) {
-    return {static_cast<std::uint32_t>(error.status()), error.what()};
-  }
+// For those whose replies are FF_PENDING. After an `outage`, the call's others don't wait again.
+void publish_from_disk(std::span<ff_region* const> regions, std::vector<ff::JobReply>& replies,
+                       ff::JobReply& outage) {
+  const auto for_pending = [&](const auto& step) {
+    for (std::size_t at = 0; at < regions.size(); ++at) {
+      if (replies.at(at).status == FF_PENDING && outage.status != FF_OK) replies[at] = outage;
+      try {
+        if (replies[at].status == FF_PENDING) step(at);
+      } catch (const ff::Error& error) {
+        replies[at] = {static_cast<std::uint32_t>(error.status()), error.what()};
+        if (error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE) outage = replies[at];
+      }
+    }
+  };
+  for_pending([&](std::size_t at) { seal_hidden(regions[at]); });
+  for_pending([&](std::size_t at) {
+    ff::sync_successor(*regions[at]);
+    replies[at] = ask_to_publish(regions.subspan(at, 1), publication(*regions[at]));
+  });
 }
 
 std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
-                                       std::vector<ff::JobCall> calls) {
+                                       std::vector<ff::JobCall> calls, ff::JobReply& outage) {
   std::vector<ff::JobReply> replies =
       ask_to_publish(regions, {.verb = JobVerb::kEach, .parts = std::move(calls)}).parts;
+  publish_from_disk(regions, replies, outage);
   for (std::size_t at = 0; at < regions.size(); ++at) {
-    if (replies.at(at).status == FF_PENDING) replies[at] = publish_from_disk(regions[at]);
     if (replies[at].status == FF_UNAVAILABLE) doubt_publication(regions[at]);
     if (replies[at].status == FF_OK) note_publication(*regions[at], std::move(replies[at].region));
   }
@@ -162,7 +175,9 @@ void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
   require(region);
   if (region->handle->kind != kind)
     fail(FF_INVALID, "region '{}' {}", region->handle->name, otherwise);
-  const ff::JobReply reply = std::move(publish_each({&region, 1}, {publication(*region)}).front());
+  ff::JobReply outage;
+  const ff::JobReply reply =
+      std::move(publish_each({&region, 1}, {publication(*region)}, outage).front());
   if (reply.status != FF_OK)
     ff::fail_surely(static_cast<ff_status>(reply.status), [&] { return reply.message; });
 }
@@ -217,7 +232,10 @@ void ff::publish_all(std::span<ff_region* const> regions) {
     epoch = ask_to_publish(regions, call).region.sealed_epoch;
   } catch (const Error& error) {
     if (error.status() != FF_PENDING) throw;
-    std::ranges::for_each(regions, seal_and_sync);
+    std::ranges::for_each(regions, seal_hidden);
+    for (const ff_region* region : regions) {
+      if (region->handle->kind == RegionKind::kSealed) sync_successor(*region);
+    }
     epoch = ask_to_publish(regions, call).region.sealed_epoch;
   }
   for (std::size_t at = 0; at < regions.size(); ++at) {
@@ -369,6 +387,7 @@ ff_status ff_publish_many(ff_region* const* regions, size_t count, ff_status* st
   return ff::ManyCalls(count, statuses).run([&](ff::ManyCalls& many) {
     require(regions);
     const ff_job* job = nullptr;
+    ff::JobReply outage;
     const auto make = [&](std::size_t at) {
       require(regions[at]);
       if (job == nullptr) job = regions[at]->job;
@@ -378,7 +397,7 @@ ff_status ff_publish_many(ff_region* const* regions, size_t count, ff_status* st
     many.send(make, [&](std::span<const std::size_t> places, std::vector<ff::JobCall> calls) {
       std::vector<ff_region*> chosen;
       for (const std::size_t at : places) chosen.push_back(regions[at]);
-      return publish_each(chosen, std::move(calls));
+      return publish_each(chosen, std::move(calls), outage);
     });
   });
 }

@@ -5,15 +5,21 @@
 
 namespace {
 
+ff::SyncState ask_about_disks(ff::ClientJob& job, ff::HandleId handle, std::uint64_t up_to) {
+  const ff::JobCall call{.verb = ff::JobVerb::kSync, .handle = handle, .sync_up_to = up_to};
+  return job.link().call(call, job.call_deadline()).sync;
+}
+
 void await_disks(ff::ClientJob& job, ff::HandleId handle) {
-  const auto ask = [&](std::uint64_t up_to) {
-    const ff::JobCall call{.verb = ff::JobVerb::kSync, .handle = handle, .sync_up_to = up_to};
-    return job.link().call(call, job.call_deadline()).sync;
-  };
+  const auto ask = [&](std::uint64_t up_to) { return ask_about_disks(job, handle, up_to); };
   ff::await_sync(ask, job.call_deadline() - ff::clock_now());
 }
 
 }  // namespace
+
+void ff::seal_successor(const ff_region& region) {
+  ask_about_disks(region.job->client, region.handle->number, 0);
+}
 
 void ff::sync_successor(const ff_region& region) {
   try {

@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import threading
 
 import numpy as np
 import pytest
@@ -68,3 +69,20 @@ def test_it_stays_if_its_successor_cannot_reach_the_disks(job):
     with pytest.raises(fairfetch.Error, match="lost"):
         successor.seal()
     assert np.array_equal(job.table("name")[:], OLD)
+
+
+def test_many_replacements_wait_out_an_outage_only_once(job):
+    def publish():
+        with pytest.raises(fairfetch.Error) as refusal:
+            hasty.publish_many(successors)
+        statuses.append(refusal.value.status)
+
+    sizes, statuses = {f"data/{number}": 8 for number in range(200)}, []
+    job.publish_many(job.create_many(sizes, "sealed"))
+    job.sync()
+    before, hasty = list(job.entries()), fairfetch.Job()
+    successors = hasty.create_many(sizes, "sealed", replace=True)
+    output(FAIRFETCH, "cluster", "stop", "server", 0)
+    (publisher := threading.Thread(target=publish, daemon=True)).start()
+    publisher.join(200)  # A timeout for each would take ten times as long.
+    assert statuses == [fairfetch.Status.TIMEOUT] and list(job.entries()) == before
