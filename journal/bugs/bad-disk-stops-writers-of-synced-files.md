@@ -8,6 +8,6 @@
 
 **Fix.** It is still open. Another server's disk should stand in for one that fails.
 
-**Test.** None yet.
+**Test.** `test_one_bad_disk_of_three_stops_no_replacement` is expected to fail.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is still open. The catalog should also count the seals whose sync has ended.
 
-**Test.** None yet.
+**Test.** `test_a_synced_successor_is_renamed_while_a_server_is_down` is expected to fail.
 
 **Cost.** None.

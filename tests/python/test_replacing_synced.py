@@ -1,9 +1,11 @@
 """A name that has been synced keeps a version on disk, however it is replaced."""
 
+import contextlib
 import json
 import os
 import signal
 import threading
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -86,3 +88,26 @@ def test_many_replacements_wait_out_an_outage_only_once(job):
     (publisher := threading.Thread(target=publish, daemon=True)).start()
     publisher.join(200)  # A timeout for each would take ten times as long.
     assert statuses == [fairfetch.Status.TIMEOUT] and list(job.entries()) == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's sync isn't recorded")
+def test_a_synced_successor_is_renamed_while_a_server_is_down(job):
+    job.store("name", OLD)
+    job.store("next", -OLD)
+    job.sync()
+    output(FAIRFETCH, "cluster", "stop", "server", 0)
+    with contextlib.suppress(fairfetch.Error), fairfetch.Job(timeout_ms=5000) as hasty:
+        hasty.rename("next", "name", replace=True)
+    assert [each.name for each in job.entries()] == ["name"]
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="no other disk stands in for a bad one")
+def test_one_bad_disk_of_three_stops_no_replacement():
+    with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as job:
+        job.store("name", OLD).region.sync()
+        disk = Path(os.environ["FAIRFETCH_DIR"], "server-0.sealed")
+        disk.rename(disk.with_name("gone"))
+        disk.touch()
+        with contextlib.suppress(fairfetch.Error):
+            job.store("name", NEW, replace=True)
+        assert len(job.table("name")) == len(NEW)
