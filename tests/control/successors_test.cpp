@@ -2,6 +2,7 @@
 #include <csignal>
 
 #include "control/deployment_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/local/ports.h"
@@ -13,8 +14,9 @@ namespace fs = std::filesystem;
 
 class Successors : public DeploymentTest {
  protected:
-  // With an empty folder and new ports, which the cluster file gets too.
-  void start_elsewhere(ServerId id) {
+  // With new ports, which the cluster file gets too, and an empty folder unless `settings` name
+  // one.
+  void start_elsewhere(ServerId id, const std::string& settings = "") {
     change_config([&](ClusterConfig& config) {
       ServerConfig& server = config.servers[id];
       server.address = server.listen = ports.reserve();
@@ -24,7 +26,7 @@ class Successors : public DeploymentTest {
     moved.directory = directory / "elsewhere";
     fs::create_directory(moved.directory);
     write_private_file(moved.directory / "secret", moved.secret);
-    write_private_file(moved.directory / "cluster.toml", config_text(moved));
+    write_private_file(moved.directory / "cluster.toml", settings + config_text(moved));
     launcher.launch({moved.directory, Role::kServer, id},
                     {fs::read_symlink("/proc/self/exe").replace_filename("fairfetch"), "server",
                      "--config", "cluster.toml", "--id", std::to_string(id)},
@@ -120,6 +122,30 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
   EXPECT_THAT([&] { read(region, 0); }, Fails(FF_DATA_LOST, ""));
   write(region, 0, 200);
   EXPECT_NE(try_to_read(cached), 100);
+}
+
+// The folder itself, without its server's lock, stands for that on a clone of the whole machine.
+TEST_F(Successors, NorIfItsSuccessorHasWhatPassesForItsFolder) {
+  LocalOptions lone = options(directory);
+  lone.servers = 1;
+  cluster.emplace(lone);
+  store("a", 100);
+  const fairfetch::Region cached = open_and_cache();
+  cluster->stop(Role::kAgent, 1);
+  cluster->stop(Role::kController, 0);
+  write_private_file(directory / "secret", random_token());
+  cluster->start(Role::kController, 0);
+  const LocalCluster rest = LocalCluster::attach(directory);
+  fs::rename(directory / "run/server-0", directory / "old-lock");
+  start_elsewhere(0, fmt::format("directory = '{}'\n", directory.string()));
+  rest.wait_ready(Role::kController, 0);
+  restart(Role::kAgent, 1);
+  ASSERT_TRUE(has_problem(rest, "server 0 started empty at another address"));
+  fs::rename(directory / "old-lock", directory / "run/server-0");
+  forget_servers(moved, {0});
+  write(attach(1).open("a"), 0, 200);
+  expect_known_issue(
+      [&] { EXPECT_FALSE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; })); });
 }
 
 }  // namespace
