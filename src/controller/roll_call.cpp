@@ -1,6 +1,5 @@
 #include "controller/roll_call.h"
 
-#include <ranges>
 #include <set>
 
 #include "controller/capacity.h"
@@ -63,7 +62,7 @@ bool RollCall::follows_a_full_stop(const ClusterMap& map) const {
            answers_.at(id).incarnation == map.servers[id].incarnation;
   };
   return std::ranges::none_of(holders(map), runs_on) ||
-         2 * std::ranges::count_if(answers_ | std::views::keys, runs_on) <
+         2 * std::ranges::count_if(answers_, runs_on, [](const auto& each) { return each.first; }) <
              std::ranges::count_if(map.servers, stays);
 }
 
