@@ -13,3 +13,6 @@
 **Cost.** A run of prefetched pages that are mapped by one call may end at each 512 KiB. It was not timed.
 
 **A wrong guess.** At first neighbouring pages in one region were still taken for neighbouring blocks, so a prefetch mapped another page's bytes. Four tests of `run` caught that at once.
+
+**A test that had counted on the bug.** `test_a_full_cluster_ends_every_process` then failed once, under a sanitizer. Its workers ended as soon as they had written, so the cluster filled only if enough of them overlapped.
+They now keep their memory until they are ended, so it always fills, and a worker that is not ended fails the test.

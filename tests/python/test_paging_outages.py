@@ -12,6 +12,7 @@ import pytest
 from harness import BIN, FAIRFETCH, attempt, first, local_cluster, output
 from test_run import FAR_PROGRAM, RUN, start_waiting
 from test_run import pytestmark as needs_privilege
+from test_same_result import needs_plain_build
 
 
 @contextlib.contextmanager
@@ -67,6 +68,7 @@ def restart_agent_of_a_program_with_no_descriptors(pid: int) -> "tuple[int, int]
     return limits
 
 
+@needs_plain_build  # A sanitizer opens a pipe to check the type of an exception.
 def test_a_passing_lack_of_descriptors_only_delays_it() -> None:
     with mapping_program("rewrites") as program:
         limits = restart_agent_of_a_program_with_no_descriptors(program.pid)
@@ -74,6 +76,7 @@ def test_a_passing_lack_of_descriptors_only_delays_it() -> None:
         resource.prlimit(program.pid, resource.RLIMIT_NOFILE, limits)
 
 
+@needs_plain_build
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an agent is reached by descriptors")
 def test_a_lasting_lack_of_descriptors_does_not_end_it() -> None:
     with mapping_program("rewrites") as program:

@@ -252,11 +252,16 @@ void idle_children() {
   for (int status = 0; ::wait(&status) > 0;) expect(status == 0);
 }
 
-// Workers keep coming, and each writes more than a small cluster has room for.
+// Workers keep coming, and together keep more than a small cluster has room for.
 void greedy_workers() {
   for (std::uint64_t seed = 1; seed <= 8; ++seed) {
     in_child([&] {
-      for (int i = 0; i < 40; ++i) in_child([&] { fill(map_words(kBytes), seed * 100 + i); });
+      for (int i = 0; i < 40; ++i) {
+        in_child([&] {
+          fill(map_words(kBytes), seed * 100 + i);
+          ::pause();  // Its room would go to the next.
+        });
+      }
       while (::wait(nullptr) > 0) continue;
     });
   }
