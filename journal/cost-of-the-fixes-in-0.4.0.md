@@ -1,0 +1,66 @@
+# What the fixes of 0.4.0 cost in time
+
+Eight processes make 21% fewer appends a second to one table. That is the only figure for which every new run was worse than every old one.
+The columnar program through the mount has a median 10% longer, above the old range, though one new run was the fastest of the six.
+
+0c74b1da against 6555eade, alternately, three runs each with no warm-up, on an idle 32-core AMD EPYC VM with Linux 6.18. These are real processes
+over loopback, with no faults. The host withheld cores for 0.95 to 3.5 core-seconds in each run of about 170 s. Each cell has the runs in order.
+
+## Whole programs
+
+    ./dev bench --scale 0.25 --runs 1 --seed 2027 --stores fairfetch fairfetch-best --json r.json
+
+Every result was checked, and none was wrong.
+
+| seconds | 0c74b1da | 6555eade | ratio of medians | CPU seconds, 0c74b1da | CPU seconds, 6555eade |
+|---|---|---|---|---|---|
+| training | 1.975, 1.723, 1.773 | 1.798, 1.504, 1.487 | 0.85 | 14.7, 14.4, 14.1 | 14.7, 11.5, 11.6 |
+| training, best | 2.396, 2.844, 2.186 | 2.745, 2.215, 2.213 | 0.92 | 16.1, 15.4, 12.4 | 14.7, 13.7, 13.8 |
+| serving | 3.186, 3.508, 2.862 | 3.357, 2.862, 2.438 | 0.90 | 39.1, 47.6, 40.6 | 45.6, 38.2, 35.4 |
+| serving, best | 2.371, 2.530, 1.975 | 2.224, 1.754, 1.788 | 0.75 | 18.9, 21.7, 17.0 | 18.3, 16.1, 16.3 |
+| graph | 1.968, 2.445, 2.318 | 1.963, 1.797, 1.614 | 0.78 | 11.0, 12.7, 12.3 | 10.9, 9.8, 9.3 |
+| graph, best | 1.123, 1.426, 1.303 | 1.230, 0.988, 0.942 | 0.76 | 8.1, 10.0, 8.9 | 8.7, 7.4, 7.1 |
+| columnar | 4.179, 4.488, 4.353 | 4.516, 4.132, 3.603 | 0.95 | 25.4, 27.8, 28.0 | 27.3, 26.2, 23.6 |
+| columnar, best (the mount) | 4.531, 4.383, 4.328 | 4.998, 4.818, 3.956 | 1.10 | 34.8, 33.1, 32.8 | 36.1, 35.4, 29.8 |
+
+The ratios below 1 show no gain. The machine seems to have sped up during the last four runs, which favours the commit that ran second:
+in the order of running, the whole command took 84.3, 85.1, 89.3, 77.4, 78.9 and 69.7 s. That drift could also hide a cost of its size.
+
+## Appends, small files and the demo
+
+| what | 0c74b1da | 6555eade | ratio of medians |
+|---|---|---|---|
+| appends a second | 2508, 2159, 2249 | 1828, 1763, 1782 | **0.79** |
+| fewest and most appends by one process | 524 to 1249, 459 to 1126, 566 to 999 | 604 to 736, 615 to 691, 618 to 744 | |
+| `put --seal` of 12,000 files, s | 3.23, 3.23, 3.48 | 2.87, 3.88, 3.08 | 0.95 |
+| `stat`s a second, first pass | 327, 323, 339 | 522, 279, 360 | 1.10 |
+| files that it reached | 2620, 2581, 2709 | 4174, 2230, 2882 | |
+| `stat`s a second, second pass | 525, 568, 816 | 697, 531, 691 | 1.22 |
+| files that it reached | 4201, 4542, 6527 | 5576, 4248, 5533 | |
+| exit status of `./dev demo` | 0, 0, 0 | 0, 0, 0 | |
+
+For appends, eight Python processes on `cluster up --servers 4 --nodes 2` each add one row of 64 bytes at a time, for 3 s. In every run the table
+then held each row exactly once.
+
+For `stat`, one Python thread goes in order through 12,000 sealed files of 200 bytes, on a new mount with `--local 64M`, with two servers and one node.
+Each pass starts at the first file and stops after 8 s, so none reached all the files, and the second mixes files seen before with new ones. No `stat` failed.
+
+## A query over 12,000 files did not finish
+
+A trial loads 12,000 Parquet files, has DuckDB sum 120 of them four times through the mount, with a pattern that makes it `stat` them all, and then
+`stat`s each itself. It ran last, in what was left of 165 s a run, which was less than its own limit of 100 s. It was cut off all six times.
+
+| | 0c74b1da | 6555eade |
+|---|---|---|
+| ended after, s, with up to 5 s to stop | 43.0, 38.0, 45.5 | 45.0, 48.1, 59.0 |
+| verdict by then | none, none, wrong: a sum of 96 for 120, with no error | none, none, none |
+
+So this gives no time for the trial, and doesn't show that 6555eade passes it.
+
+## Not measured
+
+- Which fix costs what, and any commit after 6555eade.
+- Full scale, more than four servers, links with delay, the alternatives, and anything during or after a fault.
+- Single reads and writes of rows, paging under `run`, and the times of the demo's jobs, which [the timings of 0.2](cost-of-the-fixes.md) have.
+- Serving's p99, and the promises about p99 and shares.
+- A lone appender, and writes through the mount on their own.
