@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Entries are history. Their figures
 and names are those of their day, and [the manual](../README.md) describes the present.
 
-[bugs/](bugs) has one file for each bug: who found it, how it showed, its cause, its fix and what that cost. [cost-of-the-fixes](cost-of-the-fixes.md) times them all together.
+[bugs/](bugs) has one file for each bug: who found it, how it showed, its cause, its fix and what that cost. [cost-of-the-fixes](cost-of-the-fixes.md) times those of 0.2 together, and [cost-of-the-fixes-in-0.4.0](cost-of-the-fixes-in-0.4.0.md) those of 0.4.0.
 
 ## Safety
 
