@@ -6,8 +6,8 @@
 
 **Cause.** `Finder::verdict` waits for every server that is down, and the map doesn't say that a drain has ended.
 
-**Fix.** None yet. It needs a new member of the map, set when a draining server reports no files.
+**Fix.** A draining server with no shard, block, file or needed save says so, and the controllers put that into the map if it was said under the current one. `drain` waits for it. The very map that ends the drain, or gives the server a shard, takes it back. For any other server that is down, `status` now names the region that waits and the servers that it waits for.
 
-**Test.** `test_a_server_that_was_drained_and_stopped_hides_no_loss`, which is expected to fail.
+**Test.** `Disks.AServerThatWasDrainedToTheEndHidesNoLoss`, `Disks.OneThatHasTakenFilesSinceIsWaitedFor` and `test_a_server_that_was_drained_and_stopped_hides_no_loss`.
 
-**Cost.** The loss shows only once that server is forgotten.
+**Cost.** One more map for each drain, and a new last member in each server's entry. A server that an earlier release drained must still be forgotten, since nothing shows that its drain ended.

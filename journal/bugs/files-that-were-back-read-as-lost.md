@@ -6,8 +6,8 @@
 
 **Cause.** A segment's verdict stood until its next try, and tries go round all lost segments at 20 a second.
 
-**Fix.** In part. A server that finds new files drops its verdicts and searches again. The other servers don't hear of that, so the bug stays open where only some get files. That needs a new message.
+**Fix.** A server that finds new files drops its verdicts and searches again. It also counts such finds, and the map carries the count, so every other server does the same. A file that is copied over a damaged one shows in no listing. For that case, no read is told of a loss by a search that is over four leases old: it waits for a new one.
 
-**Test.** `DiskFaults.FilesThatAreCopiedBackDoNotWaitBehindOtherLosses`. `test_files_that_one_server_gets_back_do_not_wait_behind_other_losses` is expected to fail.
+**Test.** `DiskFaults.FilesThatAreCopiedBackDoNotWaitBehindOtherLosses`, `Disks.FilesThatOneServerGetsBackAreNewsToAll` and `test_files_that_one_server_gets_back_do_not_wait_behind_other_losses`.
 
-**Cost.** One search for each lost segment whenever new files turn up.
+**Cost.** One map, and one search for each lost segment, whenever new files turn up.

@@ -6,8 +6,8 @@
 
 **Cause.** `Room::keep_for_loads` counts every shard that was ever reset at its part of all sealed regions' sizes.
 
-**Fix.** None yet. Repair must know which shards have blocks left to load into memory. `DiskReport::lacking` won't do, since it leaves out segments in checked files. Undoing the rule would make synced data unreadable again, which is worse.
+**Fix.** A shard counts at the size that it has once its serving copy has reported, under the current map and with every seal heard, that it has nothing left to load. Undoing the rule altogether would make synced data unreadable again.
 
-**Test.** `test_an_earlier_crash_keeps_no_room_from_second_copies`, which is expected to fail.
+**Test.** `test_an_earlier_crash_keeps_no_room_from_second_copies`.
 
-**Cost.** Those writes wait until a server comes or the region is deleted.
+**Cost.** None.

@@ -15,21 +15,22 @@ constexpr Nanos kStallTimeout = 600 * kSecond;
 
 // A server with no part in a shard may still have the only sound copy of a block. It frees such
 // blocks once their primary wants none. While it is down, their shard is degraded. Its disk is
-// freed once other servers' disks have taken over.
+// freed once other servers' disks have taken over, and the map must say so before it stops.
 bool is_drained(const Json& status, const Json& server) {
   if (server["shards_held"] != 0) return false;
   const int together =
       status.value("shards_on_one_host", 0) + status.value("shards_in_one_rack", 0);
-  return server.value("heard", true)
-             ? server.value("used_bytes", Json(0)) == 0 && server.value("disk_bytes", Json(0)) == 0
-             : status["degraded_shards"] == together;
+  if (!server.value("heard", true)) return status["degraded_shards"] == together;
+  return server.value("used_bytes", Json(0)) == 0 && server.value("disk_bytes", Json(0)) == 0 &&
+         !server.value("has_needed_save", false) &&
+         (server.value("emptied", true) || !server.value("disk_listed", true));
 }
 
 Json progress_of(const Json& status, ServerId id) {
   return {status["epoch"], status["servers"][id].value("disk_bytes", Json())};
 }
 
-// Returns the server's last status.
+// Returns the last status.
 Json wait_drained(const OperatorClient& cluster, ServerId id) {
   std::set<std::string> told;
   for (Json progress;;) {
@@ -49,7 +50,7 @@ Json wait_drained(const OperatorClient& cluster, ServerId id) {
     if (server.value("forgotten", false)) fail(FF_NOT_FOUND, "server {} has been forgotten", id);
     if (!server["draining"])
       fail(FF_UNAVAILABLE, "server {} restarted, or its drain was cancelled", id);
-    if (is_drained(status, server)) return server;
+    if (is_drained(status, server)) return status;
     if (isatty(STDERR_FILENO) != 0)
       fmt::print(stderr, "{} shards to go  \r", server["shards_held"].dump());
   }
@@ -71,10 +72,18 @@ void add_drain(CLI::App& app) {
     const OperatorClient cluster(config);
     cluster.set_draining(*server, !*cancel, *together);
     if (*cancel) return;
-    if (!wait_drained(cluster, *server).value("disk_listed", true)) {
-      wait_for_other_disks(cluster, *server);
+    const Json status = wait_drained(cluster, *server);
+    const Json& last = status["servers"][*server];
+    const bool is_listed = last.value("disk_listed", true);
+    if (!is_listed) wait_for_other_disks(cluster, *server);
+    if (status.value("lost_shards", 0) != 0 && !(is_listed && last.value("heard", true))) {
+      fmt::print(
+          "Server {} has no part in any shard, and can be stopped. Keep its folder: it can't be "
+          "read now, and a save in it may have the blocks of lost shards.\n",
+          *server);
+    } else {
+      fmt::print("Server {} holds nothing, and can be stopped.\n", *server);
     }
-    fmt::print("Server {} holds nothing, and can be stopped.\n", *server);
   };
   CLI::App* command = add_cluster_command(app, "drain", "Move every copy off a server", drain);
   command->add_option("SERVER", *server, "Its id")->required();

@@ -12,10 +12,11 @@
 namespace ff {
 namespace {
 
-// Being confirmed or regrouped is no change.
+// Being confirmed or regrouped is no change, nor is news of its disk.
 bool is_as_before(ServerEntry old, const ServerEntry& next) {
   if (next.unconfirmed_since == 0) old.unconfirmed_since = 0;
   old.group = next.group;
+  old.disk = next.disk;
   return old == next;
 }
 
@@ -325,7 +326,7 @@ class ControllerMachine final : public Controller {
     detector_.heard(id);
     if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty() ||
         !heartbeat.rewrites.empty() || !heartbeat.recoveries.empty() ||
-        !heartbeat.given_up.empty()) {
+        !heartbeat.given_up.empty() || heartbeat.disk.state != map_->servers[id].disk) {
       due_ = std::min(due_, now + options_.timing.retry_ns);
     }
   }
@@ -426,6 +427,7 @@ class ControllerMachine final : public Controller {
         if (is_pending(fill, id)) news.filled[fill.shard] = fill.epoch;
       }
       note_given_up(last, news);
+      note_disk(last, news);
       const auto is_new = [&](const auto& report) { return is_news(report, *map_); };
       std::ranges::copy_if(last.rewrites, std::inserter(news.rewrites, news.rewrites.end()),
                            is_new);
@@ -448,6 +450,18 @@ class ControllerMachine final : public Controller {
     }
   }
 
+  // An earlier map may have asked other things of the disk.
+  void note_disk(const Heartbeat& heartbeat, News& news) const {
+    const DiskReport& report = heartbeat.disk;
+    if (heartbeat.map_epoch != epoch()) return;
+    if (report.state != map_->servers[heartbeat.server].disk) {
+      news.disks[heartbeat.server] = report.state;
+    }
+    if (has_loaded_all(report, feed_.seals.latest(~SealNumber{0}))) {
+      news.loaded.insert(heartbeat.server);
+    }
+  }
+
   // Null if the map needs no change. Remembers that, so that an idle cluster costs nothing.
   MapPtr next_map(Nanos now) {
     thermometer_.tick(map_->shards.size(), now);
@@ -457,6 +471,7 @@ class ControllerMachine final : public Controller {
     if (std::exchange(reserved_, reserved) > reserved) repaired_ = balanced_ = false;
     if (std::exchange(silent_, news.silent) != news.silent) repaired_ = false;
     if (std::exchange(behind_, news.behind) != news.behind) repaired_ = false;
+    if (std::exchange(loaded_, news.loaded) != news.loaded && awaits_room_) repaired_ = false;
     if (!repaired_ || !news.empty()) {
       ClusterMap known = *map_;
       known.deleted = feed_.deletions.all();
@@ -507,6 +522,7 @@ class ControllerMachine final : public Controller {
   CommitMark mark_;
   std::set<ServerId> silent_;
   std::set<ServerId> behind_;
+  std::set<ServerId> loaded_;
   std::uint64_t reserved_ = 0;
   bool store_is_read_ = false;
   bool repaired_ = false;

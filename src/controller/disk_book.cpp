@@ -31,6 +31,11 @@ std::string want_of_keepers(const ClusterMap& map, std::span<const ShardId> shar
   return "";
 }
 
+bool has_loaded_all(const DiskReport& report, SealNumber up_to) {
+  return report.heard >= up_to && report.kept_below != 0 && report.unloaded_bytes == 0 &&
+         report.stranded.empty();
+}
+
 void DiskBook::heard(const Heartbeat& heartbeat, Nanos expires_at) {
   const std::lock_guard lock(mutex_);
   entries_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.map_epoch, expires_at,
@@ -65,6 +70,15 @@ const DiskBook::Entry* DiskBook::entry_of(ServerId server, const ClusterMap& map
   const bool counts = found != entries_.end() && now < found->second.expires_at &&
                       found->second.incarnation == map.servers[server].incarnation;
   return counts ? &found->second : nullptr;
+}
+
+bool DiskBook::have_all_seen(Epoch epoch, const ClusterMap& map, Nanos now) const {
+  const std::lock_guard lock(mutex_);
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    const Entry* entry = entry_of(static_cast<ServerId>(id), map, now);
+    if (map.servers[id].up && (entry == nullptr || entry->map_epoch < epoch)) return false;
+  }
+  return true;
 }
 
 std::vector<bool> DiskBook::loading(const ClusterMap& map, SealNumber reset_seal, Nanos now) const {
@@ -117,7 +131,8 @@ SyncState DiskBook::judge(const Goal& goal, const ClusterMap& map, Nanos now) co
     state.progress += report.written_bytes + report.checked_bytes - report.unloaded_bytes +
                       std::min(report.heard, goal.up_to);
     if (!report.problem.empty()) {
-      state.failures += report.failures;
+      // Until the map says so, another disk may be about to take its place.
+      if (map.servers[server].disk.is_failing) state.failures += report.failures;
       state.obstacle = fmt::format("server {}'s disk: {}", server, report.problem);
     } else if (state.is_done()) {
       state.obstacle = fmt::format("server {} has not written its part", server);

@@ -13,6 +13,9 @@ namespace ff {
 // Empty if enough servers are up for every segment to be on as many disks as it should.
 std::string want_of_keepers(const ClusterMap& map, std::span<const ShardId> shards = {});
 
+// Whether the server's memory has all that any disk may give it, of the seals up to that one.
+bool has_loaded_all(const DiskReport& report, SealNumber up_to);
+
 // Thread-safe.
 class DiskBook {
  public:
@@ -32,6 +35,8 @@ class DiskBook {
   [[nodiscard]] DiskReport report(ServerId server, Nanos now) const;
   // The regions of which some server has found no copy. Sorted.
   [[nodiscard]] std::vector<RegionId> missing(Nanos now) const;
+  // Whether every server that is up has reported a map of that epoch, or a later one.
+  [[nodiscard]] bool have_all_seen(Epoch epoch, const ClusterMap& map, Nanos now) const;
   // By shard: whether a server that the map counts on is not known to have all its sealed blocks.
   // `reset_seal` is the highest of the regions that are older than a shard's reset.
   [[nodiscard]] std::vector<bool> loading(const ClusterMap& map, SealNumber reset_seal,

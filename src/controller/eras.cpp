@@ -27,14 +27,18 @@ void absorb(Era& era, const Era& earlier) {
 void drop_eras_of_deleted_regions(std::vector<Era>& eras, RegionId lost_below,
                                   const ClusterMap& map) {
   std::erase_if(eras, [&](const Era& era) {
-    const auto is_deleted = [&](RegionId region) { return map.is_deleted(region); };
-    const RegionId first = std::max<RegionId>(std::min(era.from, lost_below), 1);
-    return era.end != 0 && map.deleted.contains_all(first, std::min(era.below, lost_below)) &&
-           std::ranges::all_of(era.also, is_deleted);
+    return era.end != 0 && has_only_deleted_regions(era, lost_below, map);
   });
 }
 
 }  // namespace
+
+bool has_only_deleted_regions(const Era& era, RegionId lost_below, const ClusterMap& map) {
+  const auto is_deleted = [&](RegionId region) { return map.is_deleted(region); };
+  const RegionId first = std::max<RegionId>(std::min(era.from, lost_below), 1);
+  return map.deleted.contains_all(first, std::min(era.below, lost_below)) &&
+         std::ranges::all_of(era.also, is_deleted);
+}
 
 void note_holder(ShardConfig& shard, const ServerEntry& gone) {
   if (shard.eras.empty()) shard.eras.emplace_back();

@@ -6,6 +6,9 @@
 
 namespace ff {
 
+// Of an era that has ended, in a shard with that `lost_below`.
+bool has_only_deleted_regions(const Era& era, RegionId lost_below, const ClusterMap& map);
+
 // A full copy's id has joined again without its data. That is remembered until `forget_holders`.
 void note_holder(ShardConfig& shard, const ServerEntry& gone);
 // The shard has a primary that is up and heard, which will take writes that those lack.

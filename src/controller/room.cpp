@@ -53,7 +53,8 @@ void Room::count(ShardId id, const ShardConfig& shard, int change) {
   }
 }
 
-void Room::keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t sealed_blocks) {
+void Room::keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t sealed_blocks,
+                          const std::set<ServerId>& loaded) {
   const auto is_up = [&](ServerId server) { return server != kNoServer && servers_[server].up; };
   std::vector<ShardId> loading;
   std::size_t stranded = 0;
@@ -62,7 +63,10 @@ void Room::keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t 
     const bool has_copy = is_up(shard.primary) || (is_up(shard.backup) && !shard.filling) ||
                           std::ranges::any_of(shard.bases, is_up);
     stranded += has_copy ? 0 : 1;
-    if (!has_copy || shard.lost_below != 0) loading.push_back(static_cast<ShardId>(id));
+    const ServerId server = is_up(shard.primary) ? shard.primary : shard.backup;
+    const bool is_loaded = loaded.contains(server) && shard.is_full_copy(server);
+    if (!has_copy || (shard.lost_below != 0 && !is_loaded))
+      loading.push_back(static_cast<ShardId>(id));
   }
   const std::size_t takers = std::ranges::count_if(servers_, stays);
   if (loading.empty() || takers == 0) return;

@@ -1,6 +1,7 @@
 // What the servers have of each shard, and so where another copy would fit.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "protocol/messages.h"
@@ -29,8 +30,9 @@ class Room {
   void count(ShardId id, const ShardConfig& shard, int change);
   // First copies go before second ones. A shard that has lost all its copies gets its sealed blocks
   // back from the disks, so room is kept for those, also while its servers are only down. Every
-  // shard must be counted.
-  void keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t sealed_blocks);
+  // shard must be counted. The servers that have `loaded` all their shards need no more.
+  void keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t sealed_blocks,
+                      const std::set<ServerId>& loaded);
   // For a shard that is not counted.
   [[nodiscard]] bool fits(ShardId id, ServerId server) const;
   // The part of the server's capacity that would then be taken.

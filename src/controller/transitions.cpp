@@ -27,7 +27,7 @@ class Repairer {
         present_(std::move(present)),
         placement_(next.servers, next.shards, holdings, reserved_blocks) {
     if (room_for_two_copies(next.servers) < reserved_blocks) {
-      placement_.room().keep_for_loads(next.shards, sealed_blocks);
+      placement_.room().keep_for_loads(next.shards, sealed_blocks, news.loaded);
     }
   }
 
@@ -211,6 +211,7 @@ std::vector<Return> admit(ClusterMap& map, const News& news) {
   }
   std::vector<Return> returns(map.servers.size());
   for (const ServerId id : news.confirmed) map.servers[id].unconfirmed_since = 0;
+  for (const auto& [id, disk] : news.disks) map.servers[id].disk = disk;
   for (const auto& [id, up] : news.up) {
     ServerEntry& server = map.servers[id];
     if (std::exchange(server.up, up) != up) server.unconfirmed_since = up ? map.epoch : 0;
@@ -302,8 +303,16 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
         !news.silent.contains(shard.primary))
       forget_holders(shard);
   }
+  review_emptied(next);
   check_step(map, news, next);
   return next.servers == map.servers && next.shards == map.shards ? map : next;
+}
+
+void review_emptied(ClusterMap& map) {
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    bool& is_emptied = map.servers[id].disk.is_emptied;
+    is_emptied = is_emptied && map.is_drained(static_cast<ServerId>(id));
+  }
 }
 
 ClusterMap renumbered(ClusterMap next, Epoch epoch) {

@@ -21,13 +21,15 @@ struct News {
   std::set<ServerId> confirmed;  // They have seen the map that marked them up.
   std::set<ShardRegion> rewrites;
   std::set<Recovery> recoveries;
+  std::map<ServerId, DiskState> disks;
   std::set<ServerId> silent;           // Up in the map, and not heard. That is no news by itself.
   std::set<ServerId> behind;           // In a named rack, and yet to report the map. Nor is that.
   std::map<ServerId, Epoch> reported;  // The map of each heard server's holdings. Nor is that.
+  std::set<ServerId> loaded;  // They have nothing left to load from the disks. Nor is that.
 
   [[nodiscard]] bool empty() const {
     return joins.empty() && up.empty() && filled.empty() && confirmed.empty() && rewrites.empty() &&
-           recoveries.empty() && given_up.empty();
+           recoveries.empty() && given_up.empty() && disks.empty();
   }
 };
 
@@ -52,6 +54,9 @@ ClusterMap repair(const ClusterMap& map, const News& news, const Holdings& holdi
 // a shard is being repaired or moved.
 ClusterMap rebalance(const ClusterMap& map, const Holdings& holdings = {},
                      std::uint64_t reserved_blocks = 0);
+
+// A server counts as emptied no longer than it is draining and has no part in any shard.
+void review_emptied(ClusterMap& map);
 
 // What `next` would have been with a higher epoch, had maps with the same servers and shards come
 // between it and the one that it was made from.

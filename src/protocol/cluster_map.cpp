@@ -13,6 +13,15 @@ bool ShardConfig::is_lost_since(Epoch since, RegionId region) const {
       eras, [&](const Era& era) { return era.end > since && era.covers(region, lost_below); });
 }
 
+bool ClusterMap::came_after_losses(const ShardConfig& shard, BlockKey key) const {
+  const auto next = std::ranges::upper_bound(
+      sizes_at_losses, SizeAtLoss{key.region, key.block, std::numeric_limits<Epoch>::max()});
+  if (next == sizes_at_losses.begin() || std::prev(next)->region != key.region) return false;
+  const Epoch since = std::prev(next)->epoch;
+  return shard.reset_epoch <= since ||
+         (shard.eras.size() > 1 && !shard.is_lost_since(since, key.region));
+}
+
 bool ClusterMap::disowns(Epoch other_epoch, std::uint64_t other_term) const {
   const auto next =
       std::ranges::find_if(terms, [&](const Term& each) { return each.first > other_epoch; });
@@ -25,6 +34,11 @@ Epoch ClusterMap::awaited_epoch() const {
     if (awaits_nodes(shard)) newest = std::max(newest, shard.unfenced_epoch());
   }
   return newest;
+}
+
+bool ClusterMap::is_drained(ServerId server) const {
+  const auto is_held = [&](const ShardConfig& shard) { return shard.holds_blocks(server); };
+  return servers[server].draining && std::ranges::none_of(shards, is_held);
 }
 
 TenantLosses ClusterMap::losses_of(TenantId tenant) const {
@@ -50,6 +64,7 @@ bool ClusterMap::is_well_formed() const {
   return servers.size() <= kMaxServers && !shards.empty() && shards.size() <= kMaxShards &&
          added_shards < shards.size() && group_size >= 2 && std::ranges::all_of(shards, sound) &&
          std::ranges::is_sorted(recalls) && std::ranges::is_sorted(losses) &&
+         std::ranges::is_sorted(sizes_at_losses) &&
          std::ranges::all_of(weights, [](const TenantWeight& entry) { return entry.weight > 0; });
 }
 

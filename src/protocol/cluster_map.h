@@ -15,6 +15,18 @@
 
 namespace ff {
 
+// What the other servers must know of a server's disk. Its heartbeats say it first.
+struct DiskState {
+  // It has refused or held up a request, and has not caught up since. Others keep files for it.
+  bool is_failing = false;
+  // The server is draining, and has handed over its shards, its files and its saves.
+  bool is_emptied = false;
+  std::uint32_t finds = 0;  // How often files have turned up there while the server ran.
+
+  FF_FIELDS(is_failing, is_emptied, finds)
+  bool operator==(const DiskState&) const = default;
+};
+
 struct ServerEntry {
   std::uint64_t incarnation = 0;  // Random for each start. 0: no process has this id.
   std::string address;
@@ -35,10 +47,15 @@ struct ServerEntry {
   bool forgotten = false;
   std::string rack;  // Empty: unnamed.
   GroupId group = 0;
+  DiskState disk;
 
+  // Files stay behind when a server changes its group, and the map doesn't say which.
+  [[nodiscard]] bool may_have_files() const {
+    return incarnation != 0 && !forgotten && !disk.is_emptied;
+  }
   [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
   FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since, joined,
-            came_empty, lease_ns, forgotten, rack, group)
+            came_empty, lease_ns, forgotten, rack, group, disk)
   bool operator==(const ServerEntry&) const = default;
 };
 
@@ -87,7 +104,7 @@ struct ShardConfig {
   // Where its copies belong. That is its band's home, unless it was moved for its load.
   GroupId group = 0;
 
-  // Whether a missing block of the region is an error, not zeros.
+  // Whether the region may have lost blocks here. ClusterMap::is_lost says which.
   [[nodiscard]] bool is_lost(RegionId region) const {
     return region < lost_below && (eras.size() < 2 || is_lost_since(0, region));
   }
@@ -124,6 +141,17 @@ struct ShardConfig {
   FF_FIELDS(epoch, primary, backup, filling, merging, bases, reset_epoch, lost_below, primary_gone,
             solo, base_epoch, eras, group)
   bool operator==(const ShardConfig&) const = default;
+};
+
+// The size of a region that was about to grow after a loss. No reset until then cost it a block
+// beyond that.
+struct SizeAtLoss {
+  RegionId region = 0;
+  std::uint32_t blocks = 0;
+  Epoch epoch = 0;  // Of the last map before this was listed.
+
+  FF_FIELDS(region, blocks, epoch)
+  auto operator<=>(const SizeAtLoss&) const = default;
 };
 
 struct TenantWeight {
@@ -205,6 +233,7 @@ struct ClusterMap {
   std::vector<RegionChange> recalls;
   // No node serves under an older map any more. It is raised only when a shard waits for that.
   Epoch in_force = 0;
+  std::vector<SizeAtLoss> sizes_at_losses;  // Sorted.
   // Neither sent nor stored. A server or a controller puts what it knows into its own copy.
   DeletedRegions deleted;
 
@@ -220,6 +249,11 @@ struct ClusterMap {
   // later epoch.
   [[nodiscard]] bool disowns(Epoch other_epoch, std::uint64_t other_term) const;
   [[nodiscard]] bool is_deleted(RegionId region) const { return deleted.contains(region); }
+  // Whether the block is an error if it is missing, and not zeros.
+  [[nodiscard]] bool is_lost(ShardId shard, BlockKey key) const {
+    return shards[shard].is_lost(key.region) && !came_after_losses(shards[shard], key);
+  }
+  [[nodiscard]] bool came_after_losses(const ShardConfig& shard, BlockKey key) const;
   [[nodiscard]] bool is_absent(NodeId node) const {
     return std::ranges::binary_search(absences, node, {}, &Absence::node);
   }
@@ -229,6 +263,8 @@ struct ClusterMap {
   }
   // The newest map for which a shard waits in that way, or 0.
   [[nodiscard]] Epoch awaited_epoch() const;
+  // Whether the server is draining, and holds no shard's blocks any more.
+  [[nodiscard]] bool is_drained(ServerId server) const;
   // A tenant that was removed has lost every credential.
   [[nodiscard]] TenantLosses losses_of(TenantId tenant) const;
   // Whether every shard names only servers that the map lists. Decoders refuse any other map.
@@ -236,7 +272,8 @@ struct ClusterMap {
 
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, old_region_horizon, old_regions, weights,
             longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences,
-            group_size, homes, added_shards, deletions, catalog_floor, recalls, in_force)
+            group_size, homes, added_shards, deletions, catalog_floor, recalls, in_force,
+            sizes_at_losses)
   bool operator==(const ClusterMap&) const = default;
 };
 

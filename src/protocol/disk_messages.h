@@ -80,10 +80,12 @@ struct DiskReport {
   // Those of its shards with a segment that is neither in its memory nor in a checked file, and is
   // not known to be lost. Sorted.
   std::vector<ShardId> lacking;
+  DiskState state;
+  bool has_needed_save = false;  // One in its folder may have blocks that a lost shard still lacks.
 
   FF_FIELDS(has_disk, bands, heard, kept_below, stranded, lost, kept_bytes, unsaved_bytes,
             unloaded_bytes, written_bytes, failures, damaged_files, problem, crashed, is_listed,
-            checked_bytes, lacking)
+            checked_bytes, lacking, state, has_needed_save)
 };
 
 // Asks another server for a segment, from its memory or its disk. Bulk lane, as are the rest.

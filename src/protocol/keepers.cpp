@@ -15,7 +15,7 @@ int closeness(const ServerEntry& one, const ServerEntry& other) {
 
 }  // namespace
 
-Keepers::Keepers(const ClusterMap& map) : map_(map) {
+Keepers::Keepers(const ClusterMap& map, ServerId mended) : map_(map), mended_(mended) {
   std::size_t members = 0;
   std::size_t staying = 0;
   for (std::size_t id = 0; id < map.servers.size(); ++id) {
@@ -30,17 +30,22 @@ Keepers::Keepers(const ClusterMap& map) : map_(map) {
     by_group_[server.group].push_back(all_.back());
   }
   wanted_ = std::clamp<std::size_t>(staying, 1, members >= kServersForThirdCopy ? 3 : 2);
+  for (std::vector<ServerId>& group : by_group_) {
+    const std::size_t failing =
+        std::ranges::count_if(group, [this](ServerId id) { return is_failing(id); });
+    if (group.size() - failing < wanted_) group.clear();
+  }
 }
 
 const std::vector<ServerId>& Keepers::candidates(GroupId group) const {
-  return group < by_group_.size() && by_group_[group].size() >= wanted_ ? by_group_[group] : all_;
+  return group < by_group_.size() && !by_group_[group].empty() ? by_group_[group] : all_;
 }
 
 std::vector<ServerId> Keepers::of(ShardId shard) const {
   const ShardConfig& config = map_.shards[shard];
   std::vector<ServerId> chosen;
   for (const ServerId copy : {config.primary, config.backup}) {
-    if (copy != kNoServer && map_.servers[copy].up) chosen.push_back(copy);
+    if (copy != kNoServer && map_.servers[copy].up && !is_failing(copy)) chosen.push_back(copy);
   }
   // The hash is of the pair, so a server that comes or goes moves no other's segments. It is
   // divided by the capacity, since disks are sized by that.
@@ -48,7 +53,9 @@ std::vector<ServerId> Keepers::of(ShardId shard) const {
     int near = 0;
     for (const ServerId other : chosen) near += closeness(map_.servers[id], map_.servers[other]);
     const std::uint64_t capacity = std::max<std::uint64_t>(map_.servers[id].capacity_blocks, 1);
-    return std::tuple(std::ranges::count(chosen, id), map_.servers[id].group != config.group, near,
+    const bool is_copy = id == config.primary || id == config.backup;
+    return std::tuple(std::ranges::count(chosen, id), is_failing(id), !is_copy,
+                      map_.servers[id].group != config.group, near,
                       mix(std::uint64_t{shard} << 32 | id) / capacity);
   };
   const std::vector<ServerId>& others = candidates(config.group);

@@ -8,12 +8,13 @@ namespace ff {
 
 class Keepers {
  public:
-  // The map must outlive it.
-  explicit Keepers(const ClusterMap& map);
+  // The map must outlive it. The disk of `mended` counts as sound, whatever the map says.
+  explicit Keepers(const ClusterMap& map, ServerId mended = kNoServer);
 
   // How many disks each segment belongs on.
   [[nodiscard]] std::size_t wanted() const { return wanted_; }
   // The shard's copies that are up, and then others. Fewer than are wanted if too few are up.
+  // A failing disk is among them only if there is no sound one to take its place.
   [[nodiscard]] std::vector<ServerId> of(ShardId shard) const;
   [[nodiscard]] bool includes(ShardId shard, ServerId server) const;
   // The keeper that serves the shard's sealed regions while it waits for servers that are down.
@@ -22,11 +23,15 @@ class Keepers {
 
  private:
   [[nodiscard]] const std::vector<ServerId>& candidates(GroupId group) const;
+  [[nodiscard]] bool is_failing(ServerId server) const {
+    return server != mended_ && map_.servers[server].disk.is_failing;
+  }
 
   const ClusterMap& map_;
+  const ServerId mended_;
   std::size_t wanted_ = 0;
-  std::vector<ServerId> all_;  // Up, and not draining.
-  std::vector<std::vector<ServerId>> by_group_;
+  std::vector<ServerId> all_;                    // Up, and not draining.
+  std::vector<std::vector<ServerId>> by_group_;  // Empty if too few of its disks are sound.
 };
 
 }  // namespace ff

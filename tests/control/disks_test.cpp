@@ -237,8 +237,11 @@ TEST_F(DisksTest, AMarkOrALifeSignThatIsDamagedIsNotBelieved) {
   expect_stored("sealed", 9000);
 }
 
-TEST_F(DisksTest, AFailingOneShowsInStatusAndFailsSyncUntilItIsMended) {
+TEST_F(DisksTest, AFailingOneShowsInStatusAndFailsSyncWhileNoOtherCanStandIn) {
   break_disk(1);
+  seal("elsewhere", 100).sync();
+  cluster->stop(Role::kServer, 2);
+  cluster->wait_healthy();
   seal("sealed", 9000);
   EXPECT_THAT([&] { attach().sync(); }, Fails(FF_UNAVAILABLE, "server-1.sealed: Not a directory"));
   EXPECT_TRUE(status_comes_to([](const Json& status) {

@@ -93,6 +93,22 @@ TEST(DrainCommand, WaitsForTheOtherDisksIfItsOwnCannotBeListed) {
   EXPECT_GE(outcome.syncs, 4);
 }
 
+TEST(DrainCommand, WaitsUntilTheMapSaysSoAndNoSaveIsNeeded) {
+  for (const auto& [member, value] : {std::pair("emptied", false), {"has_needed_save", true}}) {
+    Json status = Json::parse(status_with(true, 0, 0));
+    status["servers"][0][member] = value;
+    EXPECT_THAT(output_of_drain(status.dump(), status_with(true, 0, 0)),
+                testing::HasSubstr("holds nothing"));
+  }
+}
+
+TEST(DrainCommand, DoesNotCallAServerEmptyThatIsDownWhileShardsAreLost) {
+  Json status = Json::parse(status_with(false, 0, 0));
+  status["lost_shards"] = 1;
+  EXPECT_THAT(run_command("drain 0", status.dump(), status.dump()).output,
+              testing::HasSubstr("Keep its folder"));
+}
+
 TEST(StatusCommand, PrintsNothingOfAControllerOfAnotherVersion) {
   const Outcome outcome = run_command("status", status_with(true, 0, 0), status_with(true, 0, 0));
   EXPECT_FALSE(outcome.has_succeeded);

@@ -1,5 +1,6 @@
 // Servers that start without their disks, so that shards are reset, and later get them back.
 #include "control/deployment_fixture.h"
+#include "runtime/control/operator_client.h"
 
 namespace ff {
 namespace {
@@ -101,6 +102,24 @@ TEST_F(MissingDisks, ABlockWhoseNewerValueIsMissingTooStaysLostUntilThatIsBack) 
   EXPECT_EQ(read(attach().open("a"), 7), 9999);
   EXPECT_EQ(read(attach().open("a"), 8), 108);
   expect_stored("meanwhile", 5000);
+}
+
+TEST_F(MissingDisks, AServerIsNotDrainedWhileItsSaveHasBlocksToGiveBack) {
+  start_without_disks(3);
+  for (std::uint64_t block = 0; block < kBlocks; block += kExtentBlocks)
+    write(attach().open("a"), block, 9999);
+  const Disks hidden = restart_with_disks();
+  OperatorClient(cluster->config()).set_draining(0, true, true);
+  ASSERT_TRUE(status_comes_to([](const Json& status) {
+    return status["problems"].dump().find("keeps a save") != std::string::npos;
+  }));
+  EXPECT_EQ(cluster->status()["servers"][0]["emptied"], false);
+  for (const auto& [path, bytes] : hidden) {
+    if (path.extension() == ".data") write_private_file(path.string() + ".unused-2", bytes);
+  }
+  ASSERT_TRUE(
+      status_comes_to([](const Json& status) { return status["servers"][0]["emptied"] == true; }));
+  EXPECT_TRUE(nothing_is_lost());
 }
 
 TEST_F(MissingDisks, AServerSavesToADiskThatWasMountedLate) {

@@ -6,8 +6,6 @@ import shutil
 import time
 from pathlib import Path
 
-import pytest
-
 import fairfetch
 from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
 
@@ -58,7 +56,6 @@ def comes_to(member, value, seconds=15):
     return status()[member] == value
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the map doesn't say that it's empty")
 def test_a_server_that_was_drained_and_stopped_hides_no_loss():
     with local_cluster(servers=4):
         store_sparse("table", 4 * MIB)
@@ -72,7 +69,6 @@ def test_a_server_that_was_drained_and_stopped_hides_no_loss():
         assert comes_to("lost_sealed_regions", 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="room is kept for finished loads")
 def test_an_earlier_crash_keeps_no_room_from_second_copies():
     with local_cluster("--capacity", "128M", servers=4):
         output(FAIRFETCH, "put", "old", __file__)
@@ -85,8 +81,6 @@ def test_an_earlier_crash_keeps_no_room_from_second_copies():
         assert comes_to("degraded_shards", 0)
 
 
-# Not strict, since each server's round of lost segments may be about to reach these.
-@pytest.mark.xfail(raises=AssertionError, reason="no server hears of another's new files")
 def test_files_that_one_server_gets_back_do_not_wait_behind_other_losses():
     with local_cluster(servers=3):
         for number in range(4):

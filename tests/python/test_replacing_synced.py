@@ -101,7 +101,6 @@ def test_a_synced_successor_is_renamed_while_a_server_is_down(job):
     assert [each.name for each in job.entries()] == ["name"]
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="no other disk stands in for a bad one")
 def test_one_bad_disk_of_three_stops_no_replacement():
     with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as job:
         job.store("name", OLD).region.sync()

@@ -23,6 +23,11 @@ class DiskFaults : public testing::Test, protected DiskSite {
     file(keeper).rbegin()[static_cast<std::ptrdiff_t>(place_from_end * sizeof(ShortBlock))] ^=
         std::byte{1};
   }
+  void for_each_file(const std::function<void(std::vector<std::byte>&)>& change) {
+    for (ServerHost& server : servers) {
+      if (!server.disk().names().empty()) change(server.disk().bytes_of(name));
+    }
+  }
   void crash_the_keepers_and_lose_two_disks() {
     for (const ServerId keeper : keepers) servers[keeper].stop(false);
     for (const std::size_t keeper : {0, 1}) servers[keepers[keeper]].lose_disk();
@@ -73,6 +78,40 @@ TEST_F(DiskFaults, OnlyTheBlockThatIsDamagedInEveryFileIsLost) {
   const ServerId primary = map().shards[region.shard_of(0, 8)].primary;
   EXPECT_EQ(servers[primary].server()->store().size(), 6) << "of the 7 that were written";
   EXPECT_EQ(sync().lost, region.id);
+}
+
+// A head has 40 bytes, and then come 24 for each block: its number, checksum, epoch and sequence.
+TEST_F(DiskFaults, AHeadThatIsDamagedInEveryFileIsMadeAgain) {
+  for (const std::size_t offset : {0, 8, 32, 35, 36, 40 + 11, 40 + 16}) {
+    SCOPED_TRACE(offset);
+    cut_power();
+    for_each_file([&](std::vector<std::byte>& bytes) { bytes[offset] ^= std::byte{2}; });
+    start_all_but();
+    EXPECT_THAT(read(region), ElementsAre(FF_OK));
+    EXPECT_EQ(sync().obstacle, "");
+  }
+}
+
+TEST_F(DiskFaults, SoIsOneWhoseEntriesAreDamagedInDifferentPlaces) {
+  cut_power();
+  for (const std::size_t keeper : {0, 1, 2}) {
+    std::fill_n(file(keeper).begin(), 40, std::byte{});
+    file(keeper)[40 + 24 * keeper + 4] ^= std::byte{1};
+    damage_block(keeper, keeper);
+  }
+  start_all_but();
+  EXPECT_THAT(read(region), ElementsAre(FF_OK));
+  EXPECT_EQ(sync().obstacle, "");
+}
+
+TEST_F(DiskFaults, ABlockThatIsCutOffAFileWithNoHeadDoesNotReadAsZeros) {
+  cut_power();
+  for_each_file([](std::vector<std::byte>& bytes) {
+    std::fill_n(bytes.begin(), 40, std::byte{});
+    bytes.resize(bytes.size() - sizeof(ShortBlock));
+  });
+  start_all_but();
+  EXPECT_THAT(read(region), ElementsAre(FF_DATA_LOST));
 }
 
 TEST_F(DiskFaults, ADiskThatCanOnlyBeReadGivesItsFilesButKeepsNone) {
@@ -132,6 +171,20 @@ TEST_F(DiskFaults, FilesThatAreCopiedBackDoNotWaitBehindOtherLosses) {
   ASSERT_THAT(read(region), ElementsAre(FF_DATA_LOST));
   wait(kSecond);
   for (ServerHost& server : servers) server.disk().bytes_of(name) = copy;
+  wait(3 * kSecond);
+  EXPECT_THAT(read(region), ElementsAre(FF_OK));
+}
+
+TEST_F(DiskFaults, NorDoesOneThatIsCopiedOverADamagedFile) {
+  const std::vector<std::byte> copy = file(0);
+  for (int count = 0; count < 400; ++count) store(1);
+  cut_power();
+  for (ServerHost& server : servers) server.disk().replace();
+  file(2).resize(1);
+  start_all_but();
+  ASSERT_THAT(read(region), ElementsAre(FF_DATA_LOST));
+  wait(kSecond);
+  file(2) = copy;
   wait(3 * kSecond);
   EXPECT_THAT(read(region), ElementsAre(FF_OK));
 }

@@ -86,23 +86,94 @@ TEST(Disks, ABlockIsNotCalledLostWhileAServerThatIsDownMayHaveIt) {
   EXPECT_EQ(site.read(region), all_right());
 }
 
-TEST(Disks, AFullFailingOrHungOneHoldsUpSyncWithItsCauseAndCostsNoRead) {
-  DiskSite site(4);
-  Disk& disk = site.servers[2].disk();
+TEST(Disks, AFullFailingOrHungOneWithNoOtherToStandInHoldsUpSyncWithItsCauseAndCostsNoRead) {
+  DiskSite site(2);
+  Disk& disk = site.servers[1].disk();
   const auto expect_trouble = [&](const char* cause, const std::function<void()>& mend) {
     const RegionInfo region = site.store(kBlocks);
     EXPECT_THAT(site.sync(6 * kSecond).obstacle, HasSubstr(cause));
     EXPECT_EQ(site.read(region), all_right());
     mend();
     EXPECT_EQ(site.sync().obstacle, "");
-    EXPECT_THAT(site.copies_on_disks(), ElementsAre(3));
+    EXPECT_THAT(site.copies_on_disks(), ElementsAre(2));
   };
   disk.capacity_bytes = 1000;
-  expect_trouble("server 2's disk: No space", [&] { disk.capacity_bytes = SIZE_MAX; });
+  expect_trouble("server 1's disk: No space", [&] { disk.capacity_bytes = SIZE_MAX; });
   disk.is_failing = true;
-  expect_trouble("server 2's disk: Input/output", [&] { disk.is_failing = false; });
+  expect_trouble("server 1's disk: Input/output", [&] { disk.is_failing = false; });
   disk.is_hung = true;
-  expect_trouble("server 2's disk: it is slow", [&] { disk.is_hung = false; });
+  expect_trouble("server 1's disk: it is slow", [&] { disk.is_hung = false; });
+}
+
+TEST(Disks, AnotherStandsInForOneThatIsFullFailingOrHungUntilThatHasCaughtUp) {
+  const std::array<std::function<void(Disk&, bool)>, 3> troubles{
+      [](Disk& disk, bool is_on) { disk.capacity_bytes = is_on ? 1000 : SIZE_MAX; },
+      [](Disk& disk, bool is_on) { disk.is_failing = is_on; },
+      [](Disk& disk, bool is_on) { disk.is_hung = is_on; }};
+  for (const std::size_t servers : {3, 4}) {
+    for (const auto& trouble : troubles) {
+      DiskSite site(servers);
+      trouble(site.servers[2].disk(), true);
+      store_and_sync(site);
+      const std::vector<std::string> kept = site.servers[0].disk().names();
+      EXPECT_EQ(site.servers[1].disk().names(), kept);
+      EXPECT_EQ(site.servers[servers == 4 ? 3 : 1].disk().names(), kept);
+      const Epoch epoch = site.map().epoch;
+      site.wait(10 * kSecond);
+      EXPECT_EQ(site.map().epoch, epoch) << "the map must not go back and forth";
+      trouble(site.servers[2].disk(), false);
+      site.wait(10 * kSecond);
+      EXPECT_THAT(site.servers[2].disk().names(), testing::Not(IsEmpty()));
+      EXPECT_THAT(site.copies_on_disks(), ElementsAre(servers - 1));
+    }
+  }
+}
+
+TEST(Disks, FilesThatOneServerGetsBackAreNewsToAll) {
+  DiskSite site(3);
+  for (int count = 0; count < 400; ++count) site.store(1);
+  const RegionInfo region = store_and_sync(site);
+  const std::string prefix = fmt::format("{:x}-{:x}-", site.map().cluster_id, region.id);
+  std::map<std::string, std::vector<std::byte>> files;
+  site.cut_power();
+  for (ServerHost& server : site.servers) {
+    for (const std::string& name : server.disk().names()) {
+      if (name.starts_with(prefix)) files[name] = server.disk().bytes_of(name);
+    }
+    server.disk().replace();
+  }
+  site.start_all_but();
+  ASSERT_THAT(site.read(region), ElementsAre(FF_DATA_LOST));
+  site.wait(2 * kSecond);
+  for (const auto& [name, bytes] : files) site.servers[0].disk().bytes_of(name) = bytes;
+  site.wait(2500 * kMillisecond);
+  EXPECT_GE(*site.copies_on_disks().begin(), 2);
+  EXPECT_EQ(site.read(region), all_right());
+}
+
+DiskSite::Statuses read_after_losing_all_disks_but_a_drained_one(bool is_drain_begun_again) {
+  DiskSite site(4);
+  const RegionInfo region = store_and_sync(site);
+  const auto set_draining = [&](bool is_on) {
+    site.control.edit([=](ClusterMap& next) { next.servers[0].draining = is_on; });
+    site.wait(10 * kSecond);
+  };
+  set_draining(true);
+  if (is_drain_begun_again) set_draining(false);
+  site.servers[0].stop(true);
+  set_draining(true);
+  site.cut_power();
+  for (const ServerId id : {1, 2, 3}) site.servers[id].disk().replace();
+  site.start_all_but({0});
+  return site.read(region);
+}
+
+TEST(Disks, AServerThatWasDrainedToTheEndHidesNoLoss) {
+  EXPECT_THAT(read_after_losing_all_disks_but_a_drained_one(false), ElementsAre(FF_DATA_LOST));
+}
+
+TEST(Disks, OneThatHasTakenFilesSinceIsWaitedFor) {
+  EXPECT_THAT(read_after_losing_all_disks_but_a_drained_one(true), ElementsAre(FF_TIMEOUT));
 }
 
 TEST(Disks, AfterAPowerCutOneSoundCopyIsEnough) {

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
+#include "controller/forgetting.h"
 
 namespace ff {
 namespace {
@@ -27,6 +28,32 @@ std::string why_files_stay(const Ledger::State& state) {
                        state.catalog.regions().at(id).spec.name);
   }
   return "";
+}
+
+// Empty unless reads of some of these wait for a server that is down.
+std::string describe_stranded(const Ledger::State& state, std::set<RegionId> regions) {
+  std::erase_if(regions, [&](RegionId id) { return !state.catalog.regions().contains(id); });
+  std::vector<ServerId> absent;
+  for (std::size_t id = 0; id < state.map->servers.size(); ++id) {
+    const ServerEntry& server = state.map->servers[id];
+    if (!server.up && server.may_have_files()) absent.push_back(static_cast<ServerId>(id));
+  }
+  if (regions.empty() || absent.empty()) return "";
+  return fmt::format(
+      "no server that is up has all of the sealed region '{}'{}, so reads wait for {}. {}",
+      state.catalog.regions().at(*regions.begin()).spec.name,
+      regions.size() > 1 ? fmt::format(" or of {} more", regions.size() - 1) : "",
+      name_servers(absent), advice_on(absent));
+}
+
+// What a draining server with no shard left still has, that only an operator can help it give up.
+std::string describe_leftovers(const Ledger::State& state, const DiskReport& report) {
+  if (report.has_needed_save) {
+    return "a save that lost shards may need: it gives that back once they take writes and any "
+           "later saves have been found, unless their regions are deleted";
+  }
+  const std::string why = report.kept_bytes != 0 ? why_files_stay(state) : "";
+  return why.empty() ? "" : "files: " + why;
 }
 
 }  // namespace
@@ -112,25 +139,32 @@ void describe_disks(const Ledger::State& state, Json& status) {
   std::uint64_t unsaved = 0;
   std::uint64_t unloaded = 0;
   std::set<RegionId> lost;
+  std::set<RegionId> stranded;
   for (Json& server : status["servers"]) {
     const DiskReport report = state.feed->disks.report(server["id"], clock_now());
     unsaved += report.unsaved_bytes;
     unloaded += report.unloaded_bytes;
     lost.insert(report.lost.begin(), report.lost.end());
+    stranded.insert(report.stranded.begin(), report.stranded.end());
     server["disk_bytes"] = report.kept_bytes;
     server["disk_listed"] = report.is_listed;
     server["unsaved_bytes"] = report.unsaved_bytes;
     server["damaged_files_total"] = report.damaged_files;
     server["disk_failing"] = !report.problem.empty();
-    if (server["draining"] && server["shards_held"] == 0 && report.kept_bytes != 0) {
-      if (const std::string why = why_files_stay(state); !why.empty()) {
+    server["emptied"] = state.map->servers.at(server["id"]).disk.is_emptied;
+    server["has_needed_save"] = report.has_needed_save;
+    if (server["draining"] && server["shards_held"] == 0) {
+      if (const std::string kept = describe_leftovers(state, report); !kept.empty()) {
         status["problems"].push_back(
-            fmt::format("server {} is draining, and keeps files: {}", server["id"].dump(), why));
+            fmt::format("server {} is draining, and keeps {}", server["id"].dump(), kept));
       }
     }
     if (report.problem.empty()) continue;
     status["problems"].push_back(
         fmt::format("server {}'s disk: {}", server["id"].dump(), report.problem));
+  }
+  if (const std::string wait = describe_stranded(state, std::move(stranded)); !wait.empty()) {
+    status["problems"].push_back(wait);
   }
   std::erase_if(lost, [&](RegionId id) { return !state.catalog.regions().contains(id); });
   status["lost_sealed_regions"] = lost.size();

@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "controller/catalog_keys.h"
+#include "controller/transitions.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/disk_status.h"
 #include "runtime/control/wait_until.h"
@@ -250,6 +251,7 @@ void Ledger::put_map(const State& state, ClusterMap map, Edit& edit) {
   map.epoch = state.map ? state.map->epoch + 1 : 1;
   if (state.map) map.terms = state.map->terms;
   begin_term_if_new(map);
+  review_emptied(map);
   state.catalog.reflect_in(map);
   if (state.map) state.leases->reflect_in(*state.map, map);
   state.stored_map.put(map, edit);

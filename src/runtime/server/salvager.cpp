@@ -9,6 +9,7 @@
 #include "base/checksum.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "controller/eras.h"
 #include "runtime/server/omissions.h"
 #include "server/disk/archive.h"
 
@@ -127,8 +128,9 @@ struct Stopped {};
 void Salvager::start() try {
   thread_ = std::jthread([this](const std::stop_token& stop) {
     try {
+      note_needed_save(latest_change(*map()) != 0);
       do {
-        look_for_saves(stop);
+        note_needed_save(look_for_saves(stop));
       } while (pause(stop, Timing{}.lease_ns / 4));
     } catch (const Stopped&) {
       spdlog::info("stopped giving back saved blocks");
@@ -148,9 +150,15 @@ MapPtr Salvager::map() const {
   return server_.map();
 }
 
-void Salvager::look_for_saves(const std::stop_token& stop) {
+void Salvager::note_needed_save(bool has_one) {
+  const Host::Guard guard(host_);
+  server_.archive().note_needed_save(has_one);
+}
+
+bool Salvager::look_for_saves(const std::stop_token& stop) {
   const MapPtr first = map();
-  if (latest_change(*first) == 0) return;
+  if (latest_change(*first) == 0) return false;
+  bool is_any_needed = false;
   try {
     for (const fs::path& path : file_.all_saves()) {
       const auto stamp = SavedFile::stamp_of(path);
@@ -165,11 +173,13 @@ void Salvager::look_for_saves(const std::stop_token& stop) {
         // Anything else may pass, and is tried again.
         if (error.status() != FF_UNAVAILABLE) save.origin.emplace();
       }
+      is_any_needed = is_any_needed || save.is_needed_by(*map());
     }
   } catch (const std::exception& error) {
     spdlog::debug("{}", error.what());
   }
   tried_under_ = first->epoch;
+  return is_any_needed;
 }
 
 Salvager::Found Salvager::search(const Segment& segment, const std::stop_token& stop) {
@@ -214,6 +224,25 @@ std::map<ShardId, Recovery> Salvager::Save::wanted_by(const ClusterMap& map) {
     }
   }
   return wanted;
+}
+
+// With only one era missing, a try gives all that it ever can.
+bool Salvager::Save::is_needed_by(const ClusterMap& map) const {
+  for (std::size_t index = 0; index < map.shards.size(); ++index) {
+    const ShardConfig& shard = map.shards[index];
+    const auto is_missed = [&](const Era& era) {
+      return era.end != 0 && !has_only_deleted_regions(era, shard.lost_below, map);
+    };
+    if (!origin) {
+      if (std::ranges::any_of(shard.eras, is_missed)) return true;
+      continue;
+    }
+    const Era* era = era_held(*origin, map, index);
+    if (era == nullptr || !is_missed(*era)) continue;
+    const auto tried = spent.find({static_cast<ShardId>(index), shard.reset_epoch, era->end});
+    if (tried == spent.end() || tried->second.eras != 2) return true;
+  }
+  return false;
 }
 
 // One reading of a save, under one map.
@@ -323,6 +352,7 @@ void Salvager::salvage(const fs::path& path, Save& save, const std::stop_token& 
   const MapPtr map = this->map();
   std::map<ShardId, Recovery> wanted = save.wanted_by(*map);
   if (wanted.empty()) return;
+  note_needed_save(true);
   // The name may have gone to another file.
   if (read_origin(in.seekg(0), id_).incarnation != save.origin->incarnation)
     return save.origin.reset();

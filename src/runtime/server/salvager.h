@@ -44,10 +44,14 @@ class Salvager {
     bool is_unreadable = false;
 
     std::map<ShardId, Recovery> wanted_by(const ClusterMap& map);
+    // Whether it has, or may have, blocks of a live region that it has not been able to give back.
+    [[nodiscard]] bool is_needed_by(const ClusterMap& map) const;
   };
   class Pass;
 
-  void look_for_saves(const std::stop_token& stop);
+  // Returns whether any is still needed.
+  bool look_for_saves(const std::stop_token& stop);
+  void note_needed_save(bool has_one);
   void salvage(const std::filesystem::path& path, Save& save, const std::stop_token& stop);
   // Asks every server, until one has it or all are sure that they have not.
   Found search(const Segment& segment, const std::stop_token& stop);

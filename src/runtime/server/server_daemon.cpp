@@ -139,10 +139,7 @@ class ServerDaemon {
 
   // Under the host's lock, or while that is paused.
   [[nodiscard]] bool is_drained() const {
-    const MapPtr map = server_->map();
-    const auto has_part = [&](const ShardConfig& shard) { return shard.has_role(id_); };
-    return server_->is_member() && map->servers[id_].draining && server_->store().size() == 0 &&
-           std::ranges::none_of(map->shards, has_part);
+    return server_->is_member() && server_->map()->is_drained(id_) && server_->store().size() == 0;
   }
 
   void announce_saving(bool is_saving) {

@@ -59,7 +59,9 @@ bool Archive::may_mend(ShardId shard, BlockKey key, Nanos now) {
 }
 
 bool Archive::is_mending(ShardId shard, BlockKey key, Nanos now) {
-  return duties_.seal_of(key.region) != nullptr && may_mend(shard, key, now);
+  const Seal* seal = duties_.seal_of(key.region);
+  return seal != nullptr && may_mend(shard, key, now) &&
+         !loader_.was_lost(seal->segment_of(key.block, shard));
 }
 
 std::uint64_t Archive::omissible_blocks() const {
@@ -120,9 +122,9 @@ void Archive::on_map(const ClusterMap& old) {
   if (is_joining && map.servers[replica_.options.id].came_empty) {
     residence_.remove_regions(0, std::numeric_limits<RegionId>::max());
   }
-  const Keepers keepers(map);
-  loader_.on_map(old, keepers);
-  duties_.on_map(old, keepers);
+  loader_.on_map(old, Keepers(map));
+  // A failing disk goes on trying to write its share, since only that shows when it is mended.
+  duties_.on_map(old, Keepers(map, replica_.options.id));
   finder_.on_map();
   disk_.cancel_writes_if([&](const Segment& segment) { return !duties_.keeps(segment.shard); });
 }
@@ -213,11 +215,28 @@ Nanos Archive::next_due() const {
   return std::max(due, next_step_);
 }
 
-DiskReport Archive::report(Nanos now) const {
+bool Archive::is_emptied() const {
+  return replica_.map().is_drained(replica_.options.id) && replica_.store.size() == 0 &&
+         disk_.is_listed() && !disk_.after({}) && !has_needed_save_;
+}
+
+bool Archive::is_failing(SealNumber heard, Nanos now) {
+  if (disk_.is_failing(now)) {
+    failed_at_ = heard;
+  } else if (failed_at_ && !duties_.has_work() && duties_.unsaved.oldest() > *failed_at_) {
+    failed_at_.reset();
+  }
+  return failed_at_.has_value();
+}
+
+DiskReport Archive::report(Nanos now) {
   if (!is_active_) return {.crashed = replica_.options.crashed};
   DiskReport report{.has_disk = true};
   duties_.add_to(report);
   disk_.add_to(report, now);
+  report.state.is_failing = is_failing(report.heard, now);
+  report.state.is_emptied = is_emptied();
+  report.has_needed_save = has_needed_save_;
   return report;
 }
 

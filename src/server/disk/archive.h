@@ -48,12 +48,17 @@ class Archive {
 
   // Whether a `sync` may be waiting for the next report.
   bool take_news() { return std::exchange(has_news_, false); }
-  [[nodiscard]] DiskReport report(Nanos now) const;
+  DiskReport report(Nanos now);
+  // As in DiskReport.
+  void note_needed_save(bool has_one) { has_needed_save_ = has_one; }
 
  private:
   [[nodiscard]] bool has_disk() const { return replica_.options.storage != nullptr; }
   [[nodiscard]] bool may_save() const;
   [[nodiscard]] bool is_on_its_way(const Seal& seal, const Segment& segment) const;
+  // These two are as in DiskState.
+  [[nodiscard]] bool is_emptied() const;
+  bool is_failing(SealNumber heard, Nanos now);
   void save(Nanos now);
   void scrub(Nanos now);
 
@@ -72,6 +77,9 @@ class Archive {
   Nanos next_scrub_ = 0;
   Nanos next_step_ = 0;
   bool has_news_ = false;
+  bool has_needed_save_ = false;
+  // The last seal that it had heard of when the disk failed, until the disk has caught up with it.
+  std::optional<SealNumber> failed_at_;
 };
 
 }  // namespace ff

@@ -5,8 +5,9 @@
 namespace ff {
 
 void Finder::find(const Segment& segment, Epoch sealed_epoch, Scope scope, Nanos now, Then then) {
-  searches_[++last_id_] = {segment, sealed_epoch, replica_.maps.epoch(), std::move(then),
-                           sources(segment.shard, scope, now)};
+  searches_[++last_id_] = {segment,         scope,
+                           sealed_epoch,    replica_.maps.epoch(),
+                           std::move(then), sources(segment.shard, scope, now)};
   next_review_ = 0;
 }
 
@@ -175,9 +176,8 @@ Finding Finder::verdict(const Search& search) const {
   if (search.map_epoch != map.epoch || search.segment.shard >= map.shards.size()) {
     return Finding::kUnsure;
   }
-  // Files stay behind when a server is drained or changes its group, and the map doesn't say where.
   const auto may_have_it = [](const ServerEntry& server) {
-    return !server.up && !server.forgotten && server.incarnation != 0;
+    return !server.up && server.may_have_files();
   };
   const bool waits = replica_.stood_in_for.contains(search.segment.shard) ||
                      std::ranges::any_of(map.servers, may_have_it);
@@ -195,6 +195,8 @@ void Finder::review(Nanos now) {
     }
     while (!search.untried.empty() && patience_ends_at(search) <= now) try_next(id, search, now);
     if (search.attempts.empty()) {
+      if (search.scope == Scope::kCluster && search.copies.rebuild_head(search.sealed_epoch))
+        search.finding = Finding::kFound;
       search.then(verdict(search), search.copies.take(), now);
       each = searches_.erase(each);
       continue;

@@ -39,6 +39,7 @@ class Finder {
 
   struct Search {
     Segment segment;
+    Scope scope = Scope::kCluster;
     Epoch sealed_epoch = 0;
     Epoch map_epoch = 0;  // When it began.
     Then then;

@@ -8,6 +8,8 @@ constexpr std::size_t kLoadsAtOnce = 32;
 constexpr std::size_t kBytesAtOnce = std::size_t{16} << 20;
 // A reader asks again, so no more need be remembered.
 constexpr std::size_t kMostUrgent = 64;
+// An operator may have put a sound file in a damaged one's place, which no listing shows.
+constexpr Nanos kStaleLossLeases = 3;
 
 }  // namespace
 
@@ -17,7 +19,8 @@ bool SegmentLoader::urge(const Segment& segment, Nanos now) {
       urgent_.size() < kMostUrgent && std::ranges::count(urgent_, segment) == 0) {
     urgent_.push_back(segment);
   }
-  return lost == lost_.end();
+  return lost == lost_.end() ||
+         now >= lost->second + kStaleLossLeases * replica_.options.timing.lease_ns;
 }
 
 void SegmentLoader::on_map(const ClusterMap& old, const Keepers& keepers) {

@@ -12,8 +12,10 @@ class SegmentLoader {
   SegmentLoader(Replica& replica, Residence& residence, Duties& duties, Finder& finder)
       : replica_(replica), residence_(residence), duties_(duties), finder_(finder) {}
 
-  // For a read. False if no server has a copy.
+  // For a read. False if no server had a copy a moment ago.
   bool urge(const Segment& segment, Nanos now);
+  // At the last search, however long ago.
+  [[nodiscard]] bool was_lost(const Segment& segment) const { return lost_.contains(segment); }
   void forget_losses() { lost_.clear(); }
 
   // As Server::pause_fills.

@@ -178,7 +178,10 @@ void OwnDisk::take_listed() {
     take_name(listed_.back().first, listed_.back().second);
     listed_.pop_back();
   }
-  if (listed_.empty() && !std::exchange(is_listed_, true)) on_change(nullptr);
+  if (!listed_.empty()) return;
+  // Until the first listing, no other server has taken its word for a loss.
+  if (listing_ > 1 && fruitful_listing_ == listing_) ++finds_;
+  if (!std::exchange(is_listed_, true)) on_change(nullptr);
 }
 
 // Files of another cluster are left alone, as are the drafts of a process that has started since.
@@ -282,12 +285,23 @@ Nanos OwnDisk::next_due() const {
   return std::min(poll, std::max(next_change_, has_work ? 0 : chore));
 }
 
-bool OwnDisk::is_slow(Nanos now) const {
-  return !jobs_.empty() && now - jobs_.begin()->second.began_at >= replica_.options.timing.lease_ns;
+Nanos OwnDisk::waited_ns(Nanos now) const {
+  return jobs_.empty() ? 0 : now - jobs_.begin()->second.began_at;
 }
+
+bool OwnDisk::is_slow(Nanos now) const {
+  return waited_ns(now) >= replica_.options.timing.lease_ns;
+}
+
+bool OwnDisk::is_hung(Nanos now) const {
+  return waited_ns(now) >= kSlowLeases * replica_.options.timing.lease_ns;
+}
+
+bool OwnDisk::is_failing(Nanos now) const { return !change_problem_.empty() || is_hung(now); }
 
 void OwnDisk::add_to(DiskReport& report, Nanos now) const {
   report.is_listed = is_listed_;
+  report.state.finds = finds_;
   report.kept_bytes = bytes_;
   report.checked_bytes = checked_bytes_;
   report.written_bytes = written_bytes_;
@@ -295,9 +309,9 @@ void OwnDisk::add_to(DiskReport& report, Nanos now) const {
   report.damaged_files = damaged_files_;
   report.problem = change_problem_.empty() ? read_problem_ : change_problem_;
   if (report.problem.empty() && !failed_removals_.empty()) report.problem = removal_problem_;
-  const Nanos waited_ns = jobs_.empty() ? 0 : now - jobs_.begin()->second.began_at;
-  if (waited_ns >= kSlowLeases * replica_.options.timing.lease_ns) {
-    report.problem = fmt::format("it is slow: one request has taken {} s", waited_ns / kSecond);
+  if (is_hung(now)) {
+    report.problem =
+        fmt::format("it is slow: one request has taken {} s", waited_ns(now) / kSecond);
   }
 }
 

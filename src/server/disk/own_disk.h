@@ -49,6 +49,8 @@ class OwnDisk {
   void cancel_writes_if(const std::function<bool(const Segment&)>& is_unwanted);
 
   [[nodiscard]] bool is_slow(Nanos now) const;
+  // Whether it can't be counted on to take a file now.
+  [[nodiscard]] bool is_failing(Nanos now) const;
   void add_to(DiskReport& report, Nanos now) const;
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const;
@@ -68,6 +70,9 @@ class OwnDisk {
 
   [[nodiscard]] std::string name(const Segment& segment) const;
   [[nodiscard]] std::string draft_name(const Segment& segment) const;
+  // For the oldest job that has not ended.
+  [[nodiscard]] Nanos waited_ns(Nanos now) const;
+  [[nodiscard]] bool is_hung(Nanos now) const;
   void submit(std::vector<DiskStep> steps, Job job);
   // One at a time, since their order matters.
   void change(std::vector<DiskStep> steps, Nanos now, std::function<void(DiskResult&, Nanos)> then);
@@ -100,6 +105,7 @@ class OwnDisk {
   std::uint32_t listing_ = 0;
   std::uint32_t fruitful_listing_ = 0;
   std::uint32_t synced_listing_ = 0;
+  std::uint32_t finds_ = 0;                                    // As in DiskState.
   std::vector<std::pair<std::string, std::uint64_t>> listed_;  // Still to be looked at.
   absl::btree_map<Segment, FileBytes> writes_;
   absl::btree_set<std::string> removals_;

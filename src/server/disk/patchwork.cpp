@@ -17,6 +17,19 @@ void Patchwork::add(SegmentFile copy, std::vector<std::size_t> damaged) {
   }
 }
 
+bool Patchwork::rebuild_head(Epoch sealed_epoch) {
+  if (file_) return false;
+  // These are the blocks' last bytes, so they outrank every write from before the seal.
+  constexpr std::uint64_t kAfterAnyWrite = std::uint64_t{1} << 62;
+  file_ = SegmentFile::rebuild(spares_, {sealed_epoch, kAfterAnyWrite});
+  if (!file_) return false;
+  const SegmentFile& file = *file_;
+  for (std::size_t place = 0; place < file.blocks(); ++place) {
+    if (!file.is_sound(place)) damaged_.push_back(place);
+  }
+  return is_whole();
+}
+
 std::optional<SegmentFile> Patchwork::take() {
   if (!file_ && !spares_.empty()) return std::move(spares_.front());
   return std::move(file_);

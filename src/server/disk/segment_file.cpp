@@ -27,6 +27,12 @@ constexpr std::size_t entry_offset(std::size_t place) {
 
 bool passes(const BlockCopy& copy) { return checksum(copy.key, copy.data) == copy.crc; }
 
+// Of a head whose last word is 0, and of the entries that it counts.
+std::uint32_t checksum_of(const Head& head, Bytes file) {
+  return extend_checksum(extend_checksum(0, std::as_bytes(std::span(head))),
+                         file.subspan(sizeof head, head[kBlocksWord] * sizeof(Entry)));
+}
+
 }  // namespace
 
 std::string name_of(std::uint64_t cluster_id, const Segment& segment) {
@@ -69,6 +75,71 @@ std::optional<SegmentFile> SegmentFile::begin(const Segment& segment, std::size_
   file.bytes_ = FileBytes(file.offset_of(blocks));
   if (file.bytes_.size() == 0) return std::nullopt;
   std::ranges::fill(file.bytes_.span().first(file.offset_of(0)), std::byte{});
+  return file;
+}
+
+// Too low a number would make written blocks read as zeros. The entry after the last would then
+// show where there should be padding.
+std::optional<std::size_t> SegmentFile::likely_blocks() const {
+  const Bytes bytes = bytes_.span();
+  if (bytes.size() < sizeof(Head)) return std::nullopt;
+  Head found = read_head<Head>(bytes);
+  const std::uint32_t sum = std::exchange(found.back(), 0);
+  const std::size_t counted = found[kBlocksWord];
+  const bool is_of_another = found.front() == kMagic && entry_offset(counted) <= bytes.size() &&
+                             checksum_of(found, bytes) == sum;
+  if (is_of_another) return std::nullopt;
+  for (const std::size_t blocks : {blocks_in(bytes.size(), block_bytes_), counted}) {
+    SegmentFile guess(segment_, block_bytes_, blocks);
+    guess.bytes_ = bytes_;
+    const bool fits = blocks == counted ? guess.offset_of(0) <= bytes.size() &&
+                                              guess.offset_of(blocks) >= bytes.size()
+                                        : guess.offset_of(blocks) == bytes.size();
+    if (!fits || blocks > std::size_t{segment_.last} - segment_.first + 1) continue;
+    const Bytes padding = bytes.first(guess.offset_of(0)).subspan(entry_offset(blocks));
+    if (std::ranges::count(padding, std::byte{}) != std::ssize(padding)) continue;
+    // A page of zeros is no proof of an empty segment.
+    Head own = guess.head();
+    if (blocks != 0 || std::exchange(own.back(), 0) == sum || own == found) return blocks;
+  }
+  return std::nullopt;
+}
+
+bool SegmentFile::take(std::size_t place, const SegmentFile& copy,
+                       std::span<const SegmentFile> copies, Version version) {
+  if (copy.bytes_.size() < entry_offset(place + 1)) return false;
+  const auto entry = read_head<Entry>(copy.bytes_.span().subspan(entry_offset(place)));
+  if (entry.block < segment_.first || entry.block > segment_.last) return false;
+  return std::ranges::any_of(copies, [&](const SegmentFile& other) {
+    if (other.bytes_.size() < offset_of(place + 1)) return false;
+    const BlockCopy block{.key = {segment_.region, entry.block},
+                          .version = version,
+                          .crc = entry.crc,
+                          .data = other.bytes_.span().subspan(offset_of(place), block_bytes_)};
+    if (!passes(block)) return false;
+    put(place, block);
+    return true;
+  });
+}
+
+std::optional<SegmentFile> SegmentFile::rebuild(std::span<const SegmentFile> copies,
+                                                Version version) {
+  std::optional<std::size_t> blocks;
+  for (const SegmentFile& copy : copies) blocks = std::max(blocks, copy.likely_blocks());
+  if (!blocks) return std::nullopt;
+  std::optional file = begin(copies[0].segment_, copies[0].block_bytes_, *blocks);
+  if (!file) return std::nullopt;
+  SegmentFile& made = *file;
+  const std::vector<std::byte> zeros(made.block_bytes_);
+  const BlockKey first{made.segment_.region, made.segment_.first};
+  const BlockCopy damaged{.key = first, .crc = ~checksum(first, zeros), .data = zeros};
+  for (std::size_t place = 0; place < made.blocks_; ++place) {
+    const auto gives = [&](const SegmentFile& copy) {
+      return made.take(place, copy, copies, version);
+    };
+    if (std::ranges::none_of(copies, gives)) made.put(place, damaged);
+  }
+  made.finish();
   return file;
 }
 
@@ -129,8 +200,7 @@ Head SegmentFile::head() const {
             segment_.shard,
             static_cast<std::uint32_t>(block_bytes_),
             static_cast<std::uint32_t>(blocks_)};
-  head.back() = extend_checksum(extend_checksum(0, std::as_bytes(std::span(head))),
-                                bytes_.span().subspan(sizeof head, blocks_ * sizeof(Entry)));
+  head.back() = checksum_of(head, bytes_.span());
   return head;
 }
 

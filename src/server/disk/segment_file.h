@@ -19,6 +19,10 @@ class SegmentFile {
   // To be given every block and then finished. Empty if there is no memory for it.
   static std::optional<SegmentFile> begin(const Segment& segment, std::size_t block_bytes,
                                           std::size_t blocks);
+  // From copies that all have damaged heads. It has a place for every block that the segment has,
+  // and each is sound if one copy has its checksum and one its bytes. Their versions may be damaged
+  // too, so all get this one. Empty if no copy shows how many blocks there are.
+  static std::optional<SegmentFile> rebuild(std::span<const SegmentFile> copies, Version version);
   void put(std::size_t place, const BlockCopy& block);
   // Puts in a sound copy of that block, if the other file has one.
   bool mend(std::size_t place, const SegmentFile& other);
@@ -41,6 +45,11 @@ class SegmentFile {
       : segment_(segment), block_bytes_(block_bytes), blocks_(blocks) {}
 
   [[nodiscard]] std::size_t offset_of(std::size_t place) const;
+  // What a file with no head is laid out for. Empty unless the rest of it bears that out.
+  [[nodiscard]] std::optional<std::size_t> likely_blocks() const;
+  // Takes the block from any of the copies, by this copy's entry for it.
+  bool take(std::size_t place, const SegmentFile& copy, std::span<const SegmentFile> copies,
+            Version version);
   // With the checksum of the entries as they are now.
   [[nodiscard]] std::array<std::uint32_t, 10> head() const;
 
