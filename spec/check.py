@@ -34,7 +34,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 
 # These have their bounds in their files.
 FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "ownership", "permits"]
-FIXED += ["lock_free_reads", "disks", "appends"]
+FIXED += ["lock_free_reads", "disks", "appends", "file_appends"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {

@@ -6,8 +6,8 @@
 
 **Cause.** The kernel's release has no caller that could give up, so it waited out the outage and then published.
 
-**Fix.** A release that follows an interrupted close, or that meets an outage, checks before each seal that the name still has its draft's version. If not, the draft ends.
+**Fix.** A release that follows an interrupted close, or that meets an outage, has the catalog [replace only its draft's version](mounts-that-append-at-once.md). If the name has another, the draft ends, unless it only appends.
 
 **Test.** `test_a_writer_that_was_killed_in_an_outage_replaces_no_later_version`, in tests/python/test_mount_ended_writers.py.
 
-**Cost.** One lookup in such a release. The check and the seal are two steps, so a replacement between them is still lost.
+**Cost.** None.

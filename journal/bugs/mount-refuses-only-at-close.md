@@ -6,12 +6,10 @@
 
 **Cause.** Only the publication asked the cluster for room and for the name, and those programs ignore what `close` returns.
 
-**Fix.** A creation makes a hidden region, and each write makes it large enough first. It grows ahead of the file, or exactly once that is refused. If it is not too large it becomes the version. Otherwise the version's region is made before the room is given up, if both fit.
+**Fix.** A creation makes a hidden region, and each write makes it large enough first. It grows ahead of the file, or exactly once that is refused. If it is not too large it becomes the version. Otherwise the version's region [takes its place](mount-gives-up-room-at-close.md).
 
 **Test.** `test_a_write_past_the_quota_is_refused_and_ends_its_draft` and `test_what_has_been_written_keeps_its_room`, in tests/python/test_mount_faults.py. `test_a_bad_name_is_refused_when_it_is_opened`, in tests/python/test_mount_writers.py.
 
 **Cost.** One more commit for a file of one write, and about 60 for a GiB. A growing file takes up to 1 MiB or an eighth more of the quota.
 
 **Missed at first.** Every refusal ended the draft, and so dropped what other writers had added to it. `test_a_refused_write_drops_no_other_writers_change` has that case.
-
-**Left.** A region can't shrink. So if the room is too large and the two regions don't both fit, another job can take it between two commits, and then only `close` reports the loss.

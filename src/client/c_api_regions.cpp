@@ -4,6 +4,7 @@
 #include "client/c_api_pins.h"
 #include "client/c_api_rows.h"
 #include "client/c_api_sync.h"
+#include "client/c_api_versions.h"
 #include "client/forks.h"
 
 using ff::add_region;
@@ -91,10 +92,10 @@ void check_publishable(const ff_region& region) {
   }
 }
 
-ff::JobCall publication(const ff_region& region) {
+ff::JobCall publication(const ff_region& region, std::optional<ff::FullRegionId> predecessor = {}) {
   std::ignore = region.job->client.link();  // It refuses a forked child.
   check_publishable(region);
-  return {.verb = JobVerb::kPublish, .handle = region.handle->number};
+  return {.verb = JobVerb::kPublish, .handle = region.handle->number, .predecessor = predecessor};
 }
 
 // It may be sealed by now, so no agent must let it be written.
@@ -139,8 +140,8 @@ void seal_hidden(const ff_region* region) {
 }
 
 // For those whose replies are FF_PENDING. After an `outage`, the call's others don't wait again.
-void publish_from_disk(std::span<ff_region* const> regions, std::vector<ff::JobReply>& replies,
-                       ff::JobReply& outage) {
+void publish_from_disk(std::span<ff_region* const> regions, std::span<const ff::JobCall> calls,
+                       std::vector<ff::JobReply>& replies, ff::JobReply& outage) {
   const auto for_pending = [&](const auto& step) {
     for (std::size_t at = 0; at < regions.size(); ++at) {
       if (replies.at(at).status == FF_PENDING && outage.status != FF_OK) replies[at] = outage;
@@ -155,15 +156,16 @@ void publish_from_disk(std::span<ff_region* const> regions, std::vector<ff::JobR
   for_pending([&](std::size_t at) { seal_hidden(regions[at]); });
   for_pending([&](std::size_t at) {
     ff::sync_successor(*regions[at]);
-    replies[at] = ask_to_publish(regions.subspan(at, 1), publication(*regions[at]));
+    replies[at] =
+        ask_to_publish(regions.subspan(at, 1), publication(*regions[at], calls[at].predecessor));
   });
 }
 
 std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
                                        std::vector<ff::JobCall> calls, ff::JobReply& outage) {
-  std::vector<ff::JobReply> replies =
-      ask_to_publish(regions, {.verb = JobVerb::kEach, .parts = std::move(calls)}).parts;
-  publish_from_disk(regions, replies, outage);
+  const ff::JobCall all{.verb = JobVerb::kEach, .parts = std::move(calls)};
+  std::vector<ff::JobReply> replies = ask_to_publish(regions, all).parts;
+  publish_from_disk(regions, all.parts, replies, outage);
   for (std::size_t at = 0; at < regions.size(); ++at) {
     if (replies[at].status == FF_UNAVAILABLE) doubt_publication(regions[at]);
     if (replies[at].status == FF_OK) note_publication(*regions[at], std::move(replies[at].region));
@@ -171,13 +173,14 @@ std::vector<ff::JobReply> publish_each(std::span<ff_region* const> regions,
   return replies;
 }
 
-void publish(ff_region* region, RegionKind kind, std::string_view otherwise) {
+void publish(ff_region* region, RegionKind kind, std::string_view otherwise,
+             std::optional<ff::FullRegionId> predecessor = {}) {
   require(region);
   if (region->handle->kind != kind)
     fail(FF_INVALID, "region '{}' {}", region->handle->name, otherwise);
   ff::JobReply outage;
   const ff::JobReply reply =
-      std::move(publish_each({&region, 1}, {publication(*region)}, outage).front());
+      std::move(publish_each({&region, 1}, {publication(*region, predecessor)}, outage).front());
   if (reply.status != FF_OK)
     ff::fail_surely(static_cast<ff_status>(reply.status), [&] { return reply.message; });
 }
@@ -218,6 +221,20 @@ ff_status ff::open_each(ff_job* job, std::size_t count, ff_region** regions,
                         const ManyCalls::Make& make) {
   const char* const unnamed = "";
   return open_many(job, &unnamed, count, regions, nullptr, make);
+}
+
+ff_status ff::create_in_place_of(const ff_region& old, const char* name,
+                                 const ff_region_options& options, ff_region** region) {
+  return guarded([&] {
+    JobCall call = creation(name, &options, /*hidden=*/true, /*row_bytes=*/0);
+    call.predecessor = old.handle->full_id;
+    *region = add_region(old.job, call);
+  });
+}
+
+ff_status ff::seal_after(ff_region* region, std::optional<FullRegionId> predecessor) {
+  return guarded(
+      [&] { publish(region, RegionKind::kSealed, "was not created to be sealed", predecessor); });
 }
 
 void ff::publish_all(std::span<ff_region* const> regions) {
@@ -323,9 +340,7 @@ ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region** regi
   });
 }
 
-ff_status ff_seal(ff_region* region) {
-  return guarded([&] { publish(region, RegionKind::kSealed, "was not created to be sealed"); });
-}
+ff_status ff_seal(ff_region* region) { return ff::seal_after(region, {}); }
 
 ff_status ff_publish(ff_region* region) {
   return guarded([&] { publish(region, RegionKind::kShared, "is not a shared region"); });

@@ -94,9 +94,18 @@ struct NewRegion {
   std::uint32_t first_block_bytes = kBlockBytes;
   std::uint32_t min_servers = 0;
   Likeness like;
+  // A hidden region of the job, which this one deletes and whose room it takes. It is not stored.
+  RegionId in_place_of = 0;
 
   FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner,
             first_block_bytes, min_servers, like)
+};
+
+// A hidden region that is to get its name.
+struct Publication {
+  RegionId region = 0;
+  // If set, it gives FF_EXISTS unless the name means this version, or with 0 nothing.
+  std::optional<FullRegionId> predecessor;
 };
 
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };
@@ -304,7 +313,8 @@ class Catalog {
 
   // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
-  RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const;
+  RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit,
+                     std::optional<FullRegionId> predecessor = {}) const;
   // Records the intent, unless any of its regions can't be published. Returns their sealed_epoch.
   Epoch publish_all(const Intent& intent, Edit& edit) const;
   [[nodiscard]] bool has_intent() const { return intent_.has_value(); }
@@ -417,6 +427,7 @@ class Catalog {
   [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;
   // Gives shards to a draft that has its size.
   void place(RegionRecord& draft, const ClusterMap& map) const;
+  void take_room(RegionRecord& draft, const ClusterMap& map, Edit& edit) const;
   void apply_holds(NodeId node, const std::optional<std::string>& value);
   // For a tenant that may read the region.
   [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;

@@ -14,6 +14,12 @@ void check_size(const ByteLayout& layout, std::uint64_t size_bytes) {
   }
 }
 
+bool is_plain_file(const RegionRecord& region) {
+  const NewRegion& spec = region.spec;
+  return spec.kind == RegionKind::kSealed && spec.like.region == 0 &&
+         spec.pinned_server == kNoServer;
+}
+
 }  // namespace
 
 Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::string& name) const {
@@ -73,9 +79,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   draft.info.key = key_of(draft);
   draft.info.block_bytes = spec.block_bytes;
   draft.info.first_block_bytes = spec.first_block_bytes;
-  require_places(draft.tenant, draft.places());
-  require_quota(draft.tenant, draft.info.blocks());
-  place(draft, map);
+  take_room(draft, map, edit);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);
   return draft.info;
@@ -92,6 +96,26 @@ RegionId Catalog::take_region_id(TenantId owner, Counters& counters) const {
   counters.late_ids.keep_only(tenants_);
   if (left < counters.next_region) counters.late_ids.raise(owner);
   return counters.next_region++;
+}
+
+// Room that a job has been given is never asked for again, since others may have the rest by now.
+void Catalog::take_room(RegionRecord& draft, const ClusterMap& map, Edit& edit) const {
+  const RegionRecord* old = made_by(draft.creator, draft.spec.in_place_of);
+  const bool inherits = old != nullptr && !old->published && old->tenant == draft.tenant &&
+                        is_plain_file(*old) && is_plain_file(draft);
+  const std::size_t places = inherits ? old->places() : 0;
+  const std::uint64_t blocks = inherits ? old->info.blocks() : 0;
+  const bool fits = inherits && draft.info.blocks() <= blocks;
+  if (draft.places() > places) require_places(draft.tenant, draft.places() - places);
+  if (!fits) require_quota(draft.tenant, draft.info.blocks() - blocks);
+  try {
+    place(draft, map);
+  } catch (const Error&) {
+    if (!fits) throw;
+    draft.info.stretches = old->info.stretches;
+    draft.info.hashed_shards = old->info.hashed_shards;
+  }
+  if (inherits) remove(old->info.id, edit);
 }
 
 void Catalog::place(RegionRecord& draft, const ClusterMap& map) const {
@@ -143,13 +167,18 @@ const RegionRecord* Catalog::made_by(const JobRef& job, RegionId id) const {
   return found != regions_.end() && found->second.creator == job ? &found->second : nullptr;
 }
 
-RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit) const {
+RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit,
+                            std::optional<FullRegionId> predecessor) const {
   const RegionRecord* made = made_by(job, id);
   if (made == nullptr) fail(FF_NOT_FOUND, "the region has been deleted");
   RegionRecord region = *made;
   if (region.published) return region.info;
   if (region.info.kind == RegionKind::kPrivate) {
     fail(FF_INVALID, "a private region can't be published");
+  }
+  const RegionRecord* present = named(region.tenant, region.spec.name);
+  if (predecessor && *predecessor != (present != nullptr ? present->info.full_id() : 0)) {
+    fail(FF_EXISTS, "'{}' has another version than the one to be replaced", region.spec.name);
   }
   require_free_name(region);
   take_name(region, edit);

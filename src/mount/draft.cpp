@@ -143,6 +143,7 @@ bool Draft::catch_up() {
 void Draft::reserve(const Author& author, std::uint64_t size_bytes) {
   check_alive();
   if (path_.empty()) return;
+  settle_append();
   const auto take_room = [&] { store_.reserve(room_, path_, size_bytes); };
   authors_.size() == 1 && authors_.contains(author.handle) ? or_end(take_room) : take_room();
 }
@@ -219,6 +220,7 @@ void Draft::prepare_for_mapping() {
 // The kernel takes a short write of mapped pages for a whole one.
 void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
+  settle_append();
   or_end([&] {
     note_change(author, /*is_append=*/false);
     has_mapped_changes_ = true;
@@ -243,9 +245,10 @@ void Draft::resize(const Author& author, std::uint64_t size_bytes) {
 }
 
 // Nobody who appends means to replace what another node has put under the name meanwhile.
-void Draft::append_to_latest() {
+std::uint64_t Draft::append_to_latest() {
   Version latest = store_.open(path_);
-  if (!is_sealed(latest) || latest->id() == id_of(version_)) return;
+  if (!latest || latest->id() == id_of(version_)) return id_of(latest);
+  if (!is_sealed(latest)) std::rethrow_exception(loss_of_name());
   file_ = patiently([&] {
     FileDescriptor joined = nameless_file();
     append_range(bytes_of(latest), 0, size_of(latest), joined);
@@ -254,29 +257,67 @@ void Draft::append_to_latest() {
   });
   size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
   version_ = std::move(latest);
+  return version_->id();
+}
+
+Sealing Draft::seal_room(const Predecessor& predecessor) {
+  if (has_only_appends_) doubted_predecessor_ = predecessor();
+  const Sealing outcome = store_.seal(room_.region, predecessor);
+  const auto expected = std::exchange(doubted_predecessor_, {});
+  // The appends may have been published and replaced, while this node was long away.
+  if (outcome == Sealing::kDeleted && expected && *expected != id_of(store_.open(path_))) {
+    std::rethrow_exception(loss_of_name());
+  }
+  if (outcome == Sealing::kDone) {
+    version_ = room_.region;
+    note_publication();
+  }
+  return outcome;
+}
+
+// A hidden region may be deleted while its node is cut off.
+bool Draft::replace(const Predecessor& predecessor) {
+  for (;; Patience::pause_for_outage()) {
+    store_.load(room_, path_, size_bytes(), bytes_of(file_));
+    const Sealing outcome = seal_room(predecessor);
+    if (outcome != Sealing::kDeleted) return outcome == Sealing::kDone;
+  }
+}
+
+// An interrupted publication may have taken effect, and its bytes must not be appended twice.
+void Draft::settle_append() {
+  if (doubted_predecessor_) or_end([&] { seal_room([id = doubted_predecessor_] { return id; }); });
+}
+
+void Draft::publish_appends() {
+  settle_append();
+  while (state_ == State::kChanged && !replace([id = append_to_latest()] { return id; })) {
+    Patience::next_check();
+  }
 }
 
 void Draft::publish(bool is_awaited) {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kPublished || path_.empty()) return;
   const bool was_interrupted = std::exchange(has_tried_to_publish_, true);
-  const auto check_name = [&] {
-    if (is_awaited || authors_.size() > 1) return;
-    const bool is_replaced = id_of(store_.open(path_)) != id_of(version_);
-    if (is_replaced && (was_interrupted || Patience::has_met_outage())) {
-      std::rethrow_exception(loss_of_name());
-    }
+  const auto predecessor = [&] {
+    const bool is_late = was_interrupted || Patience::has_met_outage();
+    const bool yields = !is_awaited && authors_.size() <= 1 && is_late;
+    return yields ? std::optional(id_of(version_)) : std::nullopt;
   };
   or_end([&] {
-    if (state_ == State::kChanged) {
-      if (has_only_appends_) append_to_latest();
-      // An interrupted publication may take effect, and must not then be appended to.
-      has_only_appends_ = false;
-      version_ = store_.publish(room_, path_, size_bytes(), bytes_of(file_), check_name);
-    } else if (!version_) {
-      version_ = store_.claim(path_, std::move(room_));
+    if (state_ == State::kCreated) {
+      if (!version_) version_ = store_.claim(path_, std::move(room_));
+      note_publication();
+    } else if (has_only_appends_) {
+      publish_appends();
+    } else if (!replace(predecessor)) {
+      std::rethrow_exception(loss_of_name());
     }
   });
+}
+
+void Draft::note_publication() {
   room_ = {};
   const std::scoped_lock users(users_mutex_);
   authors_.clear();
@@ -303,7 +344,9 @@ void Draft::move(std::string path, const std::function<void()>& change) {
   const std::scoped_lock lock(mutex_);
   change();
   path_ = std::move(path);
-  if (path_.empty()) room_ = {};
+  if (!path_.empty()) return;
+  room_ = {};
+  doubted_predecessor_.reset();
 }
 
 }  // namespace ff::mount

@@ -87,7 +87,14 @@ class Draft {
   void extend_file(std::uint64_t size_bytes);
   std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes);
   void note_change(const Author& author, bool is_append);
-  void append_to_latest();
+  // Returns the id of the name's latest version, or 0.
+  std::uint64_t append_to_latest();
+  // False if the name has another version than the predecessor.
+  bool replace(const Predecessor& predecessor);
+  Sealing seal_room(const Predecessor& predecessor);
+  void settle_append();
+  void publish_appends();
+  void note_publication();
   void publish(bool is_awaited);
   void note_author(const Author& author);
   bool is_open_only_to_append();
@@ -107,6 +114,8 @@ class Draft {
   // Since the last publication:
   bool has_only_appends_ = true;
   bool has_tried_to_publish_ = false;
+  // While it is unknown whether the room has taken the name with these appends: from which version.
+  std::optional<std::uint64_t> doubted_predecessor_;
 
   std::mutex users_mutex_;
   std::map<int, SharedMode::weak_type> modes_;

@@ -4,6 +4,8 @@
 #include <thread>
 #include <utility>
 
+#include "client/c_api_versions.h"
+
 namespace ff::mount {
 namespace {
 
@@ -95,27 +97,26 @@ void Store::sync(const std::string& folder) const {
   }
 }
 
-// Another job could take the room between the two regions, so the old one goes last if it can.
+// In one commit, or another job could take the room between the two regions.
 void Store::exchange(Room& room, const std::string& path, std::uint64_t size_bytes, bool replaces) {
   const ff_region_options options{
       .size_bytes = size_bytes, .kind = FF_REGION_SEALED, .replace = replaces ? 1 : 0};
   const auto create = [&] {
-    auto region = patiently([&] { return changes_.create(own(path), options); });
-    room = {std::make_shared<fairfetch::Region>(std::move(region)), path};
+    if (!room.region) return changes_.create(own(path), options);
+    ff_region* made = nullptr;
+    fairfetch::check(create_in_place_of(*room.region->get(), own(path).c_str(), options, &made));
+    return fairfetch::Region(nullptr, made);
   };
-  const std::scoped_lock lock(taking_room_);
-  if (room.region && succeeds({FF_FULL, FF_LIMIT}, create)) return;
-  room = {};
-  create();
+  const auto take = [&] { room = {std::make_shared<fairfetch::Region>(patiently(create)), path}; };
+  if (room.region && succeeds({FF_FULL, FF_LIMIT}, take)) return;
+  room = {};  // The new one may need its handle, or be too large for the servers to have both.
+  take();
 }
 
 // A hidden region may have been deleted while its node was cut off, or sealed by an interrupted
 // call.
 void Store::grow(Room& room, const std::string& path, std::uint64_t size_bytes) {
-  const auto extend = [&] {
-    const std::scoped_lock lock(taking_room_);
-    patiently([&] { room.region->grow(size_bytes); });
-  };
+  const auto extend = [&] { patiently([&] { room.region->grow(size_bytes); }); };
   if (room.region && succeeds({FF_NOT_FOUND, FF_READ_ONLY, FF_LIMIT}, extend)) return;
   exchange(room, path, size_bytes, /*replaces=*/true);
 }
@@ -137,26 +138,28 @@ void Store::reserve(Room& room, const std::string& path, std::uint64_t size_byte
 }
 
 // A load that has failed may have writes in doubt, so the next try is on a new region.
-Version Store::publish(Room& room, const std::string& path, std::uint64_t size_bytes,
-                       const ByteSource& source, const std::function<void()>& check) {
-  const auto load_and_seal = [&] {
-    load_region(*room.region, source);
-    patiently([&] {
-      check();
-      room.region->seal();
-    });
-  };
+void Store::load(Room& room, const std::string& path, std::uint64_t size_bytes,
+                 const ByteSource& source) {
   const auto try_once = [&] {
     with_freed_room([&] {
       const bool fits = room.path == path && room.region->info().size_bytes <= size_bytes;
       fits ? grow(room, path, size_bytes) : exchange(room, path, size_bytes, /*replaces=*/true);
     });
     room.path.clear();
-    return succeeds({FF_NOT_FOUND}, load_and_seal);
+    return succeeds({FF_NOT_FOUND}, [&] { load_region(*room.region, source); });
   };
   while (!patiently(try_once)) Patience::pause_for_outage();
-  last_change_at_ = clock_now();
-  return std::exchange(room, {}).region;
+}
+
+Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
+  return patiently([&] {
+    const ff_status status = seal_after(loaded->get(), predecessor());
+    if (status == FF_EXISTS) return Sealing::kOvertaken;
+    if (status == FF_NOT_FOUND) return Sealing::kDeleted;
+    fairfetch::check(status);
+    last_change_at_ = clock_now();
+    return Sealing::kDone;
+  });
 }
 
 Version Store::claim(const std::string& path, Room room) {

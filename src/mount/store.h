@@ -39,8 +39,14 @@ struct Found {
 // A hidden region that keeps room for a file's next version, and becomes it if it is not too large.
 struct Room {
   Version region;
-  std::string path;
+  std::string path;  // Empty once it has been loaded.
 };
+
+// The id of the only version that a publication may replace, or 0 for none. Empty: any. It is asked
+// before each try.
+using Predecessor = std::function<std::optional<std::uint64_t>()>;
+
+enum class Sealing : std::uint8_t { kDone, kOvertaken, kDeleted };
 
 // Thread-safe. Failures throw. Calls that are safe to repeat wait out an outage.
 class Store {
@@ -60,9 +66,11 @@ class Store {
 
   // Makes the room at least this large.
   void reserve(Room& room, const std::string& path, std::uint64_t size_bytes);
-  // Uses the room up, and returns the new version. `check` may throw, before each try to seal it.
-  Version publish(Room& room, const std::string& path, std::uint64_t size_bytes,
-                  const ByteSource& source, const std::function<void()>& check);
+  // Makes the room a hidden version with these bytes.
+  void load(Room& room, const std::string& path, std::uint64_t size_bytes,
+            const ByteSource& source);
+  // Gives a loaded version its name. After an interruption, a repeat says what has become of it.
+  Sealing seal(const Version& loaded, const Predecessor& predecessor);
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
   void rename(const std::string& from, const std::string& to, bool replaces);
@@ -78,7 +86,6 @@ class Store {
   // Two ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;
   fairfetch::Job changes_;
-  PatientMutex taking_room_;  // So that no file takes the room that another is exchanging.
   std::atomic<Nanos> last_change_at_ = 0;
 };
 

@@ -146,6 +146,8 @@ struct JobCall {
   Likeness like;
   SnapshotCall snapshot;
   std::uint64_t sync_up_to = 0;
+  // The hidden region whose room a creation takes, or the only version that a publication replaces.
+  std::optional<FullRegionId> predecessor;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
@@ -153,7 +155,7 @@ struct JobCall {
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
             first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks, like,
-            snapshot, sync_up_to)
+            snapshot, sync_up_to, predecessor)
 };
 
 // The part of ff_job_stats that the agent counts.

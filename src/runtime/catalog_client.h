@@ -97,7 +97,7 @@ class CatalogClient {
   // As many as fit in one reply to a job.
   virtual ListPage list(TenantId tenant, const ListQuery& query) = 0;
   // Gives hidden regions their names. A sealed one gets a sealed_epoch of at least map_epoch.
-  virtual RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions,
+  virtual RegionAnswers publish(const JobRef& job, const std::vector<Publication>& regions,
                                 Epoch map_epoch, Nanos deadline) = 0;
   // The same at one moment, for all or for none. Returns the sealed_epoch of the sealed ones.
   virtual Epoch publish_all(const Intent& intent, Nanos deadline) = 0;

@@ -48,8 +48,8 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(RegionAnswers, reopen, (TenantId, const JobRef&, const std::vector<FullRegionId>&),
               (override));
   MOCK_METHOD(ListPage, list, (TenantId, const ListQuery&), (override));
-  MOCK_METHOD(RegionAnswers, publish, (const JobRef&, const std::vector<RegionId>&, Epoch, Nanos),
-              (override));
+  MOCK_METHOD(RegionAnswers, publish,
+              (const JobRef&, const std::vector<Publication>&, Epoch, Nanos), (override));
   MOCK_METHOD(Epoch, publish_all, (const Intent&, Nanos), (override));
   MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, bool, Nanos),
               (override));

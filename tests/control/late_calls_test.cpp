@@ -183,7 +183,7 @@ TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
   const RegionId id =
       earlier->create(1, job, {{"table", 1, RegionKind::kSealed}}, kNever).at(0).region.id;
   make_catalog_client(cluster->config())->register_agent(9, {}, {});
-  EXPECT_THAT([&] { earlier->publish(job, {id}, 0, clock_now() + kSecond); },
+  EXPECT_THAT([&] { earlier->publish(job, {{id}}, 0, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));
   EXPECT_THAT([&] { earlier->remove(1, {"data"}, false, clock_now() + kSecond); },
               Fails(FF_UNAVAILABLE, ""));

@@ -92,6 +92,36 @@ TEST_F(CatalogTest, ARegionIsHiddenUntilPublishedAndThenReplacesTheOldOne) {
   EXPECT_EQ(catalog.regions().size(), 1);
 }
 
+TEST_F(CatalogTest, ASealThatNamesItsPredecessorReplacesNoOther) {
+  const auto seal = [&](RegionId id, FullRegionId predecessor) {
+    const FullRegionId sealed = catalog.publish(kJob, id, 5, edit, predecessor).full_id();
+    commit();
+    return sealed;
+  };
+  const RegionId first = stage({"r", 1, RegionKind::kSealed, true});
+  const RegionId second = stage({"r", 2, RegionKind::kSealed, true});
+  const FullRegionId winner = seal(first, 0);
+  EXPECT_THAT([&] { seal(second, 0); }, Fails(FF_EXISTS, "another version"));
+  seal(second, winner);
+  EXPECT_EQ(seal(first, 0), winner);
+  EXPECT_EQ(catalog.open(kAnn, "r").id, second);
+}
+
+TEST_F(CatalogTest, OnlyAHiddenRegionGivesItsRoomToAnother) {
+  const auto stage_for = [&](RegionId old) {
+    return stage({.name = "r",
+                  .size_bytes = 1,
+                  .kind = RegionKind::kSealed,
+                  .replace = true,
+                  .in_place_of = old});
+  };
+  const RegionId hidden = stage_for(0);
+  const RegionId published = publish(stage_for(hidden));
+  stage_for(published);
+  EXPECT_FALSE(exists(hidden));
+  EXPECT_TRUE(exists(published));
+}
+
 TEST_F(CatalogTest, RepeatedCallsChangeNothingMore) {
   const RegionId id = stage({"r"});
   EXPECT_EQ(catalog.create({{}, {"r"}, kAnn, kJob, request}, map, edit).id, id);

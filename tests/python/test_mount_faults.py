@@ -201,19 +201,6 @@ def test_one_of_them_that_opens_to_read_and_write_disturbs_no_other(contained):
         race(lambda: open(contained, "r+b").close(), look, look)
 
 
-@pytest.mark.xfail(strict=True, reason="the catalog can't replace just the version that was read")
-def test_two_nodes_that_append_at_once_keep_each_others_bytes(here, there):
-    def append(path):
-        with open(path, "ab") as file:
-            file.write(b"x")
-        closed.append(None)
-        assert len(closed) <= path.stat().st_size
-
-    closed = []
-    race(lambda: append(here / "log"), lambda: append(there / "log"))
-
-
-@pytest.mark.xfail(strict=True, reason="a close sheds its spare room in two commits")
 def test_a_file_keeps_its_room_through_its_close(cramped, tmp_path):
     """A lower quota stands for a job that takes whatever room comes free."""
     with open(cramped, "wb", 0) as file:

@@ -259,7 +259,8 @@ class JobSession {
         fail(FF_INVALID, "regions that are made together start hidden");
       specs.push_back({call.name, call.size_bytes, call.kind, call.replace, call.pinned_server,
                        call.hidden, call.block_bytes, Owner{}, call.first_block_bytes,
-                       call.min_servers, call.like});
+                       call.min_servers, call.like,
+                       static_cast<RegionId>(call.predecessor.value_or(0))});
     }
     return specs;
   }
@@ -445,7 +446,10 @@ class JobSession {
     std::ranges::transform(calls, ids.begin(), &JobCall::handle);
     const auto is_ready = [](const RegionAnswer& answer) { return answer.status == FF_OK; };
     return publish_by(ids, [&](RegionAnswers& all, const Intent& intent) {
-      fill_in(all, is_ready, intent.regions, [&](const std::vector<RegionId>& ready) {
+      std::vector<Publication> wanted;
+      for (const JobCall& call : calls)
+        wanted.push_back({handle(call.handle).region, call.predecessor});
+      fill_in(all, is_ready, wanted, [&](const std::vector<Publication>& ready) {
         return node_.catalog.publish(name_, ready, intent.map_epoch, deadline);
       });
     });

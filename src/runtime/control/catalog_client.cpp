@@ -69,8 +69,11 @@ class RemoteCatalog final : public CatalogClient {
       return pack(
           RegionRecord{.spec = region, .tenant = tenant, .creator = job, .request = random_id()});
     };
-    return answers_in(
-        change("/region/create", {{"each", each_with("draft", regions, draft)}}, deadline));
+    Json calls = each_with("draft", regions, draft);
+    for (std::size_t at = 0; at < regions.size(); ++at) {
+      calls[at]["in_place_of"] = regions[at].in_place_of;
+    }
+    return answers_in(change("/region/create", {{"each", calls}}, deadline));
   }
 
   RegionAnswers open(TenantId tenant, const std::vector<std::string>& names) override {
@@ -96,10 +99,14 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<SyncState>(reply.get<std::string>());
   }
 
-  RegionAnswers publish(const JobRef& job, const std::vector<RegionId>& regions, Epoch map_epoch,
+  RegionAnswers publish(const JobRef& job, const std::vector<Publication>& regions, Epoch map_epoch,
                         Nanos deadline) override {
-    const Json request{
-        {"job", pack(job)}, {"epoch", map_epoch}, {"each", each_with("id", regions)}};
+    Json calls = Json::array();
+    for (const auto& [id, predecessor] : regions) {
+      calls.push_back(Json::object({{"id", id}}));
+      if (predecessor) calls.back()["predecessor"] = *predecessor;
+    }
+    const Json request{{"job", pack(job)}, {"epoch", map_epoch}, {"each", calls}};
     bool was_repeated = false;
     RegionAnswers answers = answers_in(change("/region/publish", request, deadline, &was_repeated));
     for (RegionAnswer& answer : answers) {

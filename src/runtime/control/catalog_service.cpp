@@ -108,8 +108,9 @@ Json authenticate(const Json& request, const State& state, Edit& /*edit*/) {
 }
 
 Json create_region(const Json& request, const State& state, Edit& edit) {
-  RegionInfo region =
-      state.catalog.create(packed<RegionRecord>(request, "draft"), *state.map, edit);
+  auto draft = packed<RegionRecord>(request, "draft");
+  draft.spec.in_place_of = request.value("in_place_of", RegionId{0});
+  RegionInfo region = state.catalog.create(std::move(draft), *state.map, edit);
   return pack(leased(std::move(region), request, state, edit));
 }
 
@@ -150,10 +151,13 @@ void require_whole_if_hidden(const JobRef& job, RegionId id, const State& state)
 }
 
 Json publish_region(const Json& request, const State& state, Edit& edit) {
-  require_whole_if_hidden(packed<JobRef>(request, "job"), request.at("id"), state);
+  const auto job = packed<JobRef>(request, "job");
+  require_whole_if_hidden(job, request.at("id"), state);
   const Epoch epoch = std::max(request.at("epoch").get<Epoch>(), state.map->epoch);
-  return pack(completed(
-      state.catalog.publish(packed<JobRef>(request, "job"), request.at("id"), epoch, edit), state));
+  std::optional<FullRegionId> predecessor;
+  if (request.contains("predecessor")) predecessor = request.at("predecessor").get<FullRegionId>();
+  return pack(
+      completed(state.catalog.publish(job, request.at("id"), epoch, edit, predecessor), state));
 }
 
 Json publish_all(const Json& request, const State& state, Edit& edit) {

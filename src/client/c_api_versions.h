@@ -1,0 +1,20 @@
+// Calls with which the mount makes a file's next version. They are no part of the C ABI.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "fairfetch/fairfetch.h"
+
+namespace ff {
+
+// As ff_create, for a region that is to be sealed. In the same commit it deletes `old`, a hidden
+// one of the job. It lacks no room unless it is larger, or `old` is gone.
+ff_status create_in_place_of(const ff_region& old, const char* name,
+                             const ff_region_options& options, ff_region** region);
+
+// As ff_seal, but it gives FF_EXISTS unless the name means the version with that id, or with 0
+// nothing. A repeat succeeds if any earlier try did, whatever the name means by then.
+ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor);
+
+}  // namespace ff
