@@ -1,24 +1,29 @@
 """What has been synced outlives every server."""
 
+import contextlib
 import json
 import os
+import shutil
 import subprocess
+import tempfile
 from pathlib import Path
 
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, first, kill_all, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, first, kill_all, local_cluster, output, pause, wait_for
 from mounts import mounted
+
+MIB = 1 << 20
+
+
+def status():
+    return json.loads(output(FAIRFETCH, "status", "--json"))
 
 
 def lose_every_server():
-    def have_ended():
-        processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
-        return all(each["role"] != "server" for each in processes)
-
     kill_all("server")
-    wait_for(have_ended)
+    wait_for(lambda: all(each["role"] != "server" for each in status()["processes"]))
     output(FAIRFETCH, "cluster", "up")
 
 
@@ -60,7 +65,6 @@ def test_what_a_region_grows_by_after_a_loss_is_not_lost():
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root may trace the agent")
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="each opening writes to that disk")
 def test_a_node_whose_disk_hangs_opens_sealed_regions():
     with local_cluster(), fairfetch.Job(timeout_ms=10_000) as job:
         output(FAIRFETCH, "put", "sealed", "-", "--seal", "--node", 1, input="data")
@@ -69,8 +73,23 @@ def test_a_node_whose_disk_hangs_opens_sealed_regions():
         with subprocess.Popen(hang, stderr=subprocess.PIPE, text=True) as tracer:
             try:
                 assert "attached" in tracer.stderr.readline()
-                job.open("sealed")
-            except fairfetch.Error as error:
-                raise TimeoutError from error
+                assert job.open("sealed").gather([0], 4).tobytes() == b"data"
             finally:
                 tracer.kill()
+
+
+def test_down_asks_for_room_for_servers_that_do_not_say_how_much(monkeypatch):
+    with tempfile.TemporaryDirectory() as disk, contextlib.ExitStack() as stack:
+        if attempt("mount", "-t", "tmpfs", "-o", "size=200M", "tmpfs", disk).returncode != 0:
+            pytest.skip("it needs a small file system")
+        stack.callback(output, "umount", "--lazy", disk)
+        monkeypatch.setattr(tempfile, "tempdir", disk)
+        stack.enter_context(local_cluster(slowdown=20))
+        with fairfetch.Job(timeout_ms=60_000) as job:
+            job.store("table", np.ones(48 * MIB, np.uint8), writable=True)
+        wait_for(lambda: min(each["used_bytes"] for each in status()["servers"]) >= 48 * MIB)
+        for pid in (each["pid"] for each in status()["processes"] if each["role"] == "server"):
+            pause(pid)
+            stack.callback(attempt, "kill", "-CONT", pid)
+        Path(disk, "filler").write_bytes(bytes(shutil.disk_usage(disk).free - 32 * MIB))
+        assert "make room" in attempt(FAIRFETCH, "cluster", "down").stderr

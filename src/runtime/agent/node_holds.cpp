@@ -40,6 +40,7 @@ NodeHolds::NodeHolds(CatalogClient& catalog, const Registration& registration, c
     for (const RegionId region : regions) presence({region, tenant}, process);
   }
   for (const auto& [version, processes] : holds_) unattended_.insert(version);
+  file_.flush();
 }
 
 NodeHolds::Processes& NodeHolds::processes_of(const Version& version) {
@@ -191,6 +192,7 @@ void NodeHolds::try_to_store(bool unless_stale) try {
 
 // Another thread may be storing this one's change just now.
 void NodeHolds::settle() {
+  file_.flush();
   std::unique_lock lock(mutex_);
   const bool is_due = has_changed_ || is_storing_;
   lock.unlock();

@@ -22,6 +22,15 @@ std::string prefix_of(const fs::path& directory) {
   return fmt::format("fairfetch-{:016x}-", hash_number(folder));
 }
 
+// It has a random part, so that no other user can take it first.
+fs::path path_of(const fs::path& directory, std::uint64_t random, const std::string& ending) {
+  return fmt::format("{}/{}{:016x}{}", kSharedMemory, prefix_of(directory), random, ending);
+}
+
+FileDescriptor create(const fs::path& path) {
+  return FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+}
+
 // Any user can make a file there.
 FileDescriptor open_own(const fs::path& path) {
   FileDescriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
@@ -64,6 +73,18 @@ void TermRecord::erase(const fs::path& directory) {
   for (const fs::path& file : files_of(directory)) unlink(file.c_str());
 }
 
+bool TermRecord::raise_flag(const fs::path& directory, const std::string& name) {
+  return create(path_of(directory, random_id(), "-" + name)).get() >= 0;
+}
+
+std::vector<fs::path> TermRecord::flags(const fs::path& directory, const std::string& name) {
+  std::vector<fs::path> files = files_of(directory);
+  std::erase_if(files, [&](const fs::path& path) {
+    return !path.string().ends_with("-" + name) || open_own(path).get() < 0;
+  });
+  return files;
+}
+
 TermRecord::TermRecord(const fs::path& directory, NodeId node) {
   const std::string ending = fmt::format("-{}.term", node);
   for (const fs::path& path : files_of(directory)) {
@@ -78,11 +99,9 @@ TermRecord::TermRecord(const fs::path& directory, NodeId node) {
       return;
     }
   }
-  // The name is random, so that no other user can take it first.
   found_.record = random_id();
-  const fs::path path =
-      fmt::format("{}/{}{:016x}{}", kSharedMemory, prefix_of(directory), found_.record, ending);
-  file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const fs::path path = path_of(directory, found_.record, ending);
+  file_ = create(path);
   if (store(file_, found_)) return;
   spdlog::warn("can't write {}, which helps to tell a restore from a full stop: {}", path.string(),
                std::generic_category().message(errno));

@@ -20,6 +20,12 @@ class TermRecord {
   // Deletes them, unless a program lives that needs them to keep its regions. No agent may run.
   static void erase(const std::filesystem::path& directory);
 
+  // Empty files beside the records, by which an agent says something without its disk. `name`
+  // tells them apart. This one is false if it can't be made.
+  static bool raise_flag(const std::filesystem::path& directory, const std::string& name);
+  static std::vector<std::filesystem::path> flags(const std::filesystem::path& directory,
+                                                  const std::string& name);
+
   // Makes the record if there is none, and logs it if it can't.
   TermRecord(const std::filesystem::path& directory, NodeId node);
 

@@ -27,6 +27,14 @@ fs::path own_neighbour() {
   return fs::read_symlink("/proc/self/exe").replace_filename("fairfetch");
 }
 
+// By its status. With four servers or more, a third of its files are of blocks that it doesn't
+// hold.
+std::uint64_t likely_save_bytes(const Json& server, std::size_t servers) {
+  const auto used = server.value("used_bytes", std::uint64_t{0});
+  const auto on_disk = server.value("disk_bytes", std::uint64_t{0});
+  return used - std::min(used, servers < 4 ? on_disk : on_disk / 3 * 2);
+}
+
 }  // namespace
 
 LocalDaemons::LocalDaemons(const ClusterConfig& config,
@@ -182,10 +190,24 @@ void LocalDaemons::stop_server(std::size_t id) const {
 }
 
 void LocalDaemons::require_room_to_save() const {
-  std::atomic<std::uint64_t> blocks = 0;
-  parallel_for(config_.servers.size(), kStoppers,
-               [&](std::size_t id) { blocks += save_state(id).value_or(SaveState{}).blocks; });
-  const std::uint64_t needed = blocks * kBlockBytes * 102 / 100;  // With their index.
+  std::vector<std::int64_t> blocks(config_.servers.size());
+  parallel_for(blocks.size(), kStoppers, [&](std::size_t id) {
+    if (process(Role::kServer, id).is_running())
+      blocks[id] = save_state(id).value_or(SaveState{}).blocks;
+  });
+  // For one that does not say, as before an upgrade, the controllers know roughly.
+  const Json servers = std::ranges::count(blocks, -1) != 0
+                           ? operators_->status().value("servers", Json::array())
+                           : Json::array();
+  std::uint64_t bytes = 0;
+  for (std::size_t id = 0; id < blocks.size(); ++id) {
+    if (blocks[id] >= 0) {
+      bytes += blocks[id] * kBlockBytes;
+    } else if (id < servers.size()) {
+      bytes += likely_save_bytes(servers[id], servers.size());
+    }
+  }
+  const std::uint64_t needed = bytes * 102 / 100;  // With their index.
   if (const std::uint64_t free = fs::space(config_.directory).available; free < needed) {
     fail(FF_FULL, "the regions need {} in {}, which has {} free: make room, or use --erase",
          format_size(needed), config_.directory.string(), format_size(free));

@@ -13,7 +13,7 @@ struct SaveState {
   std::uint64_t failures = 0;
   std::string last_failure;
   bool is_salvaging = false;  // It may be giving back the blocks of lost shards.
-  std::uint64_t blocks = 0;   // About so many would be saved now.
+  std::int64_t blocks = -1;   // About so many would be saved now. Release 0.3 does not say.
 
   NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(SaveState, has_data, is_saving, failures,
                                               last_failure, is_salvaging, blocks)

@@ -161,7 +161,8 @@ class ServerDaemon {
     const Host::Guard guard(*host_);
     save_state_.has_data = server_->saved_incarnation() != 0 && !is_drained();
     const std::uint64_t blocks = server_->store().size();
-    save_state_.blocks = blocks - std::min(blocks, server_->archive().omissible_blocks());
+    save_state_.blocks =
+        static_cast<std::int64_t>(blocks - std::min(blocks, server_->archive().omissible_blocks()));
     save_state_.is_salvaging = salvager_.is_behind();
     return save_state_;
   }

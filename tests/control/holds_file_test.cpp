@@ -1,0 +1,39 @@
+#include "runtime/agent/holds_file.h"
+
+#include <gmock/gmock.h>
+
+#include "base/scratch_directory.h"
+#include "runtime/agent/term_record.h"
+
+namespace ff {
+namespace {
+
+using testing::Optional;
+using testing::SizeIs;
+
+TEST(HoldsFile, HasAllThatWasFlushedOrCountsAsMissing) {
+  const ScratchDirectory folder;
+  {
+    HoldsFile file(folder.path(), 0, 7);
+    for (RegionId region = 1; region <= 100; ++region) {
+      file.remove(file.add({1, region}));
+      file.add({1, region});
+      file.flush();
+      const auto found = HoldsFile::read(folder.path(), 0, 7);
+      EXPECT_TRUE(!found || found->size() == region);
+    }
+  }
+  EXPECT_THAT(HoldsFile::read(folder.path(), 0, 7), Optional(SizeIs(100)));
+}
+
+TEST(HoldsFile, OneThatWasLeftBehindIsNotBelievedAndIsBegunAgain) {
+  const ScratchDirectory folder;
+  HoldsFile(folder.path(), 0, 7).add({1, 1});
+  ASSERT_TRUE(TermRecord::raise_flag(folder.path(), "0.behind"));
+  EXPECT_FALSE(HoldsFile::read(folder.path(), 0, 7));
+  EXPECT_THAT(HoldsFile(folder.path(), 0, 7).take_inherited(), SizeIs(0));
+  EXPECT_THAT(HoldsFile::read(folder.path(), 0, 7), Optional(SizeIs(0)));
+}
+
+}  // namespace
+}  // namespace ff
