@@ -1,15 +1,15 @@
-# DuckDB's compressed `COPY` through fsspec was lost past the quota
+# DuckDB's compressed `COPY` through fsspec was lost, or published though it had failed
 
 **Found by.** Independent testing of fsspec.
 
-**How it showed.** `COPY` to a `.csv.gz` succeeded and stored nothing.
+**How it showed.** Past the quota or in an outage, `COPY` to a `.csv.gz` succeeded and stored nothing. One whose query failed left its rows so far.
 
-**Cause.** DuckDB 1.5 drops the file under its compressor without closing it, so the finalizer published, and nobody got its error.
+**Cause.** DuckDB 1.5 drops the file under its compressor without closing it. So the finalizer published, after DuckDB had looked for a failed file to remove, and nobody got its error.
 
-**Fix.** A file that is opened by URL, outside a block, and whose first write is the start of DuckDB's gzip or zstd stream takes its room at each write. It alone is still published by its finalizer.
+**Fix.** A file that DuckDB has opened, as the native call stack shows, is published by the write that ends its gzip or Zstandard stream, and that write can raise. Until then DuckDB finds the file, and its removal discards it. No finalizer publishes any more.
 
-**Test.** `test_duckdbs_compressed_copy_is_stored_or_raises`, in tests/python/test_fsspec_closing.py.
+Taking room at each write was tried first. It reported the quota, but no outage.
 
-**Cost.** A commit for each of those writes.
+**Test.** `test_duckdbs_compressed_copy_is_stored_or_raises`, `test_duckdbs_compressed_copy_raises_if_its_publication_fails` and `test_duckdbs_copy_leaves_nothing_if_its_query_fails`, in tests/python/test_fsspec_closing.py.
 
-**Left.** An outage at that moment is only printed. A compressed `COPY` that fails by itself makes the same calls as one that succeeds, and leaves its part, as on a local disk.
+**Cost.** A gzip stream is inflated once as it is written.

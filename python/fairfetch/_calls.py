@@ -1,26 +1,61 @@
 """What this thread is in the middle of, where a library has no other way to tell."""
 
+import ctypes
 import dis
+import functools
 import inspect
+import os
 from types import FrameType
 from typing import Any, Callable, Iterator, Optional
 
+# A call that is under way: its frame's id, and its code and instruction.
+Call = tuple[int, object, int]
 
-def calls_of(function: Callable[..., Any]) -> Iterator[dict[str, Any]]:
-    """The variables of each call of this function that is under way, from the innermost."""
-    frame, code = inspect.currentframe(), inspect.unwrap(function).__code__
+_C_LIBRARY = ctypes.CDLL(None)
+_MOST_NATIVE_FRAMES = 64
+
+
+def frames(frame: Optional[FrameType] = None) -> Iterator[FrameType]:
+    """Outwards from that one, or else from the caller's."""
+    frame = frame or getattr(inspect.currentframe(), "f_back", None)
     while frame is not None:
-        if frame.f_code is code:
-            yield frame.f_locals
+        yield frame
         frame = frame.f_back
 
 
 def arguments_of(function: Callable[..., Any]) -> Optional[dict[str, Any]]:
     """Of the innermost call of this function that is under way, if one is."""
-    return next(calls_of(function), None)
+    code = inspect.unwrap(function).__code__
+    return next((frame.f_locals for frame in frames() if frame.f_code is code), None)
 
 
-def is_leaving_failed_block(frame: Optional[FrameType]) -> bool:
-    """Whether it is calling `__exit__` for a `with` block that has raised."""
-    code = None if frame is None else frame.f_code.co_code[frame.f_lasti]
-    return code == dis.opmap["WITH_EXCEPT_START"]
+def call_in(frame: FrameType) -> Call:
+    return id(frame), frame.f_code, frame.f_lasti
+
+
+def caller_of(method: str) -> Optional[Call]:
+    """For that method to ask. It passes the methods that override it."""
+    for frame in frames():
+        if frame.f_code.co_name not in (caller_of.__name__, method):
+            return call_in(frame)
+    return None
+
+
+def is_leaving_failed_block() -> bool:
+    """Whether it is within the `__exit__` of a `with` block that has raised."""
+    code = dis.opmap["WITH_EXCEPT_START"]
+    return any(frame.f_code.co_code[frame.f_lasti] == code for frame in frames())
+
+
+@functools.lru_cache(maxsize=None)
+def _library_at(address: int) -> bytes:
+    info = (ctypes.c_char_p * 4)()  # A Dl_info, which begins with the file's name.
+    _C_LIBRARY.dladdr(ctypes.c_void_p(address), info)
+    return os.path.basename(info[0] or b"")
+
+
+def is_called_by_library(word: bytes) -> bool:
+    """Whether a native library with that word in its name is among the nearest callers."""
+    addresses = (ctypes.c_void_p * _MOST_NATIVE_FRAMES)()
+    count = _C_LIBRARY.backtrace(addresses, len(addresses))
+    return any(word in _library_at(address) for address in addresses[:count])

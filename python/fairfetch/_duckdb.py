@@ -2,18 +2,27 @@
 
 import itertools
 import sys
+import threading
 import weakref
 from typing import Callable, Optional
 
-# DuckDB writes either in one piece. Python's gzip writes its header in several.
-_STARTS_OF_STREAMS = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff", b"\x28\xb5\x2f\xfd"
+from ._calls import Call, call_in, frames, is_called_by_library
+from ._stream_ends import follower_of
+
 _SCRIPTS_OF_EXPORT = "/schema.sql", "/load.sql"
 
 
-def is_never_closed(name: str, first_write: memoryview) -> bool:
-    """DuckDB only drops a file that it has compressed, and the scripts of an exported database."""
-    is_compressed = bytes(first_write[:10]).startswith(_STARTS_OF_STREAMS)
-    return "duckdb" in sys.modules and (is_compressed or name.endswith(_SCRIPTS_OF_EXPORT))
+def is_duckdb_calling() -> bool:
+    return "duckdb" in sys.modules and is_called_by_library(b"duckdb")
+
+
+def end_finder(name: str, first_write: bytes) -> Optional[Callable[[bytes], bool]]:
+    """For a file that DuckDB never closes: what says of each write whether it is the last.
+
+    Those are the files that it compresses, and an exported database's scripts, of one write each.
+    """
+    is_script = f"/{name}".endswith(_SCRIPTS_OF_EXPORT)
+    return (lambda _: True) if is_script else follower_of(first_write)
 
 
 def undoubled(name: str, listed_folder: str) -> Optional[str]:
@@ -27,7 +36,8 @@ class Footers:
 
     A query keeps each footer, and opens the file again to read its rows. Its calls don't say whose
     they are. But until it ends, it keeps open a file whose footer it has read, so those files, in
-    the order of their first footers, stand for the queries.
+    the order of their first footers, stand for the queries. Where an old one and a new one are both
+    unfinished, only the reads within the call that has made the new one are surely its own.
     """
 
     def __init__(self) -> None:
@@ -35,6 +45,12 @@ class Footers:
         self._open: set[int] = set()
         # A name's last version whose footer was read, when that was, and when for the one before.
         self._reads: dict[str, tuple[int, int, int]] = {}
+        # For each thread: the last call in which it made a query, and when.
+        self._queries: dict[int, tuple[Call, int]] = {}
+
+    def note_query(self, call: Optional[Call]) -> None:
+        if call is not None:
+            self._queries[threading.get_ident()] = call, next(self._numbers)
 
     def add_reader(self, file: object) -> Callable[[], object]:
         """Gives what to call when the file is closed."""
@@ -45,10 +61,23 @@ class Footers:
         self._reads[name] = version, next(self._numbers), self._last_reads(name, version)[1]
 
     def is_old(self, name: str, version: int) -> bool:
-        """Whether an unfinished query may have an earlier version's footer, and none this one's."""
+        """Whether the query that is reading may have an earlier version's footer."""
         own, earlier = self._last_reads(name, version)
         readers = [number for number in self._open.copy() if number < own] if earlier else []
-        return bool(readers) and max(readers) < earlier
+        if not readers or min(readers) > earlier:
+            return False
+        return max(readers) < earlier or min(self._running_queries(), default=0) < earlier
+
+    def _running_queries(self) -> list[int]:
+        """When each was made, of those that may be reading. DuckDB's own threads serve them all."""
+        stacks, own = sys._current_frames(), threading.get_ident()
+        running = {
+            thread: number
+            for thread, (call, number) in self._queries.copy().items()
+            if thread in stacks and call in map(call_in, frames(stacks[thread]))
+        }
+        stacks.clear()  # It has this frame, and such a cycle would keep files open.
+        return [running.get(own, 0)] if own in self._queries else [*running.values()]
 
     def _last_reads(self, name: str, version: int) -> tuple[int, int]:
         known, last, earlier = self._reads.get(name, (version, 0, 0))

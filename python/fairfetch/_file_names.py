@@ -28,23 +28,14 @@ def as_os_errors(name: str, is_new: bool = False) -> Iterator[None]:
         raise OSError(number, str(error), name) from None
 
 
-class OwnName(str):
-    """A path that had a leading "/". fsspec compares it with listed ones, which have none."""
-
-
-def region_name(path: str) -> str:
-    """One spelling for reading and for writing, so that both mean the same region."""
-    return f"/{path}" if isinstance(path, OwnName) else path
-
-
-def marker_of(folder: str) -> str:
-    """The path that keeps a folder while it is empty."""
-    return type(folder)(f"{folder}/")
+def unrooted(path: str) -> str:
+    """One spelling for a file of the tenant's own, with a leading "/" or without."""
+    return path.lstrip("/")
 
 
 def folders_of(path: str) -> list[str]:
     """Those that it lies in, from the top."""
-    return [path[:at] for at, letter in enumerate(path) if letter == "/"]
+    return [path[:at] for at, letter in enumerate(path) if letter == "/" and at > 0]
 
 
 def refuse_clashes(paths: set[str]) -> None:

@@ -1,22 +1,22 @@
 """A file that is being written, and becomes a sealed region when it is closed."""
 
 import contextlib
-import inspect
+import errno
+import functools
 import io
 import os
 import sys
 import tempfile
 import warnings
-from typing import IO, Any, Optional, cast
+from typing import IO, Any, Callable, Optional, cast
 
 from fsspec.compression import compr
-from fsspec.core import OpenFile
 from fsspec.transaction import Transaction
 
 from ._abi import Error, Status
-from ._calls import calls_of, is_leaving_failed_block
-from ._duckdb import is_never_closed
-from ._file_names import refuse_clashes
+from ._calls import is_leaving_failed_block
+from ._duckdb import end_finder
+from ._file_names import refuse_clashes, unrooted
 from ._new_version import NewVersion
 
 
@@ -28,6 +28,9 @@ class _Closing:
 
     _is_in_block = _is_wrapper_dropped = _is_closed = False
     _handled_before_block: Optional[BaseException] = None
+
+    def __init__(self) -> None:
+        self._handled_before_opening = sys.exc_info()[1]
 
     @property
     def closed(self) -> bool:
@@ -43,13 +46,10 @@ class _Closing:
         """The wrappers of `io` call this, and then `close`, when they are collected."""
         self._is_wrapper_dropped = True
 
-    def _ends_failed_block_of_fsspec(self) -> bool:
-        """What `fsspec.open` gives closes its file after an exception too, and doesn't say so."""
-        return any(
-            call["args"][0] is not None and self in call["self"].fobjects
-            for call in calls_of(OpenFile.__exit__)
-            if call["args"]
-        )
+    def _ends_failed_block(self) -> bool:
+        """Wrappers and writers close their files after an exception too, and don't say so."""
+        has_raised = sys.exc_info()[1] not in (None, self._handled_before_opening)
+        return has_raised and is_leaving_failed_block()
 
     def close(self) -> None:
         is_unasked, self._is_wrapper_dropped = self._is_wrapper_dropped, False
@@ -57,9 +57,7 @@ class _Closing:
         may_be_failing = sys.exc_info()[1] not in (None, self._handled_before_block)
         if is_unasked or self._is_in_block and may_be_failing:
             return
-        caller = getattr(inspect.currentframe(), "f_back", None)
-        has_failed = is_leaving_failed_block(caller) or self._ends_failed_block_of_fsspec()
-        self.discard() if has_failed else self.finish()
+        self.discard() if self._ends_failed_block() else self.finish()
 
     def __enter__(self) -> Any:
         self._is_in_block, self._handled_before_block = True, sys.exc_info()[1]
@@ -76,10 +74,12 @@ class NewFile(_Closing, io.RawIOBase):
     mode = "wb"
     _process, _is_finished = 0, False
 
-    def __init__(self, version: NewVersion, autocommit: bool, by_url: bool) -> None:
+    def __init__(self, version: NewVersion, autocommit: bool, is_duckdbs: bool) -> None:
         """Without `autocommit`, as in fsspec's transactions, it waits for `commit`."""
+        super().__init__()
         self.name, self._version, self._autocommit = version.name, version, autocommit
-        self._may_be_duckdbs, self._is_finished_by_dropping = by_url, False
+        self._may_stay_open = is_duckdbs
+        self._is_last_write: Optional[Callable[[bytes], bool]] = None
         self._spool = tempfile.TemporaryFile(buffering=0)
         self._process = os.getpid()
 
@@ -99,14 +99,16 @@ class NewFile(_Closing, io.RawIOBase):
         if self.closed or os.getpid() != self._process:
             raise ValueError(f"the file '{self.name}' is closed, or is another process's")
         whole = rest = memoryview(data).cast("B")
-        if self._may_be_duckdbs and not self._is_in_block:
-            self._is_finished_by_dropping = is_never_closed(f"/{self.name}", whole)
-        self._may_be_duckdbs = False
+        if self._may_stay_open and not self._is_in_block:
+            self._is_last_write = end_finder(self.name, bytes(whole))
+        self._may_stay_open = self._is_finished = False
         try:
-            if self._is_finished_by_dropping:  # A finalizer can't raise.
-                self._version.reserve(self.tell() + len(whole))
             while rest:
                 rest = rest[self._spool.write(rest):]
+            if self._is_last_write and self._is_last_write(bytes(whole)):
+                self._is_finished = True
+                if self._autocommit:  # Here, since a finalizer can't raise.
+                    self._version.publish(self._spool)
         except BaseException:
             self.discard()
             raise
@@ -137,8 +139,6 @@ class NewFile(_Closing, io.RawIOBase):
     def __del__(self) -> None:
         if os.getpid() != self._process or self._is_finished or self._spool.closed:
             return
-        if self._is_finished_by_dropping:
-            return self.finish()
         self.discard()
         warnings.warn(f"'{self.name}' was never closed, so it is not stored", RuntimeWarning)
 
@@ -150,7 +150,9 @@ class NewFiles(Transaction):  # type: ignore[misc]
         # A caching filesystem adds files of its own.
         files = [f for f in self.files if commit and isinstance(f, NewFile) and not f._spool.closed]
         try:
-            refuse_clashes({file.name for file in files})
+            for name in [file.name for file in files if not file._is_finished]:
+                raise OSError(errno.EBUSY, "it must be closed before its transaction ends", name)
+            refuse_clashes({unrooted(file.name) for file in files})
             for file in files:
                 file.load()
         except BaseException as error:
@@ -166,10 +168,11 @@ class NewCompressed(_Closing, io.BufferedIOBase):
 
     mode = "wb"
 
-    def __init__(self, file: NewFile, codec: str) -> None:
+    def __init__(self, file: NewFile, compress: Callable[..., IO[bytes]]) -> None:
+        super().__init__()
         self.name, self._file = file.name, file
         try:
-            self._compressor: IO[bytes] = compr[codec](file, mode="w")
+            self._compressor = compress(file)
         except BaseException:
             file.discard()
             raise
@@ -205,6 +208,20 @@ class NewCompressed(_Closing, io.BufferedIOBase):
 
     def __del__(self) -> None:
         """Leaves it to the file's own finalizer."""
+
+
+def _compress(codec: Callable[..., Any], file: Any, *arguments: Any, **options: Any) -> Any:
+    def compress(target: Any) -> Any:
+        return codec(target, *arguments, **options)
+
+    return NewCompressed(file, compress) if isinstance(file, NewFile) else compress(file)
+
+
+def adapt_codecs() -> None:
+    """`fsspec.open` puts a codec over a file by itself. Other files get from each what they did."""
+    for name, codec in list(compr.items()):
+        if name is not None and getattr(codec, "func", None) is not _compress:
+            compr[name] = functools.partial(_compress, codec)
 
 
 class NewText(io.TextIOWrapper):

@@ -8,7 +8,7 @@ from typing import IO, Callable, Optional
 import numpy as np
 
 from ._abi import BLOCK_SIZE, Error, Status
-from ._file_names import as_os_errors, region_name
+from ._file_names import as_os_errors
 from .job import Job
 from .region import STEP_BYTES, Region
 
@@ -23,28 +23,21 @@ class NewVersion:
         self._region: Optional[Region] = None
         self._is_loaded = False
 
-    def reserve(self, size_bytes: int) -> Region:
-        """Takes room for exactly so much, which must be no less than before."""
+    def _create(self, size_bytes: int) -> Region:
         deadline = time.monotonic() + _FREEING_SECONDS
         with as_os_errors(self.name, is_new=True):
             while True:
                 try:
-                    return self._grow(size_bytes)
+                    return self._job.create(self.name, size_bytes, "sealed", replace=self._replace)
                 except Error as error:
                     if error.status != Status.FULL or time.monotonic() > deadline:
                         raise
                 time.sleep(_RETRY_SECONDS)
 
-    def _grow(self, size_bytes: int) -> Region:
-        if self._region is None:
-            name = region_name(self.name)
-            self._region = self._job.create(name, size_bytes, "sealed", replace=self._replace)
-        elif size_bytes > self._region.size_bytes:
-            self._region.grow(size_bytes)
-        return self._region
-
     def load(self, source: IO[bytes]) -> Region:
-        region = self.reserve(source.seek(0, os.SEEK_END))
+        if self._region is None:
+            self._region = self._create(source.seek(0, os.SEEK_END))
+        region = self._region
         source.seek(0)
         for first in range(0, 0 if self._is_loaded else region.blocks, STEP_BYTES // BLOCK_SIZE):
             part = source.read(STEP_BYTES)[:region.size_bytes - first * BLOCK_SIZE]
@@ -61,3 +54,4 @@ class NewVersion:
     def close(self) -> None:
         if self._region is not None:
             self._region.close()
+        self._region, self._is_loaded = None, False

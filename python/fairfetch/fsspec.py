@@ -10,13 +10,14 @@ import datetime
 import errno
 import hashlib
 import io
+import itertools
 import os
+import shutil
 import weakref
 from glob import has_magic
-from typing import TYPE_CHECKING, Any, Callable, Optional, Union
+from typing import TYPE_CHECKING, Any, Callable, MutableMapping, Optional, Union
 
 from fsspec import AbstractFileSystem
-from fsspec.core import get_compression
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.utils import stringify_path, tokenize
 
@@ -24,10 +25,10 @@ from . import _shared_jobs
 from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
 from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
-from ._calls import arguments_of
-from ._duckdb import Footers, undoubled
-from ._file_names import ERRNOS, OwnName, as_os_errors, folders_of, marker_of, region_name
-from ._new_file import NewCompressed, NewFile, NewFiles, NewText
+from ._calls import arguments_of, caller_of
+from ._duckdb import Footers, is_duckdb_calling, undoubled
+from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted
+from ._new_file import NewFile, NewFiles, NewText, adapt_codecs
 from ._new_version import NewVersion
 from .file import File
 from .job import Job
@@ -78,6 +79,7 @@ class _OpenUrl(_OpenFile):
         self._versions, self._footers = files._versions, files._footers
         self._end_reader: Optional[Callable[[], object]] = None
         self._read_bytes = 0  # In order from the start, which needs no footer.
+        self._has_right_footer = False
 
     def close(self) -> None:
         if self._end_reader:
@@ -91,12 +93,16 @@ class _OpenUrl(_OpenFile):
 
     def read_at(self, position: int, size: Optional[int] = -1) -> bytes:
         content = super().read_at(position, size)
-        if content.endswith(b"PAR1") and position + len(content) == self.region.size_bytes:
+        is_footer = content.endswith(b"PAR1") and position + len(content) == self.region.size_bytes
+        if is_footer and is_duckdb_calling():
             self._end_reader = self._end_reader or self._footers.add_reader(self)
             self._footers.note_read(self.name, self.version)
-        elif position > self._read_bytes and self._footers.is_old(self.name, self.version):
-            advice = "drop the queries that were unfinished at that time"
-            raise OSError(errno.ESTALE, f"it was replaced under a query: {advice}", self.name)
+            self._has_right_footer = True
+        elif position > self._read_bytes and not self._has_right_footer:
+            if self._footers.is_old(self.name, self.version) and is_duckdb_calling():
+                advice = "drop the queries that were unfinished at that time"
+                raise OSError(errno.ESTALE, f"it was replaced under a query: {advice}", self.name)
+            self._has_right_footer = True
         if position == self._read_bytes:
             self._read_bytes += len(content)
         return content
@@ -135,7 +141,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Keeps the job and the versions, whatever the environment is where it is loaded."""
-        state = dict(vars(self), _open_versions=None, _footers=None)
+        state = dict(vars(self), _open_versions=None, _footers=None, _duckdbs_files=None)
         state["_versions"] = self._versions.copy()
         return object.__new__, (type(self),), state
 
@@ -145,6 +151,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self._versions: dict[str, int] = state["_versions"]
         self._open_versions: dict[str, weakref.ref[_Version]] = {}
         self._footers = Footers()
+        self._duckdbs_files: MutableMapping[str, NewFile] = weakref.WeakValueDictionary()
 
     @property
     def transaction(self) -> NewFiles:
@@ -164,7 +171,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def invalidate_cache(self, path: Optional[str] = None) -> None:
         """Lets the names at or under `path` mean newer versions. Then make queries again."""
-        name = self._strip_protocol(path or "")
+        name = unrooted(self._strip_protocol(path or ""))
         if self._versions.pop(name, None) is None:
             folder = f"{name}/".lstrip("/")
             for below in [known for known in self._versions.copy() if known.startswith(folder)]:
@@ -172,22 +179,26 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
-        """The base class would also strip "fairfetch::", with which a name may begin."""
+        """The base class would also strip "fairfetch::", with which a name may begin.
+
+        A leading "/" stays, since callers join other names to this one. They compare it with listed
+        names too, so those are spelled as their folder was.
+        """
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
-        name = region_name(stringify_path(path)).removeprefix(_URL)
-        return OwnName(name.strip("/")) if name.startswith("/") else name.rstrip("/")
+        name = stringify_path(path).removeprefix(_URL)
+        return (f"/{unrooted(name)}" if name.startswith("/") else name).rstrip("/")
 
     def _handle(self, name: str) -> Handle:
         handle = Handle(lib.ff_close, job := self.job._handle)
-        if status := lib.ff_open_cached(job, text(region_name(name)), handle.out()):
+        if status := lib.ff_open_cached(job, text(name), handle.out()):
             with as_os_errors(name):
                 check(status)
         return handle
 
     def _region(self, path: str) -> Region:
         name = self._strip_protocol(path)
-        return self.job._adopt(Region(name, self._handle(name), is_published=True))
+        return self.job._adopt(Region(unrooted(name), self._handle(name), is_published=True))
 
     def _open_version(self, name: str) -> Optional[_Version]:
         """The known version, if it is open here."""
@@ -216,14 +227,10 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         **options: Any,
     ) -> Any:
         options.setdefault("by_url", str(path).startswith(_URL))  # The base class drops that.
-        if "r" in mode:
-            return super().open(path, mode, block_size, cache_options, compression, **options)
-        if "b" not in mode:
-            file = super().open(path, mode, compression=compression, **options)
-            return NewText(file.detach(), file.encoding, file.errors, options.get("newline"))
-        codec = get_compression(self._strip_protocol(path), compression)
-        file = super().open(path, mode, **options)
-        return NewCompressed(file, codec) if codec else file
+        file = super().open(path, mode, block_size, cache_options, compression, **options)
+        if "r" in mode or "b" in mode:
+            return file
+        return NewText(file.detach(), file.encoding, file.errors, options.get("newline"))
 
     def _open(
         self,
@@ -248,10 +255,24 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             raise _refusal(errno.EISDIR, name)
         if "x" in mode and self.exists(name):
             raise _refusal(errno.EEXIST, name)
-        return NewFile(self._new_version(name, "w" in mode), autocommit, by_url)
+        adapt_codecs()
+        is_duckdbs = by_url and is_duckdb_calling()
+        file = NewFile(self._new_version(name, "w" in mode), autocommit, is_duckdbs)
+        if is_duckdbs:
+            self._duckdbs_files[name] = file
+        return file
+
+    def _unfinished_copy(self, name: str) -> Optional[NewFile]:
+        """DuckDB asks by name for the size of a file that it writes, and to remove a failed one."""
+        file = self._duckdbs_files.get(name)
+        is_unfinished = file is not None and not file.closed and not file._is_finished
+        return file if is_unfinished and is_duckdb_calling() else None
 
     def _new_version(self, name: str, replace: bool = True) -> NewVersion:
-        return NewVersion(self.job, name, replace, lambda: self._versions.pop(name, None))
+        return NewVersion(self.job, name, replace, lambda: self._forget(name))
+
+    def _forget(self, name: str) -> None:
+        self._versions.pop(unrooted(name), None)
 
     def cat_ranges(
         self,
@@ -280,14 +301,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     def _read_ranges(self, names: list[str], parts: list[slice]) -> list[bytes]:
         places: dict[str, list[int]] = {}
         for at, name in enumerate(names):
-            places.setdefault(region_name(name), []).append(at)
+            places.setdefault(name, []).append(at)
         distinct, contents = list(places), dict[int, bytes]()
         for first in range(0, len(distinct), _MOST_FILES_AT_ONCE):
             with contextlib.ExitStack() as opened:
                 ranges = {}
                 for region in self.job.open_many(distinct[first:first + _MOST_FILES_AT_ONCE]):
                     ranges.update({at: (region, parts[at]) for at in places[region.name]})
-                    region.name = self._strip_protocol(region.name)
+                    region.name = unrooted(region.name)
                     self._known_version(opened.enter_context(region))
                 contents.update(zip(ranges, read_ranges(list(ranges.values()))))
         return [contents[at] for at in range(len(names))]
@@ -296,7 +317,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self, path: str, start: Optional[int] = None, end: Optional[int] = None, **options: Any
     ) -> bytes:
         """As a slice would. The base class reads to the end if `end` is before `start`."""
-        with self.open(path, "rb", **options) as file:
+        with self.open(path, "rb", by_url=False, **options) as file:
             start, end = (max(file.size + at, 0) if at and at < 0 else at for at in (start, end))
             position = file.seek(start) if start else 0
             content: bytes = file.read(-1 if end is None else max(end - position, 0))
@@ -304,8 +325,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def size(self, path: str) -> int:
         """It asks only if the known version isn't open here. DuckDB calls it before every read."""
-        version = self._open_version(self._strip_protocol(path))
-        return version.size if version else int(self.info(path)["size"])
+        name = self._strip_protocol(path)
+        if version := self._open_version(unrooted(name)):
+            return version.size
+        unfinished = self._unfinished_copy(name)
+        return unfinished.tell() if unfinished else int(self.info(path)["size"])
 
     def _details(self, name: str, size_bytes: int = 0) -> Details:
         kind = "directory" if name.endswith("/") else "file"
@@ -318,7 +342,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     def ukey(self, path: str) -> str:
         """Stays the same while the bytes do. A cache that checks its files asks for the latest."""
         if arguments_of(CachingFileSystem._check_file) is not None:
-            self._versions.pop(self._strip_protocol(path), None)
+            self._forget(self._strip_protocol(path))
         if self.isdir(path):
             return str(super().ukey(path))
         with self.open(self._strip_protocol(path)) as file:
@@ -338,19 +362,49 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         return self._details(f"{name}/")
 
     def _is_folder(self, name: str) -> bool:
-        return not name or any(self.job.entries(f"{name}/", by_folder=True))
+        return self._listed_as(name) is not None
+
+    def _listed_as(self, folder: str) -> Optional[str]:
+        """How a job's listing spells that folder, which it never does with the tenant's name."""
+        if not folder or any(self.job.entries(f"{folder}/", by_folder=True)):
+            return unrooted(f"{folder}/")
+        if folder.startswith("/"):
+            return None
+        for root in filter(self._may_be_tenants_root, folders_of(folder)):
+            prefix = f"{folder}/".removeprefix(f"{root}/")
+            for entry in itertools.islice(self.job.entries(prefix), 1):
+                if self._are_one_region(f"{root}/{entry.name}", f"/{entry.name}"):
+                    return prefix
+        return None
+
+    def _are_one_region(self, name: str, other: str) -> bool:
+        with contextlib.suppress(FileNotFoundError, PermissionError):
+            while True:  # It may be replaced in between.
+                ids = [lib.ff_region_id(self._handle(each)) for each in (other, name, other)]
+                if len(set(ids)) < len(ids):
+                    return ids[1] in ids[::2]
+        return False
 
     def ls(
         self, path: str, detail: bool = True, **options: object
     ) -> Union[list[Details], list[str]]:
-        prefix = f"{self._strip_protocol(path)}/".lstrip("/")
+        folder = self._strip_protocol(path)
         if str(path).startswith(_URL):
-            self._listed_by_url = prefix.rstrip("/")
-        entries = list(self.job.entries(prefix, by_folder=True))
-        found = [self._details(e.name, e.size_bytes) for e in entries if e.name != prefix]
-        if prefix and not entries:
+            self._listed_by_url = folder
+        prefix = self._listed_as(folder)
+        if prefix is None:
             found = [self.info(path)]
+        else:
+            start = f"{folder}/" if folder else ""
+            entries = [e for e in self.job.entries(prefix, by_folder=True) if e.name != prefix]
+            found = [self._details(start + e.name[len(prefix):], e.size_bytes) for e in entries]
         return found if detail else [details["name"] for details in found]
+
+    def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
+        """DuckDB calls it for each file that a query names, as it makes the query."""
+        if str(path).startswith(_URL):
+            self._footers.note_query(caller_of("glob"))
+        return super().glob(path, *arguments, **options)
 
     def find(
         self,
@@ -382,32 +436,25 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             if meant and self.isfile(meant):
                 advice = "DuckDB's OVERWRITE would keep this file: remove its folder with rm first"
                 raise OSError(errno.ENOTEMPTY, advice, meant) from None
-            return False
+            return self._unfinished_copy(name) is not None
         except PermissionError:
             # Without a grant, another tenant's name is free for a folder of one's own.
             self._is_folder(name)  # This raises if the credential is bad.
             return False
         return True
 
-    def _is_tenants_root(self, name: str) -> bool:
-        """Whether names below it lead to a tenant's regions, of which none can be called "*"."""
-        job, folder = self.job._handle, region_name(name)
-        plain, star = (
-            lib.ff_open(job, text(f"{folder}/{last}"), handle.out())
-            for last, handle in [(last, Handle(lib.ff_close, job)) for last in "x*"]
-        )
-        return bool(plain in (0, Status.NOT_FOUND) and star == Status.INVALID)
+    def _status_of(self, name: str) -> int:
+        handle = Handle(lib.ff_close, job := self.job._handle)
+        return int(lib.ff_open(job, text(name), handle.out()))
 
-    def _keep_own(self, target: Any) -> None:
-        """Names that fsspec joins to "/TENANT" lose the "/", so that folder must exist first."""
-        for name in self._strip_protocol(target if isinstance(target, list) else [target]):
-            folders = folders_of(f"{name}/") if isinstance(name, OwnName) and name else []
-            if any(map(self._is_tenants_root, folders)):
-                self.makedirs(OwnName(folders[0]), exist_ok=True)
+    def _may_be_tenants_root(self, folder: str) -> bool:
+        """No region can be called "*", though one in a folder can."""
+        return self._status_of(f"{folder}/*") == Status.INVALID
 
-    def put(self, lpath: Any, rpath: Any, *arguments: Any, **options: Any) -> None:
-        self._keep_own(rpath)
-        super().put(lpath, rpath, *arguments, **options)
+    def _is_tenants_root(self, folder: str) -> bool:
+        """Whether names below it lead to a tenant's regions."""
+        is_allowed = self._status_of(f"{folder}/x") in (0, Status.NOT_FOUND)
+        return is_allowed and self._may_be_tenants_root(folder)
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         """Writers call it for "TENANT/NAME" too, where a new folder would hide all such names."""
@@ -417,7 +464,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return
         if is_there or self.isfile(name):
             raise _refusal(errno.EEXIST, name)
-        self._new_version(marker_of(name)).publish(io.BytesIO())
+        self._new_version(f"{name}/").publish(io.BytesIO())
 
     def mkdir(self, path: str, create_parents: bool = True, **options: object) -> None:
         if not create_parents and not self.isdir(self._parent(path)):
@@ -427,12 +474,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     def rmdir(self, path: str) -> None:
         if self.ls(path):
             raise _refusal(errno.ENOTDIR if self.isfile(path) else errno.ENOTEMPTY, path)
-        self._unlink(marker_of(self._strip_protocol(path)))
+        self._unlink(f"{self._strip_protocol(path)}/")
 
     def _unlink(self, name: str) -> None:
+        if unfinished := self._unfinished_copy(name):
+            return unfinished.discard()
         with as_os_errors(name):
-            self.job.unlink(region_name(name))
-        self._versions.pop(name, None)
+            self.job.unlink(name)
+        self._forget(name)
 
     def rm_file(self, path: str) -> None:
         self._unlink(self._strip_protocol(path))
@@ -456,7 +505,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         return sorted(found)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: Optional[int] = None) -> None:
-        names = self._strip_protocol(self.expand_path(path, recursive, maxdepth))
+        found = self._strip_protocol(self.expand_path(path, recursive, maxdepth))
+        names = {unrooted(name): name for name in found}.values()
         files = list(filter(self.isfile, names))
         folders = sorted(set(names) - set(files), reverse=True)
         for name in folders:
@@ -511,8 +561,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     def cp_file(self, path1: str, path2: str, **options: object) -> None:
         if self.isdir(path1):
             return self.makedirs(path2, exist_ok=True)
-        with self.open(path1) as source:
-            self._new_version(self._strip_protocol(path2)).publish(source)
+        with self.open(path1, by_url=False) as source:
+            if not self._intrans:
+                return self._new_version(self._strip_protocol(path2)).publish(source)
+            with self.open(path2, "wb") as target:
+                shutil.copyfileobj(source, target, STEP_BYTES)
 
     def mv(
         self,
@@ -523,18 +576,17 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         **options: object,
     ) -> None:
         """Renames each file in one step. The base class deletes even what it has not copied."""
-        self._keep_own(path2)
         moves = self._moves(path1, path2, recursive, maxdepth)
         files = {old: new for old, new in moves.items() if not self.isdir(old)}
-        if len(set(files.values()) - set(files)) < len(files):
+        if len({*map(unrooted, files.values())} - {*map(unrooted, files)}) < len(files):
             raise OSError(errno.EINVAL, "one of the files that are moved would replace another")
         for old, new in files.items():
             if self.isdir(new):
                 raise _refusal(errno.EISDIR, new)
             with as_os_errors(old, is_new=True):
-                self.job.rename(region_name(old), region_name(new), replace=True)
+                self.job.rename(old, new, replace=True)
             for name in old, new:
-                self._versions.pop(name, None)
+                self._forget(name)
         for folder in sorted(set(moves) - set(files), reverse=True):
             self.makedirs(moves[folder], exist_ok=True)
             self._remove_if_empty(folder)
@@ -553,10 +605,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return moves
         if isinstance(old, str) and self.isfile(old):
             if stringify_path(path2).endswith("/") or self.isdir(new):
-                new = f"{new}/{old.rpartition('/')[2]}".lstrip("/")
-            return {} if old == new else {old: new}
+                new = f"{new}/{old.rpartition('/')[2]}"
+            return {} if unrooted(old) == unrooted(new) else {old: new}
         for source in self.expand_path(path1):
-            if f"{new}/".startswith(f"{source}/".lstrip("/")) or self._parent(source) == new:
+            is_within = unrooted(f"{new}/").startswith(unrooted(f"{source}/"))
+            if is_within or unrooted(self._parent(source)) == unrooted(new):
                 raise OSError(errno.EINVAL, f"'{source}' would be moved onto or into itself", new)
             if not recursive and self.isdir(source):
                 raise _refusal(errno.EISDIR, source)

@@ -7,6 +7,8 @@ import io
 
 import duckdb
 import fsspec
+import pandas
+import pyarrow.parquet
 import pytest
 from fsspec.core import OpenFile
 from harness import FAIRFETCH, output
@@ -31,6 +33,7 @@ OPENERS = [
     lambda files: io.TextIOWrapper(io.BufferedWriter(files.open("file", "wb"))),
     lambda files: io.TextIOWrapper(files.open("file", "wb", compression="bz2")),
     lambda files: OpenFile(files, "file", "w").open(),
+    lambda files: OpenFile(files, "file", "w", "gzip").open(),
 ]
 
 
@@ -146,14 +149,84 @@ def test_duckdbs_export_has_its_scripts(files):
     assert b"sales" in files.cat("out/schema.sql") and b"sales" in files.cat("out/load.sql")
 
 
-@pytest.mark.xfail(strict=True, reason="a finalizer publishes it, and can't raise")
-@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
-def test_duckdbs_compressed_copy_raises_if_its_publication_fails(files, monkeypatch):
+@pytest.mark.parametrize("statement", [
+    "copy (select 1) to 'fairfetch://a/out.csv.gz'",
+    "copy (select 1) to 'fairfetch://a/out.csv.zst'",
+    "export database 'fairfetch://a'",
+])
+def test_duckdbs_compressed_copy_raises_if_its_publication_fails(files, monkeypatch, statement):
     def fail(region):
         raise TimeoutError
 
+    files.mkdir("a")
     monkeypatch.setattr("fairfetch.Region.seal", fail)
     with duckdb.connect(config={"threads": 1}) as database:
         database.register_filesystem(files)
         with pytest.raises((OSError, duckdb.Error)):
-            database.execute("copy (select 1) to 'fairfetch://a/out.csv.gz'")
+            database.execute(statement)
+
+
+@pytest.mark.parametrize("name", ["a/out.csv.gz", "a/out.csv.zst", "a/out.json.gz", "a/out.csv"])
+@pytest.mark.parametrize("good_rows", [0, 50_000])
+def test_duckdbs_copy_leaves_nothing_if_its_query_fails(files, name, good_rows):
+    rows = f"select if(range < {good_rows}, range, error('bad row')) from range(60000)"
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(files)
+        with pytest.raises(duckdb.Error, match="bad row"):
+            database.execute(f"copy ({rows}) to 'fairfetch://{name}'")
+    assert files.find("") == ["file"]
+
+
+def test_a_compressed_file_of_fsspecs_own_making_appears_when_it_is_closed(files):
+    file = OpenFile(files, "file", "w", "gzip").open()
+    file.write("new")
+    file.close()
+    assert files.open("file", compression="gzip").read() == b"new"
+
+
+class Unprintable:
+    def __str__(self):
+        raise KeyError
+
+
+def fail_in_a_stack(files):
+    with contextlib.ExitStack() as stack:
+        print("half", Unprintable(), file=stack.enter_context(io.TextIOWrapper(OPENERS[0](files))))
+
+
+def fail_in_pandas(files):
+    rows = pandas.DataFrame({"n": [1, Unprintable()]})
+    rows.to_csv("fairfetch://file", storage_options={"job": files.job})
+
+
+def fail_in_pyarrow(files):
+    with pyarrow.parquet.ParquetWriter("file", pyarrow.schema({"n": "int8"}), files):
+        raise KeyError
+
+
+@pytest.mark.parametrize("fail", [fail_in_a_stack, fail_in_pandas, fail_in_pyarrow])
+def test_a_writer_whose_block_raises_replaces_nothing(files, fail):
+    with pytest.raises(KeyError):
+        fail(files)
+    assert files.cat("file") == b"whole"
+
+
+def test_a_file_that_is_written_at_the_end_of_a_failed_block_appears(files):
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.callback(lambda: files.open("report", "w", compression="gzip").close())
+        raise KeyError
+    assert files.exists("report")
+
+
+def test_a_transaction_publishes_nothing_while_one_of_its_files_is_open(files):
+    with pytest.raises(OSError, match="must be closed"), files.transaction:
+        files.copy("file", "copy")
+        write_half(file := files.open("file", "w"))
+    assert file.closed and files.cat("*") == {"file": b"whole"}
+
+
+def test_duckdb_learns_the_size_of_a_file_that_it_is_writing(files):
+    with duckdb.connect(config={"threads": 2}) as database:
+        database.register_filesystem(files)
+        database.execute("copy (from range(50000)) to 'fairfetch://a' (file_size_bytes 100000)")
+        assert database.execute("select count(*) from 'fairfetch://a/*.csv'").fetchone() == (50000,)

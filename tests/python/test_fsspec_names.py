@@ -1,8 +1,12 @@
 """A path means one region to all of fsspec's calls."""
 
 import fsspec
+import pyarrow.parquet
 import pytest
+from fsspec.implementations.dirfs import DirFileSystem
 from harness import FAIRFETCH, output
+
+ROWS = pyarrow.table({"year": [1, 2], "price": [10, 20]})
 
 
 def tenant(name):
@@ -72,9 +76,11 @@ def test_ranges_of_more_files_than_a_process_may_have_open():
     lambda files, folder: files.put(__file__, f"{folder}/notes"),
     lambda files, folder: files.mv("other/notes", f"{folder}/"),
     lambda files, folder: files.cp("other/*", f"{folder}/"),
-    pytest.param(
-        lambda files, folder: files.get_mapper(folder).update(notes=b"other"),
-        marks=pytest.mark.xfail(strict=True, reason="a mapper drops the leading slash"),
+    lambda files, folder: files.get_mapper(folder).update(notes=b"other"),
+    lambda files, folder: DirFileSystem(folder, files).pipe("notes", b"other"),
+    lambda files, folder: ROWS.to_pandas().to_parquet(f"{folder}/notes", filesystem=files),
+    lambda files, folder: ROWS.to_pandas().to_parquet(
+        f"fairfetch://{folder}/notes", storage_options={"job": files.job}
     ),
 ])
 def test_a_write_into_a_folder_of_the_tenants_name_replaces_nothing_outside(write, tmp_path):
@@ -83,3 +89,25 @@ def test_a_write_into_a_folder_of_the_tenants_name_replaces_nothing_outside(writ
     write(files, f"/{tmp_path.name}")
     files.invalidate_cache()
     assert files.cat("notes") == b"kept" and files.exists(f"/{tmp_path.name}/notes")
+
+
+@pytest.mark.parametrize("root", ["", "/", "{}/"])
+def test_a_folder_is_listed_as_it_was_spelled(root, tmp_path):
+    files, folder = tenant(tmp_path.name), root.format(tmp_path.name) + "sales"
+    for _ in range(2):
+        pyarrow.parquet.write_to_dataset(
+            ROWS, folder, ["year"], files, existing_data_behavior="delete_matching"
+        )
+    assert len(files.find("sales")) == len(files.glob(f"{folder}/*/*")) == 2
+    assert pyarrow.parquet.read_table(folder, filesystem=files)["price"] == ROWS["price"]
+    mapper = files.get_mapper(folder)
+    mapper.clear()
+    mapper["a/b"] = b"value"
+    assert dict(mapper) == {"a/b": b"value"} and files.find("") == ["sales/a/b"]
+
+
+def test_a_folder_of_another_tenant_is_not_taken_for_ones_own():
+    tenant("lender").pipe("sales/part", b"theirs")
+    (files := tenant("borrower")).pipe("sales/part", b"own")
+    output(FAIRFETCH, "region", "grant", "lender/*", "borrower")
+    assert files.find("lender/sales") == []

@@ -192,13 +192,7 @@ def test_a_query_that_names_a_file_twice_reads_one_version(job, query):
 @pytest.mark.parametrize("query", [
     "from read_parquet([{}, {}], union_by_name = true)", "from {} union all from {}"
 ])
-@pytest.mark.parametrize("later_query", [
-    "none",
-    "fetchall",
-    pytest.param("fetchone", marks=pytest.mark.xfail(
-        strict=True, reason="DuckDB's calls don't say which of two unfinished queries makes them"
-    )),
-])
+@pytest.mark.parametrize("later_query", ["none", "fetchall", "fetchone"])
 def test_an_unfinished_query_applies_no_old_footer_to_a_new_version(job, query, later_query):
     first, second = "'fairfetch://first.parquet'", "'fairfetch://rows.parquet'"
     files = FileSystem(job=job)
@@ -213,6 +207,19 @@ def test_an_unfinished_query_applies_no_old_footer_to_a_new_version(job, query, 
             assert getattr(other.execute(f"from {second}"), later_query)()[-1] in [1, (1,)]
         with pytest.raises(duckdb.Error, match="it was replaced"):
             database.fetchall()
+
+
+def test_an_unfinished_query_holds_up_no_other_reader_of_the_new_version(job):
+    files, url = FileSystem(job=job), "fairfetch://rows.parquet"
+    publish_parquet(job, [0] * 500_000)
+    with duckdb.connect(config={"threads": 4}) as database, database.cursor() as other:
+        database.register_filesystem(files)
+        database.execute(f"from '{url}'").fetchone()
+        publish_parquet(job, [1] * 1_000_000)
+        files.invalidate_cache()
+        assert files.cat_file(url, 1, 4) == files.open(url).read_at(1, 3) == b"AR1"
+        for ask in other.execute, other.sql:
+            assert ask(f"select sum(n) from '{url}'").fetchall() == [(1_000_000,)]
 
 
 def test_invalidating_a_folder_covers_what_is_below_it(job):
