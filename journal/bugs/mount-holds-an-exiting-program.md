@@ -1,13 +1,15 @@
-# A program that exits in an outage can't be killed
+# A program that exited in an outage couldn't be killed
 
 **Found by.** Independent testing of the fixes to the mount and to fsspec.
 
 **How it showed.** It exited with a written file open, and was still there 70 s after SIGKILL.
 
-**Cause.** Its close waits, and the kernel drops signals to a process that is exiting.
+**Cause.** Its close waited, and the kernel drops signals to a process that is exiting.
 
-**Fix.** None. Giving up would let it end with status 0 while other nodes read the old file. The end of the outage or unmounting frees it.
+**Fix.** The close of an exiting process stops waiting after the first try that ends 20 s or more into an outage, and its other closes don't wait at all. The releases, for which no process waits, publish its files once the cluster is back.
 
-**Test.** The expected failure `test_a_program_that_waits_as_it_exits_can_be_killed`, in tests/python/test_mount_ended_writers.py.
+**Test.** `test_a_program_that_waits_as_it_exits_can_be_killed`, in tests/python/test_mount_ended_writers.py.
 
-**Cost.** None.
+**Cost.** In a long outage, a program that never closes its file can end before other nodes see it. Its own mount's readers wait.
+
+**Left.** The mount can't see that a caller outside its PID namespace is exiting, so that one waits until the outage or the mount ends.

@@ -12,4 +12,6 @@
 
 **Cost.** One more lookup for each such open, and those readers share no mapped pages.
 
-**Left.** While such a caller is opening a file with `O_RDWR`, another's open can give `ESTALE`, and its `stat` the draft's size.
+**Missed at first.** Every opening with `O_RDWR` was sent to the shared inode, and so could give another caller `ESTALE` or the draft's size. Now the first takes an inode of its own, which becomes the shared one: see `test_one_of_them_that_opens_to_read_and_write_disturbs_no_other`.
+
+**Left.** A second such opening, while the first is open, still does that. It must get the first one's inode, or their mappings would overwrite each other's pages. Only a lookup can give an inode, and a lookup carries nothing that tells it from a reader's. `test_nor_does_a_second_that_opens_to_read_and_write` is expected to fail.

@@ -65,9 +65,10 @@ class File(io.RawIOBase):
 
     def read_at(self, position: int, size: Optional[int] = -1) -> bytes:
         """Like os.pread. A negative size reads to the end."""
+        head = self._head_at(position, size)
         length = self._length_at(position, size)
         content = new_bytes(length)
-        self._fill(position, length, content)
+        self._fill(position, length, content, head)
         return content
 
     def read(self, size: Optional[int] = -1) -> bytes:
@@ -80,8 +81,9 @@ class File(io.RawIOBase):
 
     def readinto(self, buffer: Any) -> int:
         target = memoryview(buffer).cast("B")
+        head = self._head_at(self._position, len(target))
         length = self._length_at(self._position, len(target))
-        self._fill(self._position, length, (ctypes.c_char * 0).from_buffer(target))
+        self._fill(self._position, length, (ctypes.c_char * 0).from_buffer(target), head)
         self._position += length
         return length
 
@@ -116,7 +118,19 @@ class File(io.RawIOBase):
         left = max(self.size - start, 0)
         return left if wanted < 0 else min(wanted, left)
 
-    def _fill(self, position: int, length: int, target: object) -> None:
+    def _head_at(self, position: int, size: Optional[int]) -> bytes:
+        """A table's header counts its rows, so it is read before them, and before the size."""
+        if self.region._is_frozen or position >= self.region.first_block_bytes:
+            return b""
+        length = min(self._length_at(position, size), self.region.first_block_bytes - int(position))
+        head = new_bytes(length)
+        self._fill(position, length, head)
+        return head
+
+    def _fill(self, position: int, length: int, target: Any, head: bytes = b"") -> None:
+        if head:
+            target = ctypes.c_void_p(ctypes.memmove(target, head, len(head)) + len(head))
+            position, length = int(position) + len(head), length - len(head)
         if length > 0:
             handle, start = self.region._handle, struct.pack("Q", position)
             check(_exit_wait.read(lambda: lib.ff_gather(handle, start, 1, length, target)))

@@ -51,16 +51,30 @@ void load_region(const fairfetch::Region& region, const ByteSource& source) {
                load_batch);
 }
 
+std::size_t head_bytes(const fairfetch::Region& region) {
+  const ff_region_info info = region.info();
+  return info.kind == FF_REGION_SEALED ? 0 : std::min(region.first_block_bytes(), info.size_bytes);
+}
+
 void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append) {
+  const auto copy = [&](std::uint64_t offset, std::size_t length) {
+    const std::span bytes = batch_buffer().first(length);
+    region.gather({&offset, 1}, length, bytes);
+    append(bytes);
+  };
+  const std::size_t head = head_bytes(region);
+  if (head != 0) {
+    copy(0, head);
+    region.refresh();
+  }
   const std::uint64_t size = region.info().size_bytes;
-  for (std::uint64_t offset = 0, hinted = kBatchBytes; offset < size; offset += kBatchBytes) {
+  for (std::uint64_t offset = head, hinted = head + kBatchBytes; offset < size;
+       offset += kBatchBytes) {
     throw_if_interrupted();
     for (; hinted < size && hinted <= offset + kHintedBytes; hinted += kBatchBytes) {
       region.hint({&hinted, 1}, std::min(kBatchBytes, size - hinted));
     }
-    const std::span bytes = batch_buffer().first(std::min(kBatchBytes, size - offset));
-    region.gather({&offset, 1}, bytes.size(), bytes);
-    append(bytes);
+    copy(offset, std::min(kBatchBytes, size - offset));
   }
 }
 

@@ -15,4 +15,7 @@ void load_region(const fairfetch::Region& region, const ByteSource& source);
 // In order. It ends early on an interrupt: see catch_interrupts.
 void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append);
 
+// How much of its start to read before its size and the rest, since a table's header counts rows.
+std::size_t head_bytes(const fairfetch::Region& region);
+
 }  // namespace ff

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 
 // The kernel adds SIGKILL to any other signal that is going to kill.
 constexpr std::array kEndingSignals{SIGKILL, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGABRT};
+constexpr std::array kSplicingCalls{SYS_sendfile, SYS_splice, SYS_copy_file_range};
 // For a thread that has sent a request to fall asleep.
 constexpr Nanos kMostSettlingNs = kSecond;
 
@@ -50,14 +51,23 @@ bool was_killed(pid_t thread) {
 
 }  // namespace
 
+pid_t process_of(pid_t thread) {
+  const auto process = number_after("Tgid:", folder_of(thread) / "status", 10);
+  return static_cast<pid_t>(process.value_or(kUnknownCaller));
+}
+
+// It has given up its memory by the time that it closes its files.
+bool is_exiting(pid_t thread) {
+  return number_after("", folder_of(thread) / "statm", 10) == std::uint64_t{0};
+}
+
 std::optional<bool> is_told_to_end(pid_t thread) {
   const fs::path status = folder_of(thread) / "status";
   const auto own = number_after("SigPnd:", status, 16);
   const auto shared = number_after("ShdPnd:", status, 16);
   const auto blocked = number_after("SigBlk:", status, 16);
   if (!own || !shared || !blocked) return std::nullopt;
-  const bool has_memory = number_after("VmSize:", status, 10).has_value();
-  if (!has_memory && was_killed(thread)) return true;
+  if (is_exiting(thread) && was_killed(thread)) return true;
   const std::uint64_t waiting = (*own | *shared) & ~*blocked;
   return std::ranges::any_of(kEndingSignals,
                              [&](int number) { return (waiting >> (number - 1) & 1) != 0; });
@@ -84,7 +94,8 @@ bool is_splicing(pid_t thread) {
     std::string call;
     std::ifstream(folder_of(thread) / "syscall") >> call;
     if (call != "running") {
-      return call == std::to_string(SYS_sendfile) || call == std::to_string(SYS_splice);
+      return std::ranges::any_of(kSplicingCalls,
+                                 [&](int each) { return call == std::to_string(each); });
     }
     std::this_thread::yield();
   }

@@ -105,6 +105,18 @@ SharedMode Draft::open(int mode) {
   return shared;
 }
 
+PagesHome Draft::keep_pages_in(std::uint64_t inode) {
+  const std::scoped_lock lock(users_mutex_);
+  PagesHome home = pages_home_.lock();
+  if (!home) pages_home_ = home = std::make_shared<std::uint64_t>(inode);
+  return *home == inode ? home : nullptr;
+}
+
+bool Draft::may_be_mapped() {
+  const std::scoped_lock lock(users_mutex_);
+  return !pages_home_.expired();
+}
+
 bool Draft::is_open_only_to_append() {
   const std::scoped_lock lock(users_mutex_);
   return std::ranges::all_of(modes_, [](const auto& each) {
@@ -244,11 +256,12 @@ void Draft::resize(const Author& author, std::uint64_t size_bytes) {
   note_change(author, /*is_append=*/false);
 }
 
-// Nobody who appends means to replace what another node has put under the name meanwhile.
+// Nobody who appends means to replace what another node has put under the name meanwhile, or to
+// bring back what it has taken away.
 std::uint64_t Draft::append_to_latest() {
   Version latest = store_.open(path_);
-  if (!latest || latest->id() == id_of(version_)) return id_of(latest);
-  if (!is_sealed(latest)) std::rethrow_exception(loss_of_name());
+  if (id_of(latest) == id_of(version_)) return id_of(latest);
+  if (latest && !is_sealed(latest)) std::rethrow_exception(loss_of_name());
   file_ = patiently([&] {
     FileDescriptor joined = nameless_file();
     append_range(bytes_of(latest), 0, size_of(latest), joined);
@@ -257,7 +270,7 @@ std::uint64_t Draft::append_to_latest() {
   });
   size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
   version_ = std::move(latest);
-  return version_->id();
+  return id_of(version_);
 }
 
 Sealing Draft::seal_room(const Predecessor& predecessor) {
@@ -299,7 +312,7 @@ void Draft::publish_appends() {
 void Draft::publish(bool is_awaited) {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kPublished || path_.empty()) return;
-  const bool was_interrupted = std::exchange(has_tried_to_publish_, true);
+  const bool was_interrupted = has_tried_to_publish_.exchange(true);
   const auto predecessor = [&] {
     const bool is_late = was_interrupted || Patience::has_met_outage();
     const bool yields = !is_awaited && authors_.size() <= 1 && is_late;

@@ -27,6 +27,9 @@ struct Author {
 // One for all of a draft's openings that have the same mode, so its users count them.
 using SharedMode = std::shared_ptr<const int>;
 
+// The inode of all who have a draft open to read and write, since their mappings must share pages.
+using PagesHome = std::shared_ptr<const std::uint64_t>;
+
 // Thread-safe.
 class Draft {
  public:
@@ -45,8 +48,11 @@ class Draft {
   [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
     return has_changes() && claim_id_ == version_id;
   }
-  // These three never wait for the cluster, since a child's exec closes all that it has inherited.
+  // These five never wait for the cluster, since a child's exec closes all that it has inherited.
   SharedMode open(int mode);
+  // Null if they are in another.
+  PagesHome keep_pages_in(std::uint64_t inode);
+  bool may_be_mapped();
   Share share_of(const Author& author);
   [[nodiscard]] bool has_mapped_changes() const { return has_mapped_changes_; }
   // Whether a new writer can join it. With no changes, it must have its name's latest version, and
@@ -67,6 +73,8 @@ class Draft {
   void publish() { publish(/*is_awaited=*/true); }
   // The same for a writer that has gone. After an outage, it leaves another's later version alone.
   void publish_remains() { publish(/*is_awaited=*/false); }
+  // Leaves it to `publish_remains`, as if an outage had interrupted a publication.
+  void put_off() { has_tried_to_publish_ = true; }
   // Publishes it, and returns once it is on the servers' disks.
   void sync();
   // Calls `change` while no publication runs, and then takes the path. An empty one is no name.
@@ -113,12 +121,13 @@ class Draft {
   std::exception_ptr cause_of_end_;
   // Since the last publication:
   bool has_only_appends_ = true;
-  bool has_tried_to_publish_ = false;
+  std::atomic<bool> has_tried_to_publish_ = false;
   // While it is unknown whether the room has taken the name with these appends: from which version.
   std::optional<std::uint64_t> doubted_predecessor_;
 
   std::mutex users_mutex_;
   std::map<int, SharedMode::weak_type> modes_;
+  PagesHome::weak_type pages_home_;
   // The processes of each handle, since the last publication. A change takes both mutexes.
   std::map<const void*, std::set<std::uint64_t>> authors_;
 };

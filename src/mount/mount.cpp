@@ -24,8 +24,13 @@ constexpr std::uint64_t kLeastLocalBytes = 1 << 20;
 constexpr std::uint64_t kMappedShare = 8;
 // How long a lookup keeps its file at least. An open that comes later looks it up again.
 constexpr Nanos kKeepingNs = 500 * kMillisecond;
-// Each request in flight needs a thread, which has up to 2 MiB of buffers.
-constexpr unsigned kMostThreads = 32;
+// Each request in flight needs a thread, even while it waits out an outage, and a job may have
+// 5,120.
+constexpr unsigned kMostThreads = 4096;
+// Each keeps buffers for the longest read and write that it has served, of up to 2 MiB.
+constexpr unsigned kMostIdleThreads = 32;
+// For the kernel's queue of requests to be empty for a moment.
+constexpr Nanos kMostDrainingNs = 10 * kSecond;
 
 // One that is still dying gives ECONNABORTED.
 void remove_dead_mount(const std::string& folder) {
@@ -85,6 +90,18 @@ ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* se
   return listeners.receive(device, buffer, size, static_cast<Served*>(served)->tree.releases());
 }
 
+// Programs that have ended may have left files for their releases to publish.
+void finish_releases(fuse_session* session, Releases& releases) {
+  pollfd queue{fuse_session_fd(session), POLLIN};
+  for (const Nanos end = clock_now() + kMostDrainingNs; clock_now() < end;) {
+    if (poll(&queue, 1, 0) == 0 || queue.revents != POLLIN) break;
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+  releases.await([&](const OpenFile* file) {
+    return fuse_session_exited(session) == 0 && file->draft && file->draft->has_changes();
+  });
+}
+
 // SIGUSR1 is to interrupt a wait, and no more.
 void prepare_signals() {
   struct sigaction interruption {};
@@ -132,7 +149,7 @@ void serve(const Options& options) {
   const std::jthread keeper([&, loop = pthread_self()](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
       if (ending.wait_for(kKeepingNs)) {
-        served.is_ending = true;
+        if (!served.is_ending.exchange(true)) finish_releases(session, tree.releases());
         pages.stop();
         fuse_session_exit(session);
       }
@@ -146,6 +163,7 @@ void serve(const Options& options) {
   const std::unique_ptr<fuse_loop_config, void (*)(fuse_loop_config*)> threads(
       fuse_loop_cfg_create(), fuse_loop_cfg_destroy);
   fuse_loop_cfg_set_max_threads(threads.get(), kMostThreads);
+  fuse_loop_cfg_set_idle_threads(threads.get(), kMostIdleThreads);
   if (const int result = fuse_session_loop_mt(session, threads.get()); result < 0) {
     fail(FF_INTERNAL, "the mount failed: {}", std::generic_category().message(-result));
   }

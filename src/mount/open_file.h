@@ -19,7 +19,9 @@ using FileIdentity = std::shared_ptr<const std::monostate>;
 struct OpenFile : Content {
   FileIdentity identity;
   SharedMode mode;  // If it has a draft.
-  pid_t opener = 0;
+  PagesHome pages_home;
+  pid_t opener = 0;   // The thread, which may end while the file is open.
+  pid_t process = 0;  // If it has a draft.
   std::uint32_t stream = 0;
   std::atomic<bool> has_read = false;
   std::atomic<bool> has_faulted = false;

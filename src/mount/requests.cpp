@@ -38,19 +38,24 @@ int errno_of(ff_status status) {
   }
 }
 
+bool is_unmounted(fuse_req_t request) { return fuse_session_exited(served(request).session) != 0; }
+
 // A signal that merely has a handler, as a timer's does, must not make a file seem missing.
-bool is_given_up(fuse_req_t request) {
-  const Served& mount = served(request);
-  if (mount.is_ending || fuse_session_exited(mount.session) != 0) return true;
+bool is_given_up(fuse_req_t request, Nanos began_at) {
+  if (is_unmounted(request)) return true;
   if (!Patience::has_met_outage()) return false;
-  return is_told_to_end(caller(request)).value_or(fuse_req_interrupted(request) != 0);
+  const pid_t thread = caller(request);
+  const bool is_over = served(request).is_ending || Exits::has_waited_enough(thread, began_at) ||
+                       is_told_to_end(thread).value_or(fuse_req_interrupted(request) != 0);
+  if (is_over) served(request).exits.let_go(thread);
+  return is_over;
 }
 
 // Each handler either replies or throws.
 template <auto kHandler, typename... Arguments>
 void guarded(fuse_req_t request, Arguments... arguments) {
   try {
-    const Patience patience([request] { return is_given_up(request); });
+    const Patience patience([request, now = clock_now()] { return is_given_up(request, now); });
     kHandler(request, arguments...);
   } catch (const std::system_error& error) {
     if (error.code().category() == std::system_category()) report(error.what());
@@ -98,6 +103,7 @@ std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
 }
 
 void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
+  if (file->draft) file->process = process_of(file->opener);
   info->fh = reinterpret_cast<std::uint64_t>(file.release());
   info->direct_io = 1;
 }
@@ -233,12 +239,12 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
   // The kernel writes a page through the handle of any mapping, whichever has changed it.
   const bool may_have_mapped = (*file.mode & O_RDWR) != 0 && file.draft->has_mapped_changes();
   if (share != Draft::Share::kUnsignedChanges && !may_have_mapped) return false;
-  if (are_of_one_process(caller(request), file.opener)) {
+  if (are_of_one_process(caller(request), file.process)) {
     if (file.draft->size_bytes() != 0) return true;
     tree(request).releases().await([&](const OpenFile* each) { return each->draft == file.draft; });
     if (file.mode.use_count() > 1) return true;  // A like opening would pass for a duplicate.
   }
-  return !has_open(file.opener, inode, *file.mode);
+  return !has_open(file.process, inode, *file.mode);
 }
 
 void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
@@ -247,7 +253,10 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
     served(request).locks.drop(file.identity.get(),
                                [&](const Lock& lock) { return lock.owner == info->lock_owner; });
   };
-  if (file.draft && ends_changes(request, inode, info)) file.draft->publish();
+  if (file.draft && ends_changes(request, inode, info)) {
+    served(request).exits.has_let_go(caller(request)) ? file.draft->put_off()
+                                                      : file.draft->publish();
+  }
   std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
 }
@@ -266,10 +275,17 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
     served(request).locks.drop(file->identity.get(),
                                [&](const Lock& lock) { return lock.handle == file.get(); });
     file->mode.reset();
+    file->pages_home.reset();
     tree(request).releases().finish(file.get());
   };
   const auto& draft = file->draft;
   if (draft && draft->has_changes() && draft->share_of({file.get()}) != Draft::Share::kNothing) {
+    const Patience patience([request] {
+      const bool is_ending = served(request).is_ending || is_unmounted(request);
+      if (!is_ending || !Patience::has_met_outage()) return false;
+      report("a file's last changes may be lost, since the mount ends in an outage");
+      return true;
+    });
     draft->publish_remains();
   }
   std::move(finish).Invoke();

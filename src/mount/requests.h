@@ -4,6 +4,7 @@
 #define FUSE_USE_VERSION 312
 #include <fuse_lowlevel.h>
 
+#include "mount/exits.h"
 #include "mount/locks.h"
 #include "mount/mapped_pages.h"
 
@@ -14,8 +15,9 @@ struct Served {
   Tree& tree;
   MappedPages* pages = nullptr;
   fuse_session* session = nullptr;
-  std::atomic<bool> is_ending = false;  // No request may go on waiting.
+  std::atomic<bool> is_ending = false;  // No request may wait out an outage.
   Locks locks;
+  Exits exits;
 };
 
 fuse_lowlevel_ops operations();

@@ -35,14 +35,23 @@ bool succeeds(std::initializer_list<ff_status> failures, const std::function<voi
 }  // namespace
 
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
-                         std::span<std::byte> out) {
+                         std::span<std::byte> out) try {
+  const std::size_t head = head_bytes(version);
+  const std::size_t first = std::min(head - std::min(head, offset), out.size());
+  if (first != 0) version.gather({&offset, 1}, first, out.first(first));
+  offset += first;
+  out = out.subspan(first);
   if (version.info().kind != FF_REGION_SEALED && offset + out.size() > version.info().size_bytes) {
-    fairfetch::check(ff_refresh(version.get()));
+    version.refresh();
   }
   const std::uint64_t size = version.info().size_bytes;
   const std::size_t length = std::min(out.size(), size - std::min(size, offset));
   version.gather({&offset, 1}, length, out.first(length));
-  return length;
+  return first + length;
+} catch (const fairfetch::Error& error) {
+  if (error.status() != FF_NOT_FOUND) throw;
+  // Programs take ENOENT for a file that never was, and go on without it.
+  throw std::system_error(ESTALE, std::system_category(), error.what());
 }
 
 void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes) {

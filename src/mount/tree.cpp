@@ -229,13 +229,33 @@ FileIdentity Tree::identity_of(const std::string& path) {
   return identity;
 }
 
+bool Tree::takes_twin(const Inode& inode, int flags, pid_t caller) {
+  if (caller != kUnknownCaller) return false;
+  if ((flags & O_ACCMODE) != O_RDWR) return true;
+  if (!inode.draft.expired()) return false;
+  const auto draft = draft_of(inode.path);
+  if (draft) releases_.await([&](const OpenFile* file) { return file->draft == draft; });
+  return !draft || !draft->may_be_mapped();
+}
+
+// From then on, lookups that lead to the draft give this inode.
+void Tree::share_pages(InodeNumber number, OpenFile& file) {
+  file.pages_home = file.draft->keep_pages_in(number);
+  if (!file.pages_home) {
+    coming_writers_.add(file.opener, find(number).path);
+    refuse(ESTALE);
+  }
+  const std::scoped_lock lock(mutex_);
+  numbers_[inodes_.at(number).first = file.draft.get()] = number;
+}
+
 // After ESTALE the kernel looks the name up once more, and opens what it finds then. Writers who
 // can map the file must share its pages, and so one inode.
 std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t caller) {
   if (inode.facts.kind == Facts::kShared) refuse(EACCES);
   auto draft = inode.draft.lock();
-  const bool takes_twin = caller == kUnknownCaller && (flags & O_ACCMODE) == O_WRONLY;
-  if (!draft && takes_twin && inode.is_twin) {
+  const bool needs_twin = takes_twin(inode, flags, caller);
+  if (!draft && needs_twin && inode.is_twin) {
     draft = draft_for(inode.path);
     const std::scoped_lock lock(mutex_);
     Inode& twin = inodes_.at(inode.facts.number).second;
@@ -245,10 +265,10 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
     return draft;
   }
   const bool is_last_try =
-      !takes_twin && coming_writers_.remove(caller, inode.path) == Chance::kSure;
+      !needs_twin && coming_writers_.remove(caller, inode.path) == Chance::kSure;
   if (draft) return draft;
   const std::scoped_lock lock(mutex_);
-  if (takes_twin) {
+  if (needs_twin) {
     rewritten_[inode.path] = {clock_now(), inode.version_id, inode.facts};
   } else if (!is_last_try) {
     coming_writers_.add(caller, inode.path);
@@ -286,6 +306,7 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
   const Inode inode = find(number);
   if (opens_to_write(flags)) {
     file.draft = draft_to_write(inode, flags, file.opener);
+    if ((flags & O_ACCMODE) == O_RDWR) share_pages(number, file);
   } else {
     static_cast<Content&>(file) = content_to_read(inode, file.opener);
   }
@@ -296,7 +317,9 @@ Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenF
   const std::string path = find(parent).path + name;
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
   finish_opening(path, flags, file);
-  return refer_to_draft(path, file.draft);
+  const Facts made = refer_to_draft(path, file.draft);
+  if ((flags & O_ACCMODE) == O_RDWR) file.pages_home = file.draft->keep_pages_in(made.number);
+  return made;
 }
 
 // By name, it is published at once, since no close may follow.
@@ -362,9 +385,17 @@ void Tree::remove_folder(InodeNumber parent, const std::string& name) {
   numbers_.erase(path);  // The kernel holds that inode for dead, so a new folder needs another.
 }
 
+void Tree::refuse_to_end_open_region(const std::string& path) {
+  const FileIdentity identity = identity_of(path);
+  releases_.await([&](const OpenFile* file) { return file->identity == identity; });
+  if (identity.use_count() == 1) return;
+  if (const auto latest = store_.find(path); latest && !latest->is_sealed) refuse(EBUSY);
+}
+
 void Tree::unlink(InodeNumber parent, const std::string& name) {
   const std::string folder = find(parent).path;
   const std::string path = folder + name;
+  refuse_to_end_open_region(path);
   keep_folder(folder);
   const std::scoped_lock naming(naming_);
   const auto draft = draft_of(path);
@@ -373,6 +404,7 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   });
   const std::scoped_lock lock(mutex_);
   drafts_.erase(path);
+  earlier_drafts_.erase(path);
   identities_.erase(path);
 }
 
@@ -384,11 +416,13 @@ void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_p
   if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
   if (const auto draft = draft_of(from); draft && draft->has_changes()) draft->publish();
   if (!store_.find(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
+  if (replaces) refuse_to_end_open_region(to);
   if (parent != new_parent) keep_folder(folder);
   const std::scoped_lock naming(naming_);
   move_drafts(to, "", [&] { move_drafts(from, to, [&] { store_.rename(from, to, replaces); }); });
   const std::scoped_lock lock(mutex_);
   move_key(drafts_, from, to);
+  move_key(earlier_drafts_, from, to);
   move_key(identities_, from, to);
 }
 

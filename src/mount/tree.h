@@ -100,7 +100,11 @@ class Tree {
   // Without a creator, the file must exist.
   std::shared_ptr<Draft> draft_for(const std::string& path, const OpenFile* creator = nullptr,
                                    bool is_exclusive = false);
+  bool takes_twin(const Inode& inode, int flags, pid_t caller);
   std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
+  void share_pages(InodeNumber number, OpenFile& file);
+  // A region that is not sealed goes with its name, though a program has it open.
+  void refuse_to_end_open_region(const std::string& path);
   Content content_to_read(const Inode& inode, pid_t caller);
   FileIdentity identity_of(const std::string& path);
   void finish_opening(const std::string& path, int flags, OpenFile& file);

@@ -40,3 +40,11 @@ def test_an_appender_adds_to_the_successor_of_a_file_that_was_renamed_elsewhere(
         (there / "log").rename(there / "log.1")
         (there / "log").write_bytes(b"new ")
     assert [(there / name).read_bytes() for name in ("log.1", "log")] == [b"old ", b"new line"]
+
+
+def test_an_appender_brings_back_nothing_that_was_removed_elsewhere(here, there):
+    (here / "log").write_bytes(b"old ")
+    with open(here / "log", "ab", 0) as file:
+        (there / "log").unlink()
+        file.write(b"line")
+    assert (there / "log").read_bytes() == b"line"

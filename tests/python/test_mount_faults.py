@@ -176,8 +176,8 @@ def test_callers_outside_its_pid_namespace_meet_whole_versions(contained):
         assert os.fstat(file.fileno()) == path.stat()
 
 
-def race(*steps):
-    """Repeats each step on a thread of its own, until one raises or a minute has passed."""
+def race(seconds, *steps):
+    """Repeats each step on a thread of its own, until one raises or the time has passed."""
     def repeat(step):
         while not ended.is_set():
             step()
@@ -185,20 +185,37 @@ def race(*steps):
     ended = threading.Event()
     with concurrent.futures.ThreadPoolExecutor(len(steps)) as threads:
         runs = [threads.submit(repeat, step) for step in steps]
-        concurrent.futures.wait(runs, 60, concurrent.futures.FIRST_EXCEPTION)
+        concurrent.futures.wait(runs, seconds, concurrent.futures.FIRST_EXCEPTION)
         ended.set()
     for run in runs:
         run.result()
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel gives all of those callers one id")
-def test_one_of_them_that_opens_to_read_and_write_disturbs_no_other(contained):
+def look_beside_openings(path, mode, seconds):
     def look():
-        assert contained.stat().st_size == 5
+        assert path.stat().st_size == 5
 
-    with open(contained, "ab", 0) as file:
+    with open(path, mode, 0) as file:
         file.write(b" and more")
-        race(lambda: open(contained, "r+b").close(), look, look)
+        race(seconds, lambda: open(path, "r+b").close(), look, look)
+
+
+def test_one_of_them_that_opens_to_read_and_write_disturbs_no_other(contained):
+    look_beside_openings(contained, "ab", 3)
+
+
+@pytest.mark.xfail(strict=True, reason="both need one inode, and all callers have one id")
+def test_nor_does_a_second_that_opens_to_read_and_write(contained):
+    look_beside_openings(contained, "a+b", 60)
+
+
+@needs_shared_mappings
+def test_two_of_them_share_their_mapped_pages(contained):
+    with open(contained, "r+b") as first, open(contained, "r+b") as second:
+        with mmap.mmap(first.fileno(), 0) as one, mmap.mmap(second.fileno(), 0) as other:
+            one[:1], other[-1:] = b"W", b"E"
+            assert one[:] == other[:] == b"WholE"
+    assert contained.read_bytes() == b"WholE"
 
 
 def test_a_file_keeps_its_room_through_its_close(cramped, tmp_path):

@@ -73,7 +73,6 @@ def test_a_child_starts_while_its_parents_write_waits(outage):
     writer.join()
 
 
-@pytest.mark.xfail(strict=True, reason="each call that waits takes one of the mount's 32 threads")
 def test_the_mount_attends_to_any_number_of_programs_that_wait(outage):
     def ask(path):
         thread = threading.Thread(target=os.path.exists, args=[path])

@@ -193,3 +193,24 @@ def test_a_folder_is_made_again_while_one_of_its_old_files_is_open(here, there):
 
 def test_a_bad_name_is_refused_when_it_is_opened(here):
     assert error_of(os.open, here / "x\u0085y", os.O_WRONLY | os.O_CREAT) == errno.EINVAL
+
+
+def test_a_childs_close_publishes_nothing_once_the_opening_thread_has_ended(here):
+    (here / "file").write_bytes(b"old")
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        file = threads.submit(open, here / "file", "wb").result()
+    with file:
+        subprocess.run(["true"], check=True)
+        assert (here / "file").read_bytes() == b"old"
+
+
+def test_the_writer_of_an_unlinked_version_replaces_no_later_file(here, there):
+    (here / "file").write_bytes(b"first")
+    with open(here / "file", "r+b") as file:
+        for folder in there, here:
+            (folder / "file").write_bytes(b"later")
+        (here / "file").unlink()
+        (here / "file").write_bytes(b"another")
+        (here / "file").rename(here / "moved")
+        file.write(b"F")
+    assert (here / "moved").read_bytes() == b"another"

@@ -1,0 +1,62 @@
+"""Writable regions as files."""
+
+import concurrent.futures
+import errno
+import io
+import os
+
+import fairfetch
+import numpy as np
+import pytest
+from harness import FAIRFETCH, output
+from mounts import error_of
+
+
+@pytest.fixture
+def job():
+    with fairfetch.Job() as attached:
+        yield attached
+
+
+def test_copy_file_range_keeps_no_pages_of_one(here, job):
+    job.create(f"{here.name}/table", 9, "shared")
+    with open(here / "table", "rb") as file, open(here / "copy", "wb") as copy:
+        assert error_of(os.copy_file_range, file.fileno(), copy.fileno(), 9) == errno.EINVAL
+
+
+def test_the_mount_takes_none_from_a_program_that_has_it_open(here, job):
+    job.create(f"{here.name}/table", 9, "shared")
+    (here / "other").touch()
+    with open(here / "table", "rb") as file:
+        assert error_of(os.unlink, here / "table") == errno.EBUSY
+        assert error_of(os.rename, here / "other", here / "table") == errno.EBUSY
+        assert file.read() == bytes(9)
+    os.unlink(here / "table")
+
+
+def test_one_that_is_deleted_while_it_is_open_does_not_seem_missing(here, job):
+    job.create(f"{here.name}/table", 9, "shared")
+    with open(here / "table", "rb", 0) as file:
+        job.delete(f"{here.name}/table")
+        assert error_of(file.read, 9) == errno.ESTALE
+
+
+@pytest.mark.parametrize("way", ["get", "mount", "file"])
+def test_a_copy_of_a_growing_table_has_the_rows_that_it_counts(here, job, tmp_path, way):
+    def copy():
+        if way == "get":
+            output(FAIRFETCH, "get", here.name, tmp_path)
+            return (tmp_path / "table").read_bytes()
+        if way == "mount":
+            return (here / "table").read_bytes()
+        with fairfetch.File(job.open(f"{here.name}/table")) as file:
+            return file.read()
+
+    rows = np.ones((64, 1024), np.float32)
+    job.create(f"{here.name}/before", 8 << 20, "shared")  # `get` opens both before it reads either.
+    table = job.store(f"{here.name}/table", rows, writable=True)
+    with concurrent.futures.ThreadPoolExecutor() as threads:
+        appender = threads.submit(lambda: [table.append(rows) for _ in range(100)])
+        while not appender.done():
+            assert np.load(io.BytesIO(copy())).all()
+        appender.result()
