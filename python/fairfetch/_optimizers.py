@@ -176,6 +176,7 @@ class _Optimizer(Trainer):
 
     def _plan(self, ranks: Optional[Ranks]) -> Plan:
         """For the tables that these ranks share, or else for those that this process steps."""
+        self._require_own_tables()
         parts = []
         for group in self.param_groups:
             _refuse_other_options(group)
@@ -192,6 +193,16 @@ class _Optimizer(Trainer):
             plan.steps.append(gradient.step()._replace(terms=terms, state=rows))
             plan.settings[identity(gradient.rule.table)] = self._terms(group, 1)
         return plan
+
+    def _require_own_tables(self) -> None:
+        for switch, learner in self._learners.items():
+            pile, own = pile_in(switch) or Pile(), set(map(identity, learner.tables))
+            for table in (each.rule.table for each in pile.own + pile.share):
+                if identity(table) not in own:
+                    raise RuntimeError(
+                        f"a module has a gradient of {named(table)}, which is not its table: run "
+                        "the backward pass through the module that is to learn"
+                    )
 
     def _require_thawed(self) -> None:
         thawed = filter(None, (pile_in(each) for each in self._learners if each.requires_grad))

@@ -22,6 +22,15 @@ _IN_PARTS = (
     "several modules have each a part of this table's gradient: clip it with "
     "fairfetch.torch.clip_grad_norm_, or look the table up through one module"
 )
+_INDEXING = torch.Tensor.__getitem__, torch.Tensor.__setitem__
+
+
+def _is_whole(index: Any) -> bool:
+    if isinstance(index, tuple):
+        return all(map(_is_whole, index))
+    if isinstance(index, slice):
+        return index.start in (None, 0) and index.stop is None and index.step in (None, 1)
+    return index is ...
 
 
 class RowsGradient(torch.Tensor):  # type: ignore[misc]
@@ -43,6 +52,8 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
         cls, function: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
     ) -> Any:
         """Every operation of the program's comes through here, and none of autograd's own."""
+        if function in _INDEXING and isinstance(arguments[0], cls) and not _is_whole(arguments[1]):
+            _refuse("an index")  # PyTorch would drop a slice that covers the switch's one number.
         return torch._C._disabled_torch_function_impl(function, types, arguments, keywords or {})
 
     @classmethod

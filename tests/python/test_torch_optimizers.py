@@ -9,7 +9,7 @@ import pickle
 import numpy as np
 import pytest
 import torch
-from harness import python_blocks, wait_for
+from harness import python_blocks
 
 import fairfetch
 import fairfetch.torch as far
@@ -379,7 +379,7 @@ def test_the_state_goes_with_its_table(job):
     with pytest.raises(fairfetch.Error, match="read-only"):
         job.open(state.name).write(1, bytes(4096))
     job.delete(table.name)
-    wait_for(lambda: state not in job.regions())
+    assert job.regions() == before
 
 
 def test_a_new_table_of_the_same_name_starts_afresh(job):
@@ -446,3 +446,26 @@ def test_an_array_takes_the_same_steps_as_a_table(job, kind):
     for module in modules:
         take_steps(module, kind([module], lr=0.1), 3)
     assert array.any() and np.array_equal(array, modules[1].table)
+
+
+def test_a_gradient_that_is_copied_to_a_twin_steps_no_table(job):
+    model = far.Embedding(store(job, torch.zeros(9, 2)))
+    twin = copy.deepcopy(model)
+    optimizers = far.SGD(model, lr=1), far.SGD(twin, lr=1)
+    model(torch.tensor([1])).sum().backward()
+    twin.table_switch.grad = model.table_switch.grad.clone()
+    with pytest.raises(RuntimeError, match="not its table"):
+        optimizers[1].step()
+    assert not model.table[:].any() and not twin.table[:].any()
+
+
+@pytest.mark.parametrize("statement", ["g[:3] = 0", "g[::2].zero_()", "g[-2:] *= 0", "g[:3].sum()"])
+def test_a_slice_of_a_gradient_does_not_pass_for_all_of_it(job, statement):
+    model = far.Embedding(store(job, torch.zeros(9, 1)))
+    optimizer = far.SGD(model, lr=1)
+    model(torch.tensor([5])).sum().backward()
+    with pytest.raises(RuntimeError, match="an index"):
+        exec(statement, {"g": model.table_switch.grad})
+    model.table_switch.grad[...] *= 2
+    optimizer.step()
+    assert model.table[5] == -2
