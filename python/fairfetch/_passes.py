@@ -13,6 +13,9 @@ Step = Callable[[list[Any]], None]
 Parts = dict[Hashable, tuple[Step, list[Any]]]
 
 _running_node = getattr(torch._C, "_current_autograd_node", lambda: None)  # Since PyTorch 2.0.
+_apply = torch.autograd.function.BackwardCFunction.apply
+_CALLS_LATE_HOOKS = torch.__version__ >= "2.1"  # Those that a node gets while it runs.
+_late_hooks: dict[Any, list[Callable[[], None]]] = {}
 
 # Only PyTorch holds a pass, as its last callback. So one that fails goes, with its gradients.
 _by_task: "weakref.WeakValueDictionary[int, _Pass]" = weakref.WeakValueDictionary()
@@ -53,7 +56,20 @@ def _hand_over(node: Any, parts: Parts) -> None:
             for gradient in gradients:
                 defer(key, step, gradient)
 
-    node.register_hook(join)
+    if _CALLS_LATE_HOOKS:
+        node.register_hook(join)
+    else:
+        _late_hooks.setdefault(node, []).append(join)
+
+
+def _apply_and_call_late_hooks(self: Any, *gradients: Any) -> Any:
+    try:
+        result = _apply(self, *gradients)
+    finally:
+        hooks = _late_hooks.pop(self, [])
+    for hook in hooks:
+        hook()
+    return result
 
 
 def _recomputing() -> Optional[_Pass]:
@@ -101,3 +117,7 @@ def note(key: Hashable, fact: Hashable) -> set[Hashable]:
 def defer(key: Hashable, step: Step, gradient: Any) -> None:
     """At the end of the pass under way, `step` gets all the gradients that had this key."""
     _current().parts.setdefault(key, (step, []))[1].append(gradient)
+
+
+if not _CALLS_LATE_HOOKS:
+    torch.autograd.function.BackwardCFunction.apply = _apply_and_call_late_hooks

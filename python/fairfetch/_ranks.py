@@ -5,7 +5,7 @@ The ranks exchange their rows' gradients in the same backward passes in which DD
 
 import functools
 import weakref
-from typing import Any, Optional
+from typing import Any, Callable, Optional
 
 import torch
 from torch.nn.modules.module import register_module_module_registration_hook
@@ -25,7 +25,6 @@ from ._trainers import Trainer
 _by_wrapper = WeakIdKeyDictionary()  # The Rank of each DistributedDataParallel.
 _by_switch = WeakIdKeyDictionary()  # A weak reference to the Rank that last ran its module.
 _replicated = WeakIdKeyDictionary()  # Parameters that `replicate` averages.
-_pre_forward: Any = getattr(DistributedDataParallel, "_pre_forward", None)  # Since PyTorch 2.1.
 
 
 class Learner(torch.nn.Module):  # type: ignore[misc]
@@ -169,15 +168,20 @@ def _note_forward(wrapper: DistributedDataParallel, *_: object) -> None:
         _by_wrapper[wrapper].note_forward(wrapper)
 
 
-def _pre_forward_without_rows(wrapper: Any, /, *given: Any, **named: Any) -> Any:
-    """It may rebuild its buckets, and replace each gradient by a view of one."""
-    if (rank := _by_wrapper.get(wrapper)) is None:
-        return _pre_forward(wrapper, *given, **named)
-    rank.set_aside()
-    try:
-        return _pre_forward(wrapper, *given, **named)
-    finally:
-        rank.put_back()
+def _enclose(name: str, before: Callable[[Rank], None], after: Callable[[Rank], None]) -> None:
+    method = getattr(DistributedDataParallel, name)
+
+    @functools.wraps(method)
+    def enclosed(wrapper: Any, /, *given: Any, **named: Any) -> Any:
+        if (rank := _by_wrapper.get(wrapper)) is None:
+            return method(wrapper, *given, **named)
+        before(rank)
+        try:
+            return method(wrapper, *given, **named)
+        finally:
+            after(rank)
+
+    setattr(DistributedDataParallel, name, enclosed)
 
 
 def _note_child(parent: torch.nn.Module, name: str, child: Optional[torch.nn.Module]) -> None:
@@ -208,6 +212,11 @@ def is_averaged_otherwise(learner: Learner) -> bool:
     return hasattr(learner, "_is_fsdp_managed_module") or learner.table_switch in _replicated
 
 
-DistributedDataParallel._pre_forward = _pre_forward_without_rows
+# Before it runs its module, it may rebuild its buckets, and replace each gradient by a view of one.
+if hasattr(DistributedDataParallel, "_pre_forward"):  # Since PyTorch 2.1.
+    _enclose("_pre_forward", Rank.set_aside, Rank.put_back)
+else:
+    _enclose("forward", Rank.set_aside, Rank.put_back)
+    _enclose("_run_ddp_forward", Rank.put_back, Rank.set_aside)
 register_module_module_registration_hook(_note_child)
 register_optimizer_step_pre_hook(_check_step)
