@@ -7,14 +7,16 @@ from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Seque
 
 import numpy as np
 import torch
-from torch_geometric import data, sampler
+from torch_geometric import data, loader, sampler
 from torch_geometric.data.graph_store import EdgeLayout
 from torch_geometric.sampler.neighbor_sampler import edge_sample, node_sample
 
+from ._calls import arguments_of
 from ._kernels import Ids, Rows, checked_ids, number_ids
-from ._pyg_features import as_numpy
+from ._pyg_features import FeatureStore, as_numpy
 from ._summaries import Summaries
 from ._tensors import unguarded_tensor
+from ._values import bytes_of
 from .graph import Graph, check_weights
 from .table import Table
 
@@ -108,6 +110,26 @@ def _described(col: Rows, attr: data.EdgeAttr) -> data.EdgeAttr:
     return attr
 
 
+def _nodes_with_features(stores: Any, node_type: Optional[str]) -> int:
+    """Takes what one of PyG's loaders was given. The last nodes may have no edges."""
+    features = stores[0] if isinstance(stores, tuple) else None
+    return (features._node_count(node_type) or 0) if isinstance(features, FeatureStore) else 0
+
+
+def _for_all_nodes(starts: Any, end: int) -> Any:
+    """PyG's sampler reads the start of any node that has features, and checks no bound."""
+    if (call := arguments_of(sampler.NeighborSampler.__init__)) is None:
+        return starts
+
+    def padded(edge_type: EdgeType, given: torch.Tensor) -> torch.Tensor:
+        count = _nodes_with_features(call["data"], edge_type and edge_type[end])
+        return torch.cat([given, given[-1:].repeat(max(count + 1 - len(given), 0))])
+
+    if isinstance(starts, dict):
+        return {edge_type: padded(edge_type, each) for edge_type, each in starts.items()}
+    return padded(None, starts)
+
+
 class GraphStore(data.GraphStore):  # type: ignore[misc]
     """Edges by type, such as {("user", "buys", "item"): graph}, each stored by destination.
 
@@ -139,6 +161,14 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
 
     def get_all_edge_attrs(self) -> list[data.EdgeAttr]:
         return [_described(starts, attr) for _, starts, attr in self._edges.values()]
+
+    def csc(self, *arguments: Any, **keywords: Any) -> Any:
+        row, starts, order = super().csc(*arguments, **keywords)
+        return row, _for_all_nodes(starts, -1), order
+
+    def csr(self, *arguments: Any, **keywords: Any) -> Any:
+        starts, col, order = super().csr(*arguments, **keywords)
+        return _for_all_nodes(starts, 0), col, order
 
     def _put_edge_index(self, edge_index: Any, attr: data.EdgeAttr) -> bool:
         row, col = map(as_numpy, edge_index)
@@ -207,20 +237,29 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         self.graph, self.replace = graph, replace
         self.rng: Optional[np.random.Generator] = None
         self.store = graph if isinstance(graph, GraphStore) else GraphStore({None: graph})
-        self.relations = self.store._all_relations()
-        self.is_typed = list(self.relations) != [None]
-        are_triples = [isinstance(each, tuple) and len(each) == 3 for each in self.relations]
-        if self.is_typed and not (are_triples and all(are_triples)):
-            raise ValueError(f"edge types must be triples, or one None, not {list(self.relations)}")
-        self._weights, self._least_nodes = dict(weights or {}), 0
-        self._summaries = Summaries()
-        self._refresh(self._weights)
         given: Any = num_neighbors
         if not isinstance(given, sampler.NumNeighbors):
             given = sampler.NumNeighbors(dict(given) if isinstance(given, Mapping) else list(given))
-        if isinstance(given.values, dict) and not self.is_typed:
+        self._fanouts = given.values, given.default
+        self._take_types(self.store._all_relations())
+        self._weights, self._least_nodes = dict(weights or {}), 0
+        self._summaries = Summaries()
+        self._refresh(self._weights)
+
+    def _take_types(self, relations: dict[EdgeType, _Relation]) -> None:
+        is_typed = list(relations) != [None]
+        are_triples = [isinstance(each, tuple) and len(each) == 3 for each in relations]
+        if is_typed and not (are_triples and all(are_triples)):
+            raise ValueError(f"edge types must be triples, or one None, not {list(relations)}")
+        fanouts = sampler.NumNeighbors(*self._fanouts)  # One that has been asked keeps its answer.
+        if isinstance(fanouts.values, dict) and not is_typed:
             raise ValueError("the graph has no edge types, so num_neighbors must be a list")
-        self.num_neighbors = given.get_values(list(self.relations) if self.is_typed else None)
+        self.num_neighbors = fanouts.get_values(list(relations) if is_typed else None)
+        self.relations, self.is_typed = relations, is_typed
+
+    def _take_new_types(self) -> None:
+        if new := [each for each, _ in self.store._edges if each not in self.relations]:
+            self._take_types(self.relations | {each: self.store._relation(each) for each in new})
 
     def _refresh(self, edge_types: Iterable[EdgeType]) -> None:
         """Brings the copies of these types' edges and weights up to date."""
@@ -235,15 +274,17 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
                 relation = self._summaries.get(repr(edge_type), (*lists, weights), make, owner=form)
             self.relations[edge_type] = relation
 
-    def _on_local_change(self, act: Callable[[], None]) -> None:
-        """Acts if a copy of this sampler from the last call's time would now draw otherwise."""
+    def _on_local_change(self, act: Callable[[], None], features: Mapping[Any, Any]) -> None:
+        """Acts if copies of this sampler and these features from the last call's time are stale."""
         given: list[Any] = [each for edges in self.store._edges.values() for each in edges[:2]]
         given += map(as_numpy, self._weights.values())
         given += (each.graph.weights for each in self.store._relations.values())
+        given += map(as_numpy, features.values())
         arrays = [each for each in given if isinstance(each, np.ndarray)]
-        tables = (each for each in given if isinstance(each, Table))
-        form = repr(self.store.get_all_edge_attrs()), self._least_nodes, *tables
-        self._summaries.get("copies", arrays, act, owner=form)
+        shapes = tuple((each.dtype, each.shape) for each in arrays)
+        tables = tuple(each if isinstance(each, Table) else None for each in given)
+        form = repr(self.store.get_all_edge_attrs()), self._least_nodes, shapes, tables, *features
+        self._summaries.get("copies", list(map(bytes_of, arrays)), act, owner=form)
 
     def _generator(self) -> np.random.Generator:
         if self.rng is not None and (worker := torch.utils.data.get_worker_info()) is not None:
@@ -275,10 +316,21 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
     ) -> Any:
         counts: Union[int, dict[str, int]] = 0  # Only negative samples need them.
         if neg_sampling is not None and index.input_type is None:
-            counts = self.node_count(None)
+            counts = self._candidates(None)
         elif neg_sampling is not None:
-            counts = {end: self.node_count(end) for end in index.input_type[::2]}
+            counts = {end: self._candidates(end) for end in index.input_type[::2]}
         return edge_sample(index, self._sample, counts, False, None, neg_sampling)
+
+    def _candidates(self, node_type: Optional[str]) -> int:
+        """The nodes that negative samples are drawn from. A sampler is not given the features."""
+        count, call = self.node_count(node_type), arguments_of(loader.LinkLoader.collate_fn)
+        featured = _nodes_with_features(call["self"].data, node_type) if call else 0
+        if featured > count and not self.is_typed:
+            raise ValueError(
+                f"'x' has {featured} rows, but the graph has {count} nodes: give the graph that "
+                "many as its size or vertex_count"
+            )
+        return max(count, featured)
 
     def _check_seeds(self, are_typed: bool) -> None:
         if are_typed and not self.is_typed:

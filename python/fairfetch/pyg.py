@@ -159,6 +159,7 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         if self._weight_attr is not None:  # Which feature that is depends on the graph's counts.
             features.follow(sampler.store._all_relations(sampler._least_nodes))
             sampler._weights = features.weights(self._weight_attr)
+        sampler._take_new_types()
         sampler._refresh(list(sampler.relations))
         features.follow(sampler.relations)
 
@@ -213,7 +214,8 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         if self._has_all_nodes:
             self._take_nodes(self._count_all(self.input_data.input_type))
         if self.persistent_workers:
-            self.node_sampler._on_local_change(self._dismiss_workers)
+            read_there = self._features.store._features if self.filter_per_worker else {}
+            self.node_sampler._on_local_change(self._dismiss_workers, read_there)
         batches: Iterator[data.Data] = super().__iter__()
         return batches if self.filter_per_worker else self._with_features(batches)
 

@@ -5,7 +5,8 @@ import pickle
 import numpy as np
 import pytest
 import torch
-from torch_geometric.loader import NodeLoader
+from torch_geometric import sampler as pygs
+from torch_geometric.loader import LinkLoader, NodeLoader
 
 import fairfetch
 from fairfetch import Graph
@@ -203,3 +204,46 @@ def test_a_graph_store_loads_as_release_0_3_0_pickled_it(is_copied):
     del edges._summaries
     loaded = pickle.loads(pickle.dumps(edges))
     assert nodes_of(NeighborLoader(FeatureStore(), loaded, [2], [0])) == [0, 2]
+
+
+def test_a_pass_has_the_edges_of_a_new_type():
+    edges = edges_of((np.array([0]), np.array([0])), "coo", RATES, size=(2, 1))
+    loader = NeighborLoader(FeatureStore(), edges, [-1], ("film", [0]))
+    choosy = NeighborLoader(FeatureStore(), edges, {RATES: [-1]}, ("film", [0]))
+    assert list(loader)[0].num_edges == 1
+    edges.put_edge_index((np.array([1]), np.array([0])), ("user", "buys", "film"), "coo")
+    assert list(loader)[0]["user"].n_id.tolist() == [0, 1]
+    for _ in range(2):
+        with pytest.raises(ValueError, match="buys"):
+            list(choosy)
+
+
+@pytest.mark.parametrize("index", [None, torch.arange(3)])
+def test_persistent_workers_read_the_present_features(writable, index):
+    store = FeatureStore({"x": writable("old", np.zeros((3, 2)))})
+    graph = Graph(np.array([0, 2, 2, 2]), np.array([1, 2]))
+    workers = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "fork"}
+    loader = NeighborLoader(store, graph, [-1], [0], filter_per_worker=True, **workers)
+    assert not list(loader)[0].x.any()
+    store.put_tensor(writable("new", np.ones((3, 2))), None, "x", index)
+    assert list(loader)[0].x.all()
+
+
+@pytest.fixture
+def stores_with_lonely_films():
+    features = FeatureStore({("user", "x"): np.eye(2), ("film", "x"): np.eye(5)})
+    return features, edges_of((np.arange(2), np.arange(2)), "coo", RATES, size=(2, 2))
+
+
+def test_negative_samples_reach_the_nodes_with_no_edges(stores_with_lonely_films):
+    torch.manual_seed(0)
+    ours, links = NeighborSampler(stores_with_lonely_films[1], [1]), torch.tensor([[0], [0]])
+    negatives = pygs.NegativeSampling("binary", 500)
+    (batch,) = LinkLoader(stores_with_lonely_films, ours, (RATES, links), neg_sampling=negatives)
+    assert sorted(batch["film"].n_id.tolist()) == [0, 1, 2, 3, 4]
+
+
+@pytest.mark.filterwarnings("ignore:Using 'NeighborSampler' without")
+def test_pygs_sampler_gets_a_list_for_each_of_them(stores_with_lonely_films):
+    (starts,) = pygs.NeighborSampler(stores_with_lonely_films, [1]).colptr_dict.values()
+    assert starts.tolist() == [0, 1, 2, 2, 2, 2]
