@@ -24,7 +24,7 @@ If B's append finishes before A's earlier one, B's ids leave a gap until A has w
 | B returns, and readers of the length wait for A, for 15 s at most | It [showed zeros](bugs/paused-appender-shows-zeros.md). |
 | B returns, and A's rows raise when they are read | One kill would spoil `table[:]` for good, and `get` and mappings would still show zeros. Not built. |
 | A first puts its rows aside, so that others can finish its append | Every row is written twice, in room that outlives A, and a late copier could undo a newer write. Not built. |
-| B waits for A, and ousts it once its term is over. A's writes carry that term, and the servers refuse them after it. | Chosen. A dead append costs later ones 2.1 s, and readers nothing. |
+| B waits for A, and ousts it once its term is over. A's writes carry that term, and the servers refuse them after it. | Chosen. A dead append costs later ones [0.1 s](bugs/dead-appender-holds-up-others.md), and readers nothing. |
 
 The fence is the deadline that every write already carries, so it rests on the same clock rates as `FF_WRITE_UNKNOWN` does. The library puts ordinary deadlines off when its thread was paused, which is just what a fence must not do.
 

@@ -34,7 +34,8 @@ class Numpy {
   static constexpr std::size_t kMaxAxes = 64;
 
   // False, with an exception set, unless this is the _ARRAY_API of NumPy 1 or 2.
-  bool load(PyObject* capsule) {
+  bool load(PyObject* capsule, PyObject* row_copy_type = nullptr) {
+    row_copy_type_ = row_copy_type;
     table_ = static_cast<void**>(PyCapsule_GetPointer(capsule, nullptr));
     if (table_ == nullptr) return false;
     const unsigned version = entry<unsigned()>(kVersion)();
@@ -43,9 +44,11 @@ class Numpy {
     return false;
   }
 
-  // Null unless it is an ndarray, and of no subclass.
+  // Null unless it is an ndarray, and of no subclass but RowCopy.
   [[nodiscard]] const Array* as_array(PyObject* object) const {
-    return Py_TYPE(object) == table_[kArrayType] ? reinterpret_cast<Array*>(object) : nullptr;
+    const void* type = Py_TYPE(object);
+    const bool is_plain = type == table_[kArrayType] || type == row_copy_type_;
+    return is_plain ? reinterpret_cast<Array*>(object) : nullptr;
   }
   // Whether it is a scalar such as numpy.int32. NumPy counts a timedelta64 too, which has no index.
   [[nodiscard]] bool is_integer(PyObject* object) const {
@@ -53,10 +56,7 @@ class Numpy {
            PyIndex_Check(object) != 0;
   }
   [[nodiscard]] PyObject* empty(std::span<const Py_ssize_t> shape, PyObject* dtype) const {
-    Py_IncRef(dtype);  // The array takes it.
-    return entry<PyObject*(void*, PyObject*, int, const Py_ssize_t*, void*, void*, int, void*)>(
-        kNewFromDescr)(table_[kArrayType], dtype, static_cast<int>(shape.size()), shape.data(),
-                       nullptr, nullptr, 0, nullptr);
+    return empty_of(table_[kArrayType], shape, dtype);
   }
   [[nodiscard]] PyObject* empty_integers(Py_ssize_t count) const {
     PyObject* dtype = entry<PyObject*(int)>(kDescrFromType)(kLong);
@@ -64,8 +64,12 @@ class Numpy {
     Py_DecRef(dtype);
     return array;
   }
-  static void make_read_only(PyObject* array) {
-    reinterpret_cast<Array*>(array)->flags &= ~kWritable;
+  // A RowCopy, which Python can't write.
+  [[nodiscard]] PyObject* empty_read_only(std::span<const Py_ssize_t> shape,
+                                          PyObject* dtype) const {
+    PyObject* array = empty_of(row_copy_type_, shape, dtype);
+    if (array != nullptr) reinterpret_cast<Array*>(array)->flags &= ~kWritable;
+    return array;
   }
   // Takes the array. One with no axes becomes a scalar.
   [[nodiscard]] PyObject* as_result(PyObject* array) const {
@@ -88,6 +92,14 @@ class Numpy {
   [[nodiscard]] Function* entry(Entry index) const {
     return reinterpret_cast<Function*>(table_[index]);
   }
+  [[nodiscard]] PyObject* empty_of(void* type, std::span<const Py_ssize_t> shape,
+                                   PyObject* dtype) const {
+    Py_IncRef(dtype);  // The array takes it.
+    return entry<PyObject*(void*, PyObject*, int, const Py_ssize_t*, void*, void*, int, void*)>(
+        kNewFromDescr)(type, dtype, static_cast<int>(shape.size()), shape.data(), nullptr, nullptr,
+                       0, nullptr);
+  }
 
   void** table_;
+  void* row_copy_type_;
 };

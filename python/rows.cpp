@@ -18,12 +18,13 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
     return -1;
   }
   PyObject* numpy = nullptr;
+  PyObject* row_copy_type = nullptr;
   PyObject* row_shape = nullptr;
   unsigned long long address = 0;
-  if (PyArg_ParseTuple(arguments, "OOOO!OUKLLL", &numpy, &table.check, &table.dtype, &PyTuple_Type,
-                       &row_shape, &table.region, &table.handle_name, &address, &table.rows,
-                       &table.row_bytes, &table.offset) == 0 ||
-      !table.numpy.load(numpy)) {
+  if (PyArg_ParseTuple(arguments, "OOOOO!OUKLLL", &numpy, &row_copy_type, &table.check,
+                       &table.dtype, &PyTuple_Type, &row_shape, &table.region, &table.handle_name,
+                       &address, &table.rows, &table.row_bytes, &table.offset) == 0 ||
+      !table.numpy.load(numpy, row_copy_type)) {
     return -1;
   }
   table.address = reinterpret_cast<ff_region*>(address);
@@ -49,12 +50,18 @@ PyObject* lengthen(PyObject* self, PyObject* given) {
   return PyErr_Occurred() != nullptr ? nullptr : PyLong_FromLongLong(table.rows);
 }
 
+PyObject* shorten(PyObject* self, PyObject* given) {
+  reinterpret_cast<Rows*>(self)->rows = 0;
+  return lengthen(self, given);
+}
+
 void destroy(PyObject* self) {
   Py_DecRef(reinterpret_cast<Rows*>(self)->arguments);
   free_instance(self);
 }
 
-std::array<PyMethodDef, 7> methods{{
+std::array<PyMethodDef, 8> methods{{
+    {"_shorten", shorten, METH_O},
     {"_lengthen", lengthen, METH_O},
     {"_hint", table_methods::hint, METH_O},
     {"_take", table_methods::take, METH_VARARGS},

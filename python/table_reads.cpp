@@ -10,10 +10,9 @@ PyObject* new_rows(const Rows& table, Shape ids) {
   std::array<Py_ssize_t, 2 * Numpy::kMaxAxes> shape;
   auto* end = std::ranges::copy(ids, shape.data()).out;
   end = std::copy_n(table.row_shape.data(), table.row_axes, end);
-  PyObject* rows = table.numpy.empty({shape.data(), end}, table.dtype);
   // NumPy would give a view of one row, and a write to this copy would be lost.
-  if (rows != nullptr && ids.empty()) Numpy::make_read_only(rows);
-  return rows;
+  if (ids.empty()) return table.numpy.empty_read_only({shape.data(), end}, table.dtype);
+  return table.numpy.empty({shape.data(), end}, table.dtype);
 }
 
 void* data_in(PyObject* array) { return reinterpret_cast<Numpy::Array*>(array)->data; }

@@ -5,27 +5,30 @@ has reached them, it raises that and drops its claim, which is the one point at 
 effect. Each change of the header is a compare-and-swap.
 
 A claim has a term, after which the servers refuse its writes. So whoever has waited that long for
-it may oust it, and its rows go to others. An append that has been ousted, or finds a gap before its
-rows, begins again. spec/appends.pml checks these rules.
+it may oust it, and its rows go to others. One that only waits in line is left alone. An append that
+has been ousted, or finds a gap before its rows, begins again. spec/appends.pml checks these rules.
 """
 
 import contextlib
 import math
 import os
 import time
-from typing import Any
+from typing import Any, Optional
 
+import numpy as np
 from numpy.typing import NDArray
 
 from ._abi import BLOCK_SIZE, Error, Status, check, lib, new_bytes
+from ._elements import element_of
 from ._layout import Layout
 from ._table_header import TEXT_BYTES, Claim, Header, parse
 from ._values import pieces
-from .region import STEP_BYTES, Region
+from .region import Region
 
-# A dead append holds up others for its term. A write that needs longer gets the next, and the last
-# outlasts any job's timeout.
-TERMS_MS = (2_000, 16_000, 128_000, 999_000)
+# A dead append holds up others for its term, so each call begins with the shortest. It takes the
+# next whenever one has been too short. The last outlasts any job's timeout.
+TERMS_MS = tuple(100 << doublings for doublings in range(14))
+_PIECE_BYTES = 4 << 20  # What is written in one term.
 
 _MS = 1_000_000  # In nanoseconds.
 _CLOCK_MARGIN = 1.05  # Each of two clocks may be 1% off.
@@ -45,18 +48,19 @@ class Appends:
     def __init__(self, region: Region, layout: Layout) -> None:
         self.region, self._offset, self._row_bytes = region, layout.offset, layout.row_bytes
         self._row_values = math.prod(layout.shape[1:])  # Its holder may have cut other rows.
-        self._known = b"", 0  # The last text that `length` saw, and its answer.
+        # The last text that `length` saw, and its answer.
+        self._known: tuple[bytes, Optional[int]] = b"", None
 
     @staticmethod
     def have_room(region: Region, layout: Layout) -> bool:
         return region.kind != "sealed" and layout.offset == region.first_block_bytes == BLOCK_SIZE
 
-    def length(self) -> int:
-        """It covers every append that has returned. It is 0 if the header gives none."""
+    def length(self) -> Optional[int]:
+        """It covers every append that has returned. It is None if the header gives none."""
         text, (known_text, rows) = self._read_text(), self._known
         if text != known_text:
             header = parse(text, self.region._id)
-            rows = header.rows * header.row_values() // self._row_values if header else 0
+            rows = header.rows * header.row_values() // self._row_values if header else None
             self._known = text, rows
         return rows
 
@@ -77,6 +81,13 @@ class Appends:
             if error.status not in (Status.FULL, Status.LIMIT):
                 raise
             self.region.grow(self.offset_of(rows))
+
+    def await_servers(self, offset: int, length: int) -> None:
+        """Until they take writes to these bytes. It adds zeros, which do no harm however late."""
+        last = offset + length - 1
+        places = np.append(np.arange(offset, last, self.region.block_bytes), last)
+        handle, zeros, byte = self.region._handle, bytes(len(places)), element_of(np.dtype("i1"))
+        check(lib.ff_scatter_add(handle, places.tobytes(), len(places), 1, zeros, byte))
 
     def read(self) -> tuple[bytes, Header]:
         if (header := parse(text := self._read_text(), self.region._id)) is None:
@@ -104,7 +115,8 @@ class _Append:
         self._mark = -1
         self._terms_ms = list(TERMS_MS)  # For its writes: the present one, and the longer ones.
         self._term_began_ns = 0  # No later than anybody can have seen that.
-        self._seen_ns: dict[tuple[int, Claim], int] = {}  # Since when each claim has stood.
+        # Since when each claim has stood, and has been the first in line or not.
+        self._seen_ns: dict[tuple[int, Claim, bool], int] = {}
 
     def run(self, rows: NDArray[Any]) -> range:
         try:
@@ -115,6 +127,8 @@ class _Append:
                     self._commit(claim)
                     return range(claim.start, claim.stop)
                 self._withdraw()
+                if self._mark in self._header.ousted_marks and len(self._terms_ms) > 1:
+                    del self._terms_ms[0]
         except BaseException:
             with contextlib.suppress(Error, ValueError):
                 self._withdraw()
@@ -142,10 +156,12 @@ class _Append:
         return claims[self._mark]
 
     def _write(self, offset: int, rows: NDArray[Any]) -> None:
-        for number, piece in enumerate(pieces(rows, STEP_BYTES)):
+        for number, piece in enumerate(pieces(rows, _PIECE_BYTES)):
             if number > 0:
                 self._renew()
             while not self._write_in_term(offset, piece):
+                # So an outage costs one term, however long it lasts.
+                self._table.await_servers(offset, piece.nbytes)
                 del self._terms_ms[0]
                 self._renew()
             offset += piece.nbytes
@@ -167,13 +183,10 @@ class _Append:
         self._read()
         while True:
             self._require_place()
-            if self._header.rows == claim.start:
-                if self._raise_length(claim.stop):
-                    return
-            elif _now_ns() - self._term_began_ns > self._terms_ms[0] * _MS // 4:
-                self._renew()
-            else:
+            if self._header.rows != claim.start:
                 self._wait()
+            elif self._raise_length(claim.stop):
+                return
 
     def _raise_length(self, rows: int) -> bool:
         """A swap gives no answer, but a claim that has gone, and was not ousted, went by this."""
@@ -211,13 +224,17 @@ class _Append:
 
     def _wait(self) -> None:
         """For a moment, unless there is an earlier claim whose term is over."""
-        now = _now_ns()
-        self._seen_ns = {each: self._seen_ns.get(each, now) for each in self._header.claims.items()}
-        for (mark, claim), since in self._seen_ns.items():
+        now, wanted = _now_ns(), self._header
+        standing = [(mark, each, each.start == wanted.rows) for mark, each in wanted.claims.items()]
+        self._seen_ns = {each: self._seen_ns.get(each, now) for each in standing}
+        for (mark, claim, _), since in self._seen_ns.items():
             if mark == self._mark:
                 break
-            if now - since > claim.term_ms * _MS * _CLOCK_MARGIN:
-                return self._swap(self._header.ousting(mark))
+            is_over = now - since > claim.term_ms * _MS * _CLOCK_MARGIN
+            if is_over and mark not in wanted.in_line()[1:]:
+                wanted = wanted.ousting(mark)
+        if wanted is not self._header:
+            return self._swap(wanted)
         time.sleep(min((now - max(self._seen_ns.values())) / 8e9, 0.005))
         self._read()
 

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._row_copies import read_only
 from .region import STEP_BYTES
 
 if TYPE_CHECKING:
@@ -68,7 +69,7 @@ def index_as_numpy(table: "Table", index: Index) -> NDArray[Any]:
         rows.flags.writeable = not all(map(_is_single, index))
         result = rows[(*before, places, *after)]
     if isinstance(result, np.ndarray) and all(map(_is_basic, index)):
-        result.flags.writeable = False  # NumPy would give a view.
+        return read_only(result)  # NumPy would give a view.
     return result
 
 

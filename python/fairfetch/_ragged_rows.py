@@ -2,7 +2,7 @@
 
 import datetime
 import enum
-from typing import Any, NamedTuple, Optional
+from typing import Any, Mapping, NamedTuple, Optional
 
 import numpy as np
 from numpy.typing import NDArray
@@ -114,7 +114,7 @@ def _kind_of(row_type: type) -> RowKind:
 
 
 def _of_python(rows: Any) -> Flat:
-    if isinstance(rows, (str, bytes, dict)) or not hasattr(rows, "__getitem__"):
+    if isinstance(rows, (str, bytes, Mapping)) or not hasattr(rows, "__getitem__"):
         raise TypeError(f"give a sequence of rows, or chunks of them, not a {type(rows).__name__}")
     present = [row for row in rows if row is not None]
     kinds = set(map(_kind_of, set(map(type, present))))
@@ -142,3 +142,13 @@ def _joined(lists: list[NDArray[Any]]) -> Optional[NDArray[Any]]:
     if not all(each.dtype == values.dtype or _survives(each, values.dtype) for each in filled):
         raise TypeError(f"these lists would lose values, which would all become {values.dtype}")
     return values
+
+
+def for_arrow(values: NDArray[Any]) -> NDArray[Any]:
+    """Arrow takes only native byte order, and would drop the 10 of a unit such as [10s]."""
+    dtype = values.dtype.newbyteorder("=")
+    if dtype.kind in "mM" and (unit := np.datetime_data(dtype))[1] != 1:
+        dtype = np.dtype(f"{dtype.kind}8[{unit[0]}]")
+        if not _survives(values, dtype):
+            raise ValueError(f"Arrow has no {values.dtype}, and these times don't fit {dtype}")
+    return values.astype(dtype, copy=False)

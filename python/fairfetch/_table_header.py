@@ -15,7 +15,7 @@ from ._abi import BLOCK_SIZE
 
 TEXT_BYTES = BLOCK_SIZE // 2  # The most that one swap covers.
 _TEXT = re.compile(rb"(?s)(\x93NUMPY.*'shape': \()(\d+)(,[\d, ]*\)\})(?: #((?: \d+(?::\d+)+)+))?")
-_MOST_OUSTED_MARKS = 8
+_MOST_OUSTED_MARKS = 24
 
 
 class Claim(NamedTuple):
@@ -33,7 +33,7 @@ class Header(NamedTuple):
     region: int
     rows: int
     claims: dict[int, Claim]  # By their random marks, in the order of their rows.
-    ousted: int = 0  # How many claims others than their own appends have ever removed,
+    ousted: int = 0  # How many claims were removed by others while they were the first in line,
     ousted_marks: tuple[int, ...] = ()  # and the last few of those.
 
     def row_values(self) -> int:
@@ -43,6 +43,8 @@ class Header(NamedTuple):
         return self._replace(claims={key: each for key, each in self.claims.items() if key != mark})
 
     def ousting(self, mark: int) -> "Header":
+        if self.claims[mark].start != self.rows:  # Its append can't be in doubt about the outcome.
+            return self.without(mark)
         marks = (*self.ousted_marks, mark)[-_MOST_OUSTED_MARKS:]
         return self.without(mark)._replace(ousted=self.ousted + 1, ousted_marks=marks)
 

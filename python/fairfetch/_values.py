@@ -1,14 +1,18 @@
 """Which arrays are wholly said by their dtype, shape and bytes, and how to get those bytes."""
 
 import collections
+import datetime
+import numbers
 import re
 import sys
-from typing import Any, Iterator, Sequence, cast
+from typing import Any, Iterator, Mapping, Sequence, cast
 
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-_PLAIN_ARRAYS = (np.ndarray, np.memmap, np.recarray)
+from ._row_copies import RowCopy
+
+_PLAIN_ARRAYS = (np.ndarray, np.memmap, np.recarray, RowCopy)
 _NUMBERS = {bool, int, float, complex}
 _SEQUENCES = (list, tuple, range, collections.deque)
 _INTEGERS = re.compile(r"(?<!indices=)\bu?int\d", re.IGNORECASE)  # In any library's name of a type.
@@ -77,9 +81,9 @@ def plain_array(source: ArrayLike) -> NDArray[Any]:
 
         return as_array(cast(Any, source))
     if isinstance(source, _SEQUENCES):
-        for part in source:
-            if type(part) not in _NUMBERS:
-                plain_array(part)
+        _check_parts(source, ColumnPlaces())
+    elif not isinstance(source, np.ndarray) and isinstance(source, Mapping):
+        raise TypeError(f"this {type(source).__name__} would lose its values: give those instead")
     values = np.asanyarray(source)
     if loss := _loss(source, values):
         raise TypeError(
@@ -87,6 +91,25 @@ def plain_array(source: ArrayLike) -> NDArray[Any]:
         )
     plain(values.dtype)
     return np.asarray(values)
+
+
+def _check_parts(parts: Sequence[Any], places: "ColumnPlaces") -> None:
+    for part in parts:
+        if type(part) in _NUMBERS:
+            continue
+        if isinstance(part, _SEQUENCES):
+            _check_parts(part, places)
+        else:
+            places.require(_column_names(part) or _field_names(part))
+            plain_array(part)
+
+
+def is_comparable(other: object, dtype: "np.dtype[Any]") -> bool:
+    """Whether an ndarray of this dtype would compare each of its values with that."""
+    if isinstance(other, (str, bytes)):
+        return dtype.kind in "SUVMm"
+    values = (numbers.Number, datetime.date, datetime.timedelta, *_SEQUENCES)
+    return isinstance(other, values) or hasattr(type(other), "__array__")
 
 
 def _survives(part: Any, common: "np.dtype[Any]") -> bool:
@@ -148,6 +171,12 @@ def _column_names(source: Any) -> Sequence[object]:
     kind = type(source)  # Arrow's have the first, and pandas' the second.
     names = (getattr(source, each) for each in ("column_names", "columns") if hasattr(kind, each))
     return list(next(names, ()))
+
+
+def _field_names(row: Any) -> Sequence[object]:
+    """The labels of a pandas Series, if they are names, as those of a frame's row are."""
+    labels = row.index if hasattr(type(row), "iloc") else ()
+    return list(labels) if all(isinstance(each, str) for each in labels) else ()
 
 
 def exact_chunks(chunks: Iterator[ArrayLike]) -> Iterator[NDArray[Any]]:

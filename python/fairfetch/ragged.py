@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from ._abi import BLOCK_SIZE
 from ._layout import RAGGED_MAGIC, Layout
-from ._ragged_rows import RowKind, flatten
+from ._ragged_rows import RowKind, flatten, for_arrow
 from ._storing import Create, Report, Stream
 from .region import STEP_BYTES, Region
 from .table import Table
@@ -100,7 +100,7 @@ class RaggedTable:
         parts: list[Any] = [bits, offsets if is_large else offsets.astype(np.int32), values]
         children = None
         if self._kind == RowKind.LIST:
-            children = [pa.array(parts.pop().astype(self.dtype.newbyteorder("="), copy=False))]
+            children = [pa.array(for_arrow(parts.pop()))]
             kind = (pa.large_list if is_large else pa.list_)(children[0].type)
         elif self._kind == RowKind.STR:
             kind = pa.large_string() if is_large else pa.string()

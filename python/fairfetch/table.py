@@ -14,7 +14,8 @@ from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
-from ._values import plain_array
+from ._row_copies import RowCopy, read_only
+from ._values import is_comparable, plain_array
 from .region import Region, as_integers
 
 if TYPE_CHECKING:
@@ -68,11 +69,16 @@ class Table(Rows):
                 "the array with store, which lays it out by row"
             )
         grows = layout.grows and Appends.have_room(region, layout)
-        self.__setstate__((region, layout._replace(torn_rows=torn_rows, grows=grows)))
+        self._lay_out(region, layout._replace(torn_rows=torn_rows, grows=grows))
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
         """A copy is given the layout, since the region's first bytes may suggest another by now."""
-        region, layout = state
+        self._lay_out(*state)
+        rows = self._appends.length() if self._appends is not None else None
+        if rows is not None and rows < self._rows:  # It was pickled after a restored backup.
+            len(self)
+
+    def _lay_out(self, region: Region, layout: Layout) -> None:
         self.region, self.dtype, self.ndim = region, layout.dtype, len(layout.shape)
         self._row_shape = layout.shape[1:]
         self._row_bytes = layout.row_bytes
@@ -82,7 +88,7 @@ class Table(Rows):
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
         row_shape = tuple(self._row_shape)
-        super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes)
+        super().__init__(NUMPY_API, RowCopy, check, self.dtype, row_shape, *handle, *sizes)
         self._appends: Optional[Appends] = None
         if layout.grows and layout.row_bytes > 0 and Appends.have_room(region, layout):
             self._appends = Appends(region, layout)
@@ -112,7 +118,11 @@ class Table(Rows):
         """Includes all appends that have returned, on any node, and brings `shape` up to date."""
         if self._appends is None or self.region._open_handle is None:
             return self._rows
-        rows = self._appends.length()
+        known, rows = self._rows, self._appends.length()
+        if rows is None:
+            return self._rows
+        if rows < known:  # The cluster has been restored from a backup.
+            self._shorten(rows)
         if not self.region.holds(self._offset + rows * self._row_bytes):
             raise ValueError(f"region '{self.region.name}' is shorter than its .npy header says")
         return self._grow_to(rows)
@@ -151,8 +161,9 @@ class Table(Rows):
 
     def __eq__(self, other: object) -> bool:
         """A table is a handle, which equals only itself. A plain False would pass for NumPy's."""
-        is_text = isinstance(other, (str, bytes)) and self.dtype.kind in "SUV"
-        if is_text or isinstance(other, (int, float, complex, list, tuple, range)):
+        # NumPy's own objects compare with all the rows.
+        is_foreign = not isinstance(other, (Table, np.ndarray, np.generic))
+        if is_foreign and is_comparable(other, self.dtype):
             raise TypeError("a table doesn't compare its values: compare rows, such as table[:]")
         return object.__eq__(self, other)
 
@@ -195,9 +206,7 @@ class Table(Rows):
             return index_as_numpy(self, (ids,))
         if not isinstance(ids, slice):
             return self[self._converted(ids)]
-        rows = self._read_range(self._range(ids))
-        rows.flags.writeable = False
-        return rows
+        return read_only(self._read_range(self._range(ids)))
 
     def take(
         self, ids: Union[ArrayLike, slice], out: Optional[NDArray[Any]] = None, **as_numpy: Any

@@ -122,3 +122,50 @@ def test_a_claim_that_release_0_3_left_holds_up_nobody(job):
     table.region.write(0, (header.rstrip() + b" # 8113:10:25:000").ljust(4095) + b"\n")
     assert job.table("log").append(ROWS[10:]) == range(10, 2000)
     assert_array_equal(table[:], ROWS)
+
+
+def terms_of(table):
+    return [claim.term_ms for claim in table._appends.read()[1].claims.values()]
+
+
+def test_an_append_that_dies_at_once_has_asked_for_a_tenth_of_a_second(job):
+    table, terms = job.store("log", ROWS[:1], writable=True), []
+    before_call(table.region, "_scatter_before", 1, lambda: terms.extend(terms_of(table)))
+    table.append(ROWS[1:])
+    assert terms == [100]
+
+
+def test_an_outage_of_any_length_only_doubles_that(job, monkeypatch):
+    def outage_until(time_ns):
+        clock[0] = max(clock[0], min(time_ns, end_ns))
+
+    def scatter_before(fence_ns, *_):
+        outage_until(fence_ns)
+        if clock[0] < end_ns:
+            time_out()
+        raise KeyboardInterrupt(terms_of(table))
+
+    table, clock, end_ns = job.store("log", ROWS[:1], writable=True), [0], 50 * 10**9
+    monkeypatch.setattr(_appends, "_now_ns", lambda: clock[0])
+    table.region._scatter_before = scatter_before
+    table._appends.await_servers = lambda *_: outage_until(end_ns)
+    with pytest.raises(KeyboardInterrupt, match=r"\[200]"):
+        table.append(ROWS[1:])
+
+
+def test_an_append_ends_whole_though_its_first_terms_are_too_short(job, other, monkeypatch):
+    monkeypatch.setattr(_appends, "TERMS_MS", (0, 0, 1, 2, *_appends.TERMS_MS))
+    tables = [job.store("log", ROWS[:1], writable=True), other.table("log")] * 4
+    with ThreadPoolExecutor(8) as threads:
+        given = list(threads.map(lambda table, n: table.append(n * ROWS), tables, range(1, 9)))
+    assert len(tables[0]) == 1 + 8 * len(ROWS) and (tables[0][0] == ROWS[0]).all()
+    for n, ids in enumerate(given, 1):
+        assert_array_equal(tables[0][ids.start:ids.stop], n * ROWS)
+
+
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="it waits out the dead one's term")
+def test_a_killed_append_makes_no_other_wait(job, monkeypatch):
+    table = job.store("log", ROWS[:1], writable=True)
+    kill_an_append(table, -ROWS)
+    monkeypatch.setattr(_appends._Append, "_wait", lambda _: time_out())
+    assert table.append(ROWS[1:]) == range(1, 2000)

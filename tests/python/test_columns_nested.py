@@ -115,3 +115,30 @@ def test_writes_keep_each_field_in_its_place(job):
     with pytest.raises(ValueError, match="'price' was at place 1"):
         table[[0]] = swapped
     assert table[:].tolist() == [(30, 1000)]
+
+
+def test_arrow_gets_times_whose_unit_has_a_multiple(job):
+    rows = job.store_ragged("tens", [np.array([NOON], "M8[10s]")])
+    assert rows.to_arrow().to_pylist() == [[NOON]]
+
+
+def test_a_mapping_is_not_taken_for_its_keys(job, tmp_path):
+    np.savez(tmp_path / "lists.npz", first=[1, 2])
+    for store in job.store, job.store_ragged:
+        with np.load(tmp_path / "lists.npz") as lists, pytest.raises(TypeError, match="NpzFile"):
+            store("keys", lists)
+
+
+def test_a_list_of_frames_or_of_their_rows_keeps_one_order_of_columns(job):
+    frame = pd.DataFrame({"a": [1, 2, 3], "b": [4, 5, 6]})
+    turned = frame[["b", "a"]]
+    for parts in [frame, turned], [[frame.iloc[0]], [turned.iloc[0]]]:
+        with pytest.raises(ValueError, match="one order"):
+            job.store("mixed", parts)
+    assert job.store("windows", [frame.a[:2], frame.a[1:]])[:].tolist() == [[1, 2], [2, 3]]
+
+
+def test_text_and_bytes_are_not_mixed(job):
+    for rows in ["a", b"b"], pd.Series(["a", b"b"]), iter([["a"], [b"b"]]):
+        with pytest.raises((TypeError, ValueError)):
+            job.store_ragged("mixed", rows)

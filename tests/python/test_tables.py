@@ -247,7 +247,9 @@ def test_a_write_to_one_record_of_a_copy_raises(job):
 
 def test_a_table_is_not_compared_with_values(job):
     table, words = job.store("rows", ROWS), job.store("words", np.array(["a"]))
-    for left, right in (table, 10), (1.5, table), (table, [1, 2, 3]), (words, "a"):
+    days = job.store("days", np.array(["2020-01-01"], "M8[D]"))
+    dates = (days, "2020-01-01"), (days, days[0].item())
+    for left, right in (table, 10), (1.5, table), (table, [1, 2, 3]), (words, "a"), *dates:
         for compare in operator.eq, operator.ne:
             with pytest.raises(TypeError, match="compare rows"):
                 compare(left, right)
@@ -271,9 +273,24 @@ def test_a_header_is_read_though_something_else_parses_meanwhile(job):
         gc.callbacks.remove(parse_too)
 
 
-@pytest.mark.xfail(strict=True, reason="numpy.add.at ignores an array's read-only flag")
-def test_a_write_that_ignores_the_flag_is_stored_or_refused(job):
+@pytest.mark.parametrize(
+    "row",
+    ["t[3]", "t[2:][1]", "t[3, :2]", "t[3:, 0]", "list(t)[3]", "job.gather([(t, 3)])[0]"],
+)
+def test_a_write_that_ignores_the_flag_is_stored_or_refused(job, row):
     table = job.empty("rows", (8, 4), "f4")
+    copy = eval(row, {"t": table, "job": job})
     with contextlib.suppress(TypeError, ValueError):
-        np.add.at(table[3], [0], 1)
+        np.add.at(copy, [0], 1)
         assert table[3, 0] == 1
+
+
+def test_a_read_only_row_is_an_ndarray_in_all_else(job):
+    row = job.store("rows", np.ones((8, 2), int))[3]
+    results = row + row, row.copy(), pickle.loads(pickle.dumps(row)), *divmod(row, 2)
+    assert {type(each) for each in results} == {np.ndarray} and type(row.sum()) is np.int64
+    own = same = row.astype(float)
+    own += row
+    np.add.at(own, row, row)
+    assert own is same and repr(own) == "array([2., 4.])"
+    assert row.sum(where=row.astype(bool)) == 2

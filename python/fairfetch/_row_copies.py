@@ -1,0 +1,47 @@
+"""What a lookup gives where NumPy would give a view, since a write to a copy would be lost."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+def _plain(value: Any) -> Any:
+    if isinstance(value, tuple):
+        return tuple(map(_plain, value))
+    return np.asarray(value) if isinstance(value, RowCopy) else value
+
+
+class RowCopy(np.ndarray):  # type: ignore[type-arg]
+    """While it is read-only, it refuses the calls that would ignore that flag."""
+
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
+        if method == "at" and isinstance(inputs[0], RowCopy) and not inputs[0].flags.writeable:
+            raise ValueError("this copy of a table's rows is read-only: call the table's `add`")
+        plain_options = {name: _plain(each) for name, each in options.items()}
+        result = getattr(ufunc, method)(*_plain(inputs), **plain_options)
+        outputs = options.get("out", ())
+        return outputs[0] if len(outputs) == 1 and isinstance(outputs[0], RowCopy) else result
+
+    def __dlpack__(self, **options: Any) -> Any:
+        if not self.flags.writeable and not options.get("copy"):
+            raise BufferError(
+                "this copy of a table's rows is read-only, which DLPack's consumers may ignore: "
+                "export its `copy()`"
+            )
+        return super().__dlpack__(**options)
+
+    def copy(self, order: Any = "C") -> Any:
+        return np.asarray(self).copy(order)
+
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return np.asarray(self).__reduce_ex__(protocol)
+
+    def __repr__(self) -> str:
+        return repr(np.asarray(self))
+
+
+def read_only(rows: NDArray[Any]) -> NDArray[Any]:
+    copy = rows.view(RowCopy)
+    copy.flags.writeable = False
+    return copy

@@ -1,0 +1,53 @@
+"""A table whose appends a restore from a backup has undone, though its region had not grown."""
+
+import os
+import pickle
+import shutil
+import stat
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import FAIRFETCH, output
+
+import fairfetch
+
+
+def sockets(folder, names):
+    return [name for name in names if stat.S_ISSOCK(Path(folder, name).lstat().st_mode)]
+
+
+@pytest.fixture(scope="module")
+def outlived(tmp_path_factory):
+    """Two handles and a pickle that have seen 20 rows, of which 11 are left."""
+    live, backup = os.environ["FAIRFETCH_DIR"], tmp_path_factory.mktemp("kept") / "backup"
+    with fairfetch.Job() as job:
+        job.store("log", np.ones((10, 4)), writable=True).append(np.ones((1, 4)))
+    output(FAIRFETCH, "cluster", "down")
+    shutil.copytree(live, backup, ignore=sockets)
+    output(FAIRFETCH, "cluster", "up")
+    with fairfetch.Job(timeout_ms=60_000) as job:
+        job.table("log").append(np.ones((9, 4)))
+        kept = job.table("log"), job.table("log"), pickle.dumps(job.table("log"))
+        output(FAIRFETCH, "cluster", "down")
+        shutil.rmtree(live)
+        shutil.copytree(backup, live)
+        output(FAIRFETCH, "cluster", "up")
+        yield kept
+
+
+def test_its_length_goes_back(outlived):
+    table = outlived[0]
+    assert table[-1].all() and len(table) == 11 and table.shape == (11, 4) and table[:].all()
+    with pytest.raises(IndexError):
+        table[15] = 9
+
+
+def test_so_does_a_pickles(outlived):
+    assert pickle.loads(outlived[2]).shape == (11, 4)
+
+
+@pytest.mark.xfail(strict=True, reason="an id below the known length reads no header")
+def test_an_undone_row_is_refused_before_the_length_is_asked_for(outlived):
+    with pytest.raises(IndexError):
+        outlived[1][15]
