@@ -50,6 +50,12 @@ std::vector<const RegionInfo*> describe_anew(const Regions& regions) {
   return infos;
 }
 
+std::vector<std::uint64_t> sizes_of(const std::vector<const RegionInfo*>& infos) {
+  std::vector<std::uint64_t> sizes(infos.size());
+  std::ranges::transform(infos, sizes.begin(), &RegionInfo::size_bytes);
+  return sizes;
+}
+
 // The tenant's, and the private ones that this process has made, with their names.
 std::set<std::pair<std::string, FullRegionId>> all_states(ff_job& job) {
   std::set<std::pair<std::string, FullRegionId>> states;
@@ -138,19 +144,21 @@ class Snapshot {
     opened_states_ = open_all(states_.size(), [&](std::size_t at) {
       return JobCall{.verb = JobVerb::kReopen, .name = states_[at].rule, .region = states_[at].id};
     });
+    sizes_ = sizes_of(describe_anew(joined(tables_, opened_states_)));
     stage_ = Stage::kMarking;
     ask({.step = CutStep::kMark, .sources = handles_of(joined(tables_, opened_states_))});
   }
 
   void copy() {
-    if (list_states() != states_) {
-      obstacle_ = "its tables keep getting new optimizers";
+    // What the catalog says both before and after the marks was true at their moment.
+    const std::vector<const RegionInfo*> sources = describe_anew(joined(tables_, opened_states_));
+    if (const bool has_grown = sizes_of(sources) != sizes_; has_grown || list_states() != states_) {
+      obstacle_ = has_grown ? "its regions keep growing" : "its tables keep getting new optimizers";
       stage_ = Stage::kIdle;
       return;
     }
-    // A state grows after its table, so in this order none is longer than its table's copy.
-    const std::vector<const RegionInfo*> states = describe_anew(joined({}, opened_states_));
-    const std::vector<const RegionInfo*> tables = describe_anew(tables_);
+    const std::span tables = std::span(sources).first(tables_.size());
+    const std::span states = std::span(sources).subspan(tables_.size());
     copies_ = open_all(tables.size(), [&](std::size_t at) {
       return creation(*tables[at], names_[at], {tables[at]->full_id()});
     });
@@ -266,6 +274,7 @@ class Snapshot {
   Stage stage_ = Stage::kIdle;
   std::vector<State> states_;
   OwnedRegions opened_states_;
+  std::vector<std::uint64_t> sizes_;  // Of the tables and those, before the marks.
   OwnedRegions copies_;
   OwnedRegions state_copies_;
   CutId cut_ = 0;

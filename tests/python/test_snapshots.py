@@ -3,12 +3,14 @@
 import multiprocessing
 import signal
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 from harness import FAIRFETCH, local_cluster, output, python_blocks
 
 import fairfetch
+from fairfetch._abi import lib
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -215,3 +217,26 @@ def test_a_signal_ends_one_that_waits(job):
         writer.join()
         signal.signal(signal.SIGALRM, handler)
     assert names(job) == ["table"]
+
+
+def test_it_has_the_size_of_its_moment(job, monkeypatch):
+    """The region grows while the snapshot waits for a step, and again once it has its marks."""
+    def grow_between_calls(*arguments):
+        status = advance(*arguments)
+        if not calls:
+            thread.submit(step.__exit__, None, None, None).result()
+            calls.append(None)
+            job.snapshot({"later": other})  # By its end the first has had its turns too.
+            for rows in 2, 3, 4:
+                region.grow(8 * rows)
+                region.scatter(8 * rows - 8, np.ones(1))
+        return status
+
+    region, calls, advance = job.create("log", 8), [], lib.ff_snapshot_advance
+    table, other, step = job.table("log", "f8"), job.table("log", "f8"), job.step()
+    monkeypatch.setattr(lib, "ff_snapshot_advance", grow_between_calls)
+    with ThreadPoolExecutor(1) as thread:
+        thread.submit(step.__enter__)
+        thread.submit(table.__setitem__, 0, 1).result()
+        job.snapshot({"copy": table})
+    assert job.table("copy", "f8")[:].all()
