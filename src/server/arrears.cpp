@@ -1,57 +1,117 @@
 #include "server/arrears.h"
 
 namespace ff {
+namespace {
+
+// Each may cost a commit and a whole block for the backup.
+constexpr std::size_t kDebtorsPerReview = 32;
+constexpr Nanos kRoundsPerLease = 4;
+
+}  // namespace
 
 void Arrears::note(ShardId shard, BlockKey debtor) {
   const Block* block = replica_.store.find(shard, debtor);
   if (block == nullptr) return;
+  Debtor& noted = debtors_[debtor];
+  noted.shard = shard;
+  noted.sequence = block->sequence;
   std::vector<Account> accounts;
-  if (const Debtor found{shard, block->sequence}; list(debtor, found, accounts)) {
-    debtors_[debtor] = found;
+  update(debtor, accounts);
+}
+
+// In the other shards, each debt still has its step's payment, or is in arrears already.
+void Arrears::on_map(const ClusterMap& old) {
+  round_at_ = gap_ns_ = 0;
+  const std::vector<ShardConfig>& shards = replica_.map().shards;
+  std::vector<ShardId> changed;
+  for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (shards[shard].primary != replica_.options.id) continue;
+    if (shard < old.shards.size() && old.shards[shard].epoch == shards[shard].epoch) continue;
+    changed.push_back(static_cast<ShardId>(shard));
   }
+  if (changed.empty()) return;
+  replica_.store.debts().for_each_debtor([&](ShardId shard, BlockKey key) {
+    if (std::ranges::binary_search(changed, shard)) note(shard, key);
+  });
 }
 
-void Arrears::note_all() {
-  replica_.store.debts().for_each_debtor([&](ShardId shard, BlockKey key) { note(shard, key); });
+void Arrears::look_again(BlockKey debtor) {
+  if (has(debtor)) unreviewed_.insert(debtor);
 }
 
-std::vector<Arrears::Account> Arrears::review() {
-  const auto before = std::exchange(withheld_, {});
+Nanos Arrears::next_due() const {
+  if (!unreviewed_.empty()) return 0;
+  return debtors_.empty() ? kNever : round_at_;
+}
+
+std::vector<Arrears::Account> Arrears::review(Nanos now) {
   std::vector<Account> accounts;
-  absl::erase_if(debtors_,
-                 [&](const auto& each) { return !list(each.first, each.second, accounts); });
-  for (const auto& [key, shard] : before) {
-    Block* block = replica_.store.find(shard, key);
-    if (block != nullptr && !withheld_.contains(key)) block->set_owed(false);
+  for (std::size_t count = 0; count < kDebtorsPerReview && now >= next_due(); ++count) {
+    if (unreviewed_.empty()) go_round(now);
+    if (unreviewed_.empty()) break;
+    const BlockKey key = unreviewed_.extract(unreviewed_.begin()).value();
+    if (has(key)) update(key, accounts);
   }
   return accounts;
 }
 
-bool Arrears::list(BlockKey key, const Debtor& debtor, std::vector<Account>& accounts) {
+void Arrears::go_round(Nanos now) {
+  if (const auto next = debtors_.lower_bound(round_from_); next != debtors_.end()) {
+    unreviewed_.insert(next->first);
+    round_from_ = BlockKey::from_bits(next->first.bits() + 1);
+    return;
+  }
+  const Timing& timing = replica_.options.timing;
+  gap_ns_ = std::min(std::max(2 * gap_ns_, timing.retry_ns), timing.lease_ns / kRoundsPerLease);
+  round_at_ = now + gap_ns_;
+  round_from_ = {};
+}
+
+void Arrears::update(BlockKey key, std::vector<Account>& accounts) {
+  Debtor& debtor = debtors_.at(key);
+  const auto before = std::exchange(debtor.withheld, {});
+  const std::size_t known = accounts.size();
+  list(key, debtor, accounts);
+  for (const BlockKey state : before) release(debtor.shard, state);
+  if (accounts.size() == known) debtors_.erase(key);
+}
+
+void Arrears::list(BlockKey key, Debtor& debtor, std::vector<Account>& accounts) {
   const ClusterMap& map = replica_.map();
   if (debtor.shard >= map.shards.size() || map.shards[debtor.shard].primary != replica_.options.id)
-    return false;
+    return;
   absl::btree_map<RegionId, DebtHead> last;
   for (Bytes rest = replica_.store.debts().of(key); const auto debt = take_debt(rest);) {
     const DebtHead& head = debt->head;
     const bool is_payable =
         debt->is_intact() && head.state_block_bytes != 0 && !map.is_deleted(head.state);
     if (!is_payable || head.sequence > debtor.sequence) continue;
-    withhold(debtor.shard, head);
+    withhold(debtor, head);
     last[head.state] = head;
   }
   for (const auto& [state, head] : last) accounts.push_back({debtor.shard, key, head});
-  return !last.empty();
 }
 
-void Arrears::withhold(ShardId shard, const DebtHead& debt) {
+void Arrears::withhold(Debtor& debtor, const DebtHead& debt) {
   const auto each = [&](std::uint32_t number, std::size_t /*offset*/, std::size_t /*length*/) {
     const BlockKey key{debt.state, number};
-    replica_.store.at(shard, key).set_owed(true);
-    withheld_[key] = shard;
+    if (!debtor.withheld.empty() && debtor.withheld.back() == key) return;
+    debtor.withheld.push_back(key);
+    ++withheld_[key];
+    Block& block = replica_.store.at(debtor.shard, key);
+    const bool was_served = !block.is_owed;
+    block.set_owed(true);
+    if (was_served) replica_.sessions.recall(block, key);
   };
   const RegionShape shape = debt.state_shape(replica_.options.block_bytes_of(debt.state));
   shape.layout().for_each_part(debt.offset, debt.length, each);
+}
+
+void Arrears::release(ShardId shard, BlockKey key) {
+  const auto count = withheld_.find(key);
+  if (--count->second != 0) return;
+  withheld_.erase(count);
+  if (Block* block = replica_.store.find(shard, key)) block->set_owed(false);
 }
 
 }  // namespace ff

@@ -2,8 +2,11 @@
 // another copy, and those whose payment has failed. See debts.h.
 //
 // Their rows may have the step already, so the blocks of the state that they are owed to are served
-// to nobody. PrimaryWrites pays them of its own accord.
+// to nobody. PrimaryWrites pays them of its own accord, a few at a time, since a failure can leave
+// very many, and a server that is busy for long is taken for dead.
 #pragma once
+
+#include <absl/container/btree_set.h>
 
 #include "server/replica.h"
 
@@ -22,27 +25,40 @@ class Arrears {
 
   // All that the block owes now is in arrears, if this server is its primary.
   void note(ShardId shard, BlockKey debtor);
-  // The same for every block. It must come before a new map is published to readers.
-  void note_all();
-  // Gives those that are still unpaid, and lets the others' states be read.
-  std::vector<Account> review();
+  // The same for the blocks of the shards that have changed. It must come before the new map is
+  // published to readers.
+  void on_map(const ClusterMap& old);
+  // The block may have come to owe nothing, or to be able to pay.
+  void look_again(BlockKey debtor);
+  // Looks at the next few blocks. Gives what they still owe, and lets the other states be read.
+  std::vector<Account> review(Nanos now);
+  [[nodiscard]] Nanos next_due() const;
 
-  [[nodiscard]] bool empty() const { return debtors_.empty(); }
   [[nodiscard]] bool has(BlockKey debtor) const { return debtors_.contains(debtor); }
 
  private:
   struct Debtor {
     ShardId shard = 0;
     std::uint64_t sequence = 0;  // Later debts are their own steps' to pay.
+    std::vector<BlockKey> withheld;
   };
 
-  // Withholds the blocks that it owes to, and adds its accounts. False if it has none.
-  bool list(BlockKey key, const Debtor& debtor, std::vector<Account>& accounts);
-  void withhold(ShardId shard, const DebtHead& debt);
+  // Withholds just the blocks that it owes to, and adds its accounts. Forgets it if it has none.
+  void update(BlockKey key, std::vector<Account>& accounts);
+  void list(BlockKey key, Debtor& debtor, std::vector<Account>& accounts);
+  void withhold(Debtor& debtor, const DebtHead& debt);
+  void release(ShardId shard, BlockKey key);
+  // Adds the round's next block to `unreviewed_`, or ends the round.
+  void go_round(Nanos now);
 
   Replica& replica_;
   absl::btree_map<BlockKey, Debtor> debtors_;
-  absl::flat_hash_map<BlockKey, ShardId> withheld_;
+  absl::flat_hash_map<BlockKey, std::size_t> withheld_;  // How often the debtors name each.
+  absl::btree_set<BlockKey> unreviewed_;
+  // A round looks at every debtor, for the payments that have failed or could not begin.
+  BlockKey round_from_;
+  Nanos round_at_ = 0;
+  Nanos gap_ns_ = 0;  // Between rounds. It grows while the map stays the same.
 };
 
 }  // namespace ff

@@ -308,9 +308,12 @@ void BlockStore::free_frames(const Extent& extent) {
 
 std::vector<Holding> BlockStore::holdings() const {
   std::vector<Holding> all;
-  for (ShardId shard = 0; shard < shards_.size() && shard < ClusterMap::kMaxShards; ++shard) {
-    const Holding holding{shard, shards_[shard].blocks, short_.contains(shard)};
-    if (holding.blocks != 0 || holding.is_short) all.push_back(holding);
+  const std::size_t count = std::min<std::size_t>(shards_.size(), ClusterMap::kMaxShards);
+  const bool is_any_short = !short_.empty();
+  for (ShardId shard = 0; shard < count; ++shard) {
+    const bool is_short = is_any_short && short_.contains(shard);
+    if (shards_[shard].blocks == 0 && !is_short) continue;
+    all.push_back({shard, shards_[shard].blocks, is_short});
   }
   return all;
 }

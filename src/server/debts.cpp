@@ -32,6 +32,17 @@ bool are_intact(Bytes debts) {
   return first_while(debts, std::mem_fn(&Debt::is_intact)).size() == debts.size();
 }
 
+void renumber(std::span<std::byte> debts, std::uint64_t sequence) {
+  for (Bytes rest = debts; auto debt = take_debt(rest);) {
+    std::byte* place = &debts[debt->whole.data() - debts.data()];
+    debt->head.crc ^= debt->checksum();
+    debt->head.sequence = sequence;
+    std::memcpy(place, &debt->head, sizeof debt->head);
+    debt->head.crc ^= debt->checksum();
+    std::memcpy(place, &debt->head, sizeof debt->head);
+  }
+}
+
 Bytes BlockDebts::of(BlockKey key) const {
   const auto place = places_.find(key);
   return place == places_.end() ? Bytes{} : Bytes(owed_[place->second].debts);

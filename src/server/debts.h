@@ -56,6 +56,8 @@ inline std::optional<Debt> take_debt(Bytes& debts) {
 // Takes all up to this block's from the debts of a write, and gives this block's.
 Bytes take_debts_of(std::uint32_t block, Bytes& debts);
 bool are_intact(Bytes debts);
+// Makes them all the debts of this version of their block. A damaged one stays damaged.
+void renumber(std::span<std::byte> debts, std::uint64_t sequence);
 
 class BlockDebts {
  public:

@@ -11,6 +11,19 @@ namespace {
 constexpr std::size_t kStagedBytes = std::size_t{64} << 20;
 constexpr Nanos kReviewsPerLease = 4;
 
+// A message of short rows has thousands of blocks. Reads would wait for them all, and so would the
+// heartbeat, here and at the backup. The demand lane's messages are short.
+std::size_t bytes_at_once(Bytes patches, Lane lane) {
+  constexpr std::size_t kBlocksAtOnce = 256;
+  std::size_t blocks = 0;
+  std::size_t bytes = 0;
+  for (PatchReader reader(patches); lane == Lane::kBulk && reader.next();) {
+    if (++blocks == kBlocksAtOnce) bytes = patches.size() - reader.rest().size();
+    if (blocks == 2 * kBlocksAtOnce) return bytes;  // A short rest is not worth another commit.
+  }
+  return patches.size();
+}
+
 // A copy went while the primary was silent. The map takes that one's save for current until the
 // primary is heard again.
 bool counts_on_a_save(const ShardConfig& shard) {
@@ -94,6 +107,13 @@ void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
   conclude(now);
 }
 
+void PrimaryWrites::go_on(Nanos now) {
+  if (unfinished_.empty()) return;
+  apply(unfinished_.front(), now);
+  unfinished_.pop_front();
+  conclude(now);
+}
+
 // They take another turn, so that no long step follows the wait.
 void PrimaryWrites::hold_batches(bool held, Nanos now) {
   holds_batches_ = held;
@@ -115,9 +135,17 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   ++staged.commits;
   commits_.begin(region, task);
   std::vector<std::byte> patches = set_left(staged, {});
+  const Bytes tail = Bytes(patches).subspan(bytes_at_once(patches, staged.lane));
+  std::vector later(tail.begin(), tail.end());
+  patches.resize(patches.size() - later.size());
   const bool is_step = staged.write.op == PatchOp::kStep;
   if (is_step) stepper_.expect(staged.write, patches);
   apply_blocks(task, staged, patches, now);
+  if (!later.empty()) {
+    if (staged.left.empty()) unfinished_.push_back(task);  // Otherwise it will be woken.
+    later.insert(later.begin(), staged.left.begin(), staged.left.end());
+    set_left(staged, std::move(later));
+  }
   launch(staged, is_step ? stepper_.take_patches() : std::move(patches), now);
 }
 
@@ -361,9 +389,7 @@ void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
     if (commit.task == 0) return;
     staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kInDoubt});
   });
-  if (old.epoch != replica_.maps.epoch()) arrears_.note_all();
-  arrears_not_before_ = now;
-  arrears_gap_ns_ = 0;
+  arrears_.on_map(old);
   conclude(now);
 }
 
@@ -371,7 +397,7 @@ void PrimaryWrites::wake(BlockKey key, Block& block) {
   block.is_awaited = false;
   if (!block.doubtful && arrears_.has(key)) {
     replica_.store.debts().make_due(key, block.sequence);
-    arrears_not_before_ = 0;
+    arrears_.look_again(key);
   }
   const auto waiters = waiting_.extract(key);
   for (const Waiter& waiter : waiters.mapped()) {
@@ -471,7 +497,7 @@ void PrimaryWrites::advance(Nanos now) {
     commits_.advance(now);
     conclude(now);
   }
-  if (now >= arrears_due()) pay_arrears(now);
+  if (now >= arrears_.next_due()) pay_arrears(now);
   if (now < next_review_) return;
   next_review_ = kNever;
   review_writes(now);

@@ -32,6 +32,9 @@ class PrimaryWrites {
   std::vector<Written>& own_answers() { return own_answers_; }
   // It is this write's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
+  // Applies some more of a long write that has had its turn.
+  void go_on(Nanos now);
+  [[nodiscard]] bool has_unfinished() const { return !unfinished_.empty(); }
   // While they are held, writes from the bulk lane wait after their turn.
   void hold_batches(bool held, Nanos now);
 
@@ -57,7 +60,7 @@ class PrimaryWrites {
 
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const {
-    return std::min({commits_.next_due(), next_review_, arrears_due()});
+    return std::min({commits_.next_due(), next_review_, arrears_.next_due()});
   }
 
  private:
@@ -117,9 +120,6 @@ class PrimaryWrites {
   // Gives it the patches that are due now. False if there are none, and it may then have ended.
   bool renew_payment(std::uint64_t task, Staged& staged);
   void end_payment(const Staged& ended);
-  [[nodiscard]] Nanos arrears_due() const {
-    return arrears_.empty() || arrears_under_way_ != 0 ? kNever : arrears_not_before_;
-  }
   void pay_arrears(Nanos now);
   // Else it sets about making them so.
   bool are_due(const Arrears::Account& account, Nanos now);
@@ -142,9 +142,7 @@ class PrimaryWrites {
   Commits commits_;
   Stepper stepper_{replica_, mender_};
   Arrears arrears_{replica_};
-  std::size_t arrears_under_way_ = 0;  // Payments.
-  Nanos arrears_not_before_ = 0;
-  Nanos arrears_gap_ns_ = 0;  // It grows while the map stays the same.
+  absl::btree_set<std::pair<BlockKey, RegionId>> arrears_under_way_;  // By debtor and state.
   std::uint64_t last_arrears_id_ = 0;
   absl::flat_hash_map<std::uint64_t, Staged> staged_;  // By Transfer::task.
   absl::flat_hash_map<TenantId, std::size_t> staged_bytes_;
@@ -152,6 +150,7 @@ class PrimaryWrites {
   std::map<ServerId, std::deque<std::uint64_t>> backed_up_;  // Writes, by the backup they wait for.
   std::deque<Waiter> woken_reads_;
   std::deque<std::uint64_t> woken_writes_;
+  std::deque<std::uint64_t> unfinished_;
   std::vector<Transfer> held_;
   std::vector<Written> own_answers_;
   bool holds_batches_ = false;

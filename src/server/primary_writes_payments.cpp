@@ -57,7 +57,11 @@ bool PrimaryWrites::renew_payment(std::uint64_t task, Staged& staged) {
 void PrimaryWrites::end_payment(const Staged& ended) {
   const Paid& paid = ended.payment->paid;
   Staged* step = ended.payment->step != 0 ? &staged_.at(ended.payment->step) : nullptr;
-  step != nullptr ? --step->commits : --arrears_under_way_;
+  if (step != nullptr) {
+    --step->commits;
+  } else {
+    arrears_under_way_.erase({{paid.region, paid.blocks.front().head.block}, paid.state});
+  }
   replica_.store.debts().expect(paid);
   absl::btree_map<ServerId, std::vector<PaidBlock>> by_backup;
   for (const PaidBlock& block : paid.blocks) {
@@ -67,7 +71,7 @@ void PrimaryWrites::end_payment(const Staged& ended) {
       arrears_.note(block.head.shard, {paid.region, block.head.block});
     } else if (const ShardConfig* shard = replica_.config(block.head.shard, block.head.epoch)) {
       replica_.store.debts().drop_paid({paid.region, block.head.block}, paid.state, block.sequence);
-      if (arrears_.has({paid.region, block.head.block})) arrears_not_before_ = 0;
+      arrears_.look_again({paid.region, block.head.block});
       if (shard->backup != kNoServer) by_backup[shard->backup].push_back(block);
     }
   }
@@ -78,12 +82,8 @@ void PrimaryWrites::end_payment(const Staged& ended) {
 }
 
 void PrimaryWrites::pay_arrears(Nanos now) {
-  constexpr Nanos kTriesPerLease = 4;
-  const Timing& timing = replica_.options.timing;
-  arrears_gap_ns_ =
-      std::min(std::max(2 * arrears_gap_ns_, timing.retry_ns), timing.lease_ns / kTriesPerLease);
-  arrears_not_before_ = now + arrears_gap_ns_;
-  for (const Arrears::Account& account : arrears_.review()) {
+  for (const Arrears::Account& account : arrears_.review(now)) {
+    if (arrears_under_way_.contains({account.debtor, account.last.state})) continue;
     const Epoch epoch = replica_.map().shards[account.shard].epoch;
     if (can_commit(account.shard, epoch, now) && are_due(account, now))
       stage_arrears(account, epoch);
@@ -114,7 +114,7 @@ void PrimaryWrites::stage_arrears(const Arrears::Account& account, Epoch epoch) 
   const WriteId id{last_arrears_id_, std::numeric_limits<decltype(WriteId::slot)>::max(),
                    static_cast<NodeId>(~replica_.options.id)};
   const Paid paid{key.region, last.state, {{{key.block, epoch, shard}, last.sequence}}};
-  ++arrears_under_way_;
+  arrears_under_way_.insert({key, last.state});
   woken_writes_.push_back(next_task_);
   staged_[next_task_++] = {
       .link = kOwnLink,

@@ -21,11 +21,14 @@ bool Salvaging::store(const Salvage& salvage) {
   if (saved.doubtful && !clears_write(shard, saved.key.region)) return false;
   if (replica_.refusal_of_new_block(shard) || !replica_.is_intact(saved.key, saved.crc, saved.data))
     return false;
-  return replica_.receive(shard, {.key = saved.key,
-                                  .version = {replica_.map().shards[shard].epoch, 1},
-                                  .crc = saved.crc,
-                                  .doubtful = true,
-                                  .data = saved.data});
+  BlockCopy copy{.key = saved.key,
+                 .version = {replica_.map().shards[shard].epoch, 1},
+                 .crc = saved.crc,
+                 .doubtful = true,
+                 .data = saved.data};
+  copy.debts = saved.debts;
+  renumber(std::as_writable_bytes(std::span(copy.debts)), copy.version.sequence);
+  return replica_.receive(shard, copy);
 }
 
 void Salvaging::report(const Recovery& recovery) {

@@ -183,7 +183,7 @@ void Server::run_timers(Nanos now) {
 }
 
 Nanos Server::next_due(Lane lane) const {
-  if (lane == Lane::kBulk && served_ < batch_.size()) return 0;
+  if (lane == Lane::kBulk && (served_ < batch_.size() || writes_.has_unfinished())) return 0;
   const Nanos link_due = std::min(replica_.scheduler->next_due(lane),
                                   own_demand_ != nullptr ? own_demand_->next_due(lane) : kNever);
   if (lane == Lane::kBulk)

@@ -39,6 +39,8 @@ void Server::advance_bulk(Nanos now) {
   cuts_.advance(now);
   archive_->advance(now);
   if (archive_->take_news()) report_soon(now);
+  writes_.go_on(now);
+  if (writes_.has_unfinished()) return;
   if (served_ == batch_.size()) pick_batch(now);
   while (served_ < batch_.size()) {
     serve(batch_[served_++], now);

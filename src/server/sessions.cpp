@@ -103,6 +103,15 @@ void Sessions::note_changed(Block& block, BlockKey key) {
   });
 }
 
+void Sessions::recall(const Block& block, BlockKey key) {
+  block.sharers.load().for_each(sessions_.size(), [&](SessionSlot slot) {
+    Session& session = sessions_[slot];
+    if (session.link == kNoLink || !cards_[slot].may_have_used(key.region)) return;
+    network_.send(session.link, Lane::kDemand,
+                  Invalidate{++session.invalidations, key.region, {key.block}});
+  });
+}
+
 bool Sessions::would_wait_for_others(SessionSlot slot, Nanos now) const {
   return std::ranges::any_of(untold_, [&](SessionSlot other) {
     return other != slot && sessions_[other].lease_until > now;

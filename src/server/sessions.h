@@ -52,6 +52,8 @@ class Sessions {
   void add_sharers(Sharers readers, RegionId region, Extent& extent);
   // Takes the block's sharers, after its bytes have changed.
   void note_changed(Block& block, BlockKey key);
+  // Has its sharers drop a block that has yet to change. The change will still wait for them.
+  void recall(const Block& block, BlockKey key);
   // Whether `invalidate` would now wait for any session but this one.
   [[nodiscard]] bool would_wait_for_others(SessionSlot slot, Nanos now) const;
   // Tells each sharer of the blocks noted since the last call, which are of this region. Returns

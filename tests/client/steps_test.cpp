@@ -140,9 +140,7 @@ TEST_F(StepsTest, AStateThatASnapshotNamesTooHasOneMoment) {
     while (!stop.stop_requested() && stepped == FF_OK) stepped = ff_step_rows(&step, 1);
   });
   for (int round = 0; round < 5; ++round) {
-    const ff_status taken = snapshot({table.get(), step.state});
-    if (taken == FF_TIMEOUT) GTEST_SKIP() << "known issue: " << ff_last_error();
-    ASSERT_EQ(taken, FF_OK) << ff_last_error();
+    ASSERT_EQ(snapshot({table.get(), step.state}), FF_OK) << ff_last_error();
     const Floats sums = read_state_of_copy(step);
     EXPECT_EQ(std::ranges::min(sums), std::ranges::max(sums));
     EXPECT_TRUE(read({copies[1], state.first_byte, state.row_bytes}) == sums);

@@ -12,14 +12,16 @@ class LoneServer : Network {
   static constexpr LinkId kSharer = 2;  // It holds a lease, and confirms only when it is told to.
   static constexpr LinkId kLine = 3;
 
-  LoneServer() {
+  explicit LoneServer(std::uint64_t capacity_blocks = 256)
+      : server({.entry = {.incarnation = kIncarnation, .capacity_blocks = capacity_blocks}},
+               *this) {
     tell(kWriter, update_to(lone_map(1)));
     tell(kWriter, Renew{.map_epoch = 1, .node = 1});
     tell(kSharer, Renew{.map_epoch = 1, .node = 2});
   }
 
-  void tell(LinkId link, const Message& message) {
-    server.on_message(link, Lane::kDemand, message, now_);
+  void tell(LinkId link, const Message& message, Lane lane = Lane::kDemand) {
+    server.on_message(link, lane, message, now_);
   }
   void run_for(Nanos duration_ns = kMillisecond) {
     for (const Nanos end = now_ + duration_ns; now_ < end;) {
@@ -52,7 +54,7 @@ class LoneServer : Network {
     run_for();
   }
 
-  Server server{{.entry = {.incarnation = kIncarnation, .capacity_blocks = 256}}, *this};
+  Server server;
   std::uint64_t session = 0;  // The sharer's.
   std::vector<Invalidate> invalidations;
   std::size_t acknowledged_writes = 0;

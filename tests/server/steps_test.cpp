@@ -52,17 +52,18 @@ TEST(StateLayout, AServerFindsEachStateWhereAReaderDoes) {
 class Steps : public testing::Test, protected LoneServer {
  protected:
   // Of Adagrad with a gradient of ones, so the state counts the steps.
-  void step(std::uint32_t columns = 2, std::size_t offset = 0) {
+  void step(std::uint32_t columns = 2, std::size_t offset = 0, BlockKey key = kRows) {
     const std::vector gradient(columns, 1.0F);
     const Bytes bytes = std::as_bytes(std::span(gradient));
     const StepTerms terms{.rule = StepRule::kAdagrad, .columns = columns, .rate = 1};
     std::vector<std::byte> buffer;
-    Write write = write_of(++id_, kRows, offset, bytes, 1, buffer);
+    Write write = write_of(++id_, key, offset, bytes, 1, buffer);
     auto patch = read_head<PatchHead>(Bytes(buffer).subspan(sizeof(BlockHead)));
-    patch.crc = patch_checksum(kRows, write.op = PatchOp::kStep, offset, bytes);
+    patch.crc = patch_checksum(key, write.op = PatchOp::kStep, offset, bytes);
     std::memcpy(&buffer[sizeof(BlockHead)], &patch, sizeof patch);
     write.write.slot = id_;
-    write.stepping = {stepping_of(terms, StateLayout::of({.size_bytes = 1024}, 0, terms).value())};
+    const RegionInfo table{.size_bytes = key.block * kBlockBytes + 1024};
+    write.stepping = {stepping_of(terms, StateLayout::of(table, 0, terms).value())};
     tell(kWriter, write);
     run_for();
   }
@@ -71,6 +72,17 @@ class Steps : public testing::Test, protected LoneServer {
   }
   float steps() { return read_head<float>(bytes_of(kStates)); }
   std::size_t debt_bytes() { return server.store().next(0, kRows).value().debts.size(); }
+  void take_second_map(const ClusterMap& map) {
+    tell(kWriter, update_to(map));
+    tell(kWriter, Renew{.map_epoch = 2, .node = 1});
+    tell(kSharer, Renew{.map_epoch = 2, .node = 2});
+  }
+  // Under that map.
+  std::optional<float> steps_read() {
+    const Answer& answer =
+        read(gather_of(kStates.region, std::array{piece_at(kStates.block)}, session, 2));
+    return answer.has(0) ? std::optional(read_head<float>(answer.bytes)) : std::nullopt;
+  }
 
  private:
   std::uint32_t id_ = 0;
@@ -91,22 +103,104 @@ TEST_F(Steps, TheStateIsOwedUntilTheRowIsCommitted) {
 
 // The new epoch abandons the second step's commit, and nobody tries that step again.
 TEST_F(Steps, NoReaderOfAStateMissesAStepThatAFailureHasLeft) {
-  const auto steps_read = [&]() -> std::optional<float> {
-    const Answer& answer =
-        read(gather_of(kStates.region, std::array{piece_at(kStates.block)}, session, 2));
-    return answer.has(0) ? std::optional(read_head<float>(answer.bytes)) : std::nullopt;
-  };
   step();
   read(gather_of(kRows.region, std::array{piece_at(0)}, session));
   step();
-  tell(kWriter, update_to(lone_map(2, /*shard_epoch=*/2)));
-  tell(kWriter, Renew{.map_epoch = 2, .node = 1});
-  tell(kSharer, Renew{.map_epoch = 2, .node = 2});
+  take_second_map(lone_map(2, /*shard_epoch=*/2));
   EXPECT_NE(steps_read(), 1);
   confirm();
   run_for(100 * kMillisecond);
   EXPECT_EQ(steps_read(), 2);
   EXPECT_EQ(debt_bytes(), 0);
+}
+
+// A rebuild brings a new map for every few shards.
+TEST_F(Steps, AMapThatLeavesAShardAloneWithholdsNoneOfItsStates) {
+  step();
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  take_second_map(lone_map(2));
+  EXPECT_EQ(steps_read(), 1);
+  confirm();
+  confirm();
+  EXPECT_EQ(steps_read(), 2);
+}
+
+TEST_F(Steps, ArrearsArePaidAFewAtATime) {
+  constexpr std::uint32_t kDebtors = 100;
+  for (std::uint32_t block = 0; block < kDebtors; ++block) {
+    ask(gather_of(kRows.region, std::array{piece_at(block)}, session));
+    run_for();
+    step(2, 0, {kRows.region, block});
+  }
+  take_second_map(lone_map(2, /*shard_epoch=*/2));
+  run_for(1);
+  EXPECT_LT(server.counters().doubts_settled, kDebtors / 2);
+  run_for();
+  EXPECT_EQ(server.counters().doubts_settled, kDebtors);
+  confirm();
+  confirm();
+  for (std::uint32_t block = 0; block < kDebtors; ++block) {
+    ASSERT_TRUE(server.store().next(shard_of(block), {kRows.region, block}).value().debts.empty())
+        << block;
+  }
+}
+
+TEST(LongWrites, AreAppliedAFewHundredBlocksAtATime) {
+  constexpr std::uint32_t kBlocks = 2000;
+  LoneServer lone(2 * kBlocks);
+  std::vector<std::byte> patches;
+  Write write;
+  for (std::uint32_t block = 0; block < kBlocks; ++block) {
+    std::vector<std::byte> patch;
+    write = write_of(1, {kRows.region, block}, 0, std::array{std::byte{1}}, 1, patch);
+    patches.insert(patches.end(), patch.begin(), patch.end());
+  }
+  write.shape = {kBlocks * kBlockBytes};
+  write.patches = {patches};
+  lone.tell(LoneServer::kWriter, write, Lane::kBulk);
+  for (std::size_t turn = 0; turn < kBlocks && lone.acknowledged_writes == 0; ++turn) {
+    const std::size_t before = lone.server.store().size();
+    lone.run_for(1);
+    ASSERT_LT(lone.server.store().size() - before, 512);
+  }
+  EXPECT_EQ(lone.acknowledged_writes, 1);
+  EXPECT_EQ(lone.server.store().size(), kBlocks);
+}
+
+TEST_F(Steps, NoCacheKeepsAStateWhosePaymentHasFailed) {
+  read(gather_of(kStates.region, std::array{piece_at(kStates.block)}, session));
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  for (std::uint32_t block = 0; block < 256; ++block) write({3, block}, 1);  // Until it is full.
+  confirm();
+  ASSERT_NE(debt_bytes(), 0);
+  EXPECT_EQ(invalidations.back().region, kStates.region);
+}
+
+TEST_F(Steps, ARowThatIsGivenBackAfterALossBringsWhatItOwes) {
+  step();
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  std::vector<std::pair<BlockCopy, std::vector<std::byte>>> saved;
+  for (const BlockKey key : {kRows, kStates}) {
+    const BlockCopy copy = server.store().next(0, key).value();
+    saved.emplace_back(copy, std::vector(copy.data.begin(), copy.data.end()));
+  }
+  ClusterMap map = lone_map(2, /*shard_epoch=*/2);
+  map.shards[0].reset_epoch = 2;
+  map.shards[0].lost_below = 3;
+  map.shards[0].eras = {{.end = 2}, {}};
+  take_second_map(map);
+  run_for(20 * kSecond);
+  ASSERT_EQ(server.store().size(), 0);
+  for (auto& [copy, data] : saved) {
+    copy.data = data;
+    tell(kWriter, Salvage{.reset_epoch = 2, .era_end = 2, .block = copy});
+  }
+  run_for(kSecond);
+  tell(kSharer, Renew{.map_epoch = 2, .node = 2});
+  EXPECT_EQ(steps_read(), 2);
 }
 
 TEST_F(Steps, NoneIsBuiltOnADamagedRow) {
