@@ -31,7 +31,14 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
     const RegionRecord& old = found->second;
     const std::uint64_t name = hash_name(old.tenant, old.spec.name);
     if (!value) {
-      changes.push_back({{0, id, ChangeKind::kDeleted}, name, old.info.blocks()});
+      // Whoever deletes a table waits for the changes to its name, so its states' are among them.
+      const auto table = edit.find(region_key(old.info.state_of));
+      const bool goes_along =
+          table != edit.end() && !table->second && regions_.contains(old.info.state_of);
+      const RegionRecord& named = goes_along ? regions_.at(old.info.state_of) : old;
+      changes.push_back({{0, id, ChangeKind::kDeleted},
+                         hash_name(named.tenant, named.spec.name),
+                         old.info.blocks()});
       continue;
     }
     const auto next = unpack<RegionRecord>(*value);

@@ -79,6 +79,17 @@ class CatalogTest : public testing::Test {
   std::uint64_t request = 0;
 };
 
+TEST_F(CatalogTest, TheDeletionOfAStateIsAChangeToItsTablesName) {
+  const RegionId table = publish(stage({"table", kBlockBytes}));
+  NewRegion spec{"sums", kBlockBytes};
+  spec.like.region = spec.like.state_of = catalog.regions().at(table).info.full_id();
+  const RegionId state = publish(stage(spec));
+  catalog.remove(table, edit);
+  EXPECT_TRUE(std::ranges::any_of(catalog.changes_in(edit), [&](const CatalogChange& each) {
+    return each.subject == state && each.name == Catalog::hash_name(kAnn, "table");
+  }));
+}
+
 TEST_F(CatalogTest, ARegionIsHiddenUntilPublishedAndThenReplacesTheOldOne) {
   const RegionId old = publish(stage({"r"}));
   EXPECT_THAT([&] { stage({"r"}); }, Fails(FF_EXISTS, "'r'"));
