@@ -16,6 +16,7 @@ from .table import Table, gather, update
 
 _Part = TypeVar("_Part", bound=tuple[Any, ...])
 Write = Callable[[], None]
+_OF_SOME_BLOCKS = Status.FULL, Status.DATA_LOST, Status.CORRUPT  # The others have been written.
 
 
 class Step(NamedTuple):
@@ -84,7 +85,7 @@ def write_as_one(tables: Iterable[Optional[Rows]], writes: list[Write]) -> None:
             try:
                 write()
             except Exception as error:
-                if done:
+                if done or (isinstance(error, Error) and error.status in _OF_SOME_BLOCKS):
                     raise in_doubt(error) from error
                 raise
 

@@ -5,6 +5,12 @@
 namespace ff {
 namespace {
 
+// A thread that was paused repeats a write that has timed out. After its call's last, that would
+// pass for a new call.
+Status status_of_lapsed(const Operation& operation) {
+  return operation.has_more ? FF_TIMEOUT : FF_WRITE_UNKNOWN;
+}
+
 void take_growth(RegionInfo& known, const RegionInfo& region) {
   if (region.size_bytes <= known.size_bytes) return;
   const RegionInfo before = std::exchange(known, region);
@@ -174,7 +180,8 @@ void Agent::write(Job& job, const Operation& operation, Bytes data, std::uint32_
     if (gate_.hold(job, operation, {operation.key.region}, later, now)) return;
   }
   const Calls::Entry entry(node_.calls, job, operation, now);
-  const Status status = entry.has_lapsed() ? FF_TIMEOUT : check_write(job, operation.key);
+  const Status status =
+      entry.has_lapsed() ? status_of_lapsed(operation) : check_write(job, operation.key);
   if (status != FF_OK) return job.port.complete(operation.token, status, {});
   writes_.start_block(job, entry.operation(), data, crc, now);
 }
@@ -188,7 +195,9 @@ void Agent::write_sections(Job& job, const Operation& operation, Bytes batch, Na
     if (gate_.hold(job, operation, std::move(regions), later, now)) return;
   }
   const Calls::Entry entry(node_.calls, job, operation, now);
-  if (entry.has_lapsed()) return job.port.complete(operation.token, FF_TIMEOUT, {});
+  if (entry.has_lapsed()) {
+    return job.port.complete(operation.token, status_of_lapsed(operation), {});
+  }
   if (sections.empty()) return job.port.complete(operation.token, FF_INVALID, {});
   const auto check_region = [&](FullRegionId id, std::optional<RegionId> state_of) -> Status {
     const BlockKey key{static_cast<RegionId>(id), 0};

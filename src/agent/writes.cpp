@@ -70,8 +70,10 @@ void Writes::complete(Job& job, const Operation& operation, RegionId region, ff_
 
 void Writes::report(const Pending& write, ff_status status) {
   const RegionId region = write.operation.key.region;
+  const bool is_step = write.op == PatchOp::kStep;
+  if (write.has_effect && says_nothing_was_written(status, is_step)) status = FF_WRITE_UNKNOWN;
   if (!write.outcome) return complete(*write.job, write.operation, region, status);
-  if (!write.outcome->note_end(region, status)) return;
+  if (!write.outcome->note_end(region, status, is_step)) return;
   complete(*write.job, write.operation, write.outcome->region(), write.outcome->status());
 }
 

@@ -78,7 +78,7 @@ class Scatter {
   }
 
   void run() {
-    write_together(cursor_, regions_, [&](Window& window) {
+    const auto start = [&](Window& window) {
       Reaches round;
       for (std::uint32_t at = 0, source = 0; at < writes_.size(); ++at) {
         if (writes_.size() > 1 && !round.add(writes_[at])) send_all(window);
@@ -87,7 +87,9 @@ class Scatter {
       }
       has_cut_all_ = true;
       send_all(window);
-    });
+    };
+    const bool is_step = !writes_.empty() && writes_.front().op == PatchOp::kStep;
+    write_together(cursor_, regions_, start, is_step);
   }
 
  private:

@@ -3,15 +3,16 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "agent/write_outcome.h"
 #include "base/clock.h"
 #include "client/batch.h"
 #include "client/failures.h"
 
 namespace ff {
 
-inline bool says_none_was_written(const std::exception& thrown) {
+inline bool says_none_was_written(const std::exception& thrown, bool is_step) {
   const auto* error = dynamic_cast<const Error*>(&thrown);
-  return error == nullptr || error->status() == FF_TIMEOUT || error->status() == FF_UNAVAILABLE;
+  return error == nullptr || says_nothing_was_written(error->status(), is_step);
 }
 
 // A batch's pending operations, oldest first. If one fails, the rest are abandoned.
@@ -70,7 +71,7 @@ class Window {
   void finish() { wait_until(next_); }
   // After a failure, waits for the rest, but hardly past the deadline of the one that failed. True
   // if one of them may still take effect.
-  bool drain() {
+  bool drain(bool is_step) {
     for (std::size_t at = oldest_; at < next_ && awaited_deadline_ != kNever; ++at) {
       cursor_.hurry(pending_[at % kTickets].ticket, awaited_deadline_);
     }
@@ -80,7 +81,7 @@ class Window {
         finish();
       } catch (const std::exception& error) {
         has_unknown = has_unknown || status_of(error) == FF_WRITE_UNKNOWN;
-        may_have_written_ = may_have_written_ || !says_none_was_written(error);
+        may_have_written_ = may_have_written_ || !says_none_was_written(error, is_step);
       }
     }
     return has_unknown;
@@ -111,7 +112,7 @@ class Window {
 // was written, or that nothing more will be, unless that is so of them all.
 template <typename Start>
 void write_together(Cursor& cursor, std::span<const std::shared_ptr<RegionHandle>> regions,
-                    Start start) {
+                    Start start, bool is_step = false) {
   // A seal must not come between two of them.
   const auto count_loading = [&](int change) {
     for (const auto& region : regions) {
@@ -126,12 +127,13 @@ void write_together(Cursor& cursor, std::span<const std::shared_ptr<RegionHandle
     start(window);
     window.finish();
   } catch (const std::exception& error) {
-    const bool has_unknown = window.drain();
+    const bool has_unknown = window.drain(is_step);
     cursor.end_call(CallEnd::kFailed);
     if (has_unknown || status_of(error) == FF_WRITE_UNKNOWN) {
       for (const auto& region : regions) region->has_unknown_write = true;
     }
-    if (!has_unknown && !(says_none_was_written(error) && window.may_have_written())) throw;
+    const bool misleads = says_none_was_written(error, is_step) && window.may_have_written();
+    if (!has_unknown && !misleads) throw;
     fail_surely(FF_WRITE_UNKNOWN, [&] {
       return fmt::format("{}. Other blocks of the batch may be written", error.what());
     });

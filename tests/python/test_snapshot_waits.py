@@ -53,3 +53,25 @@ def test_an_agent_that_stops_ends_its_claims(job):
                 own[2] = own[3] = 1
         restarts.result()
     assert job.snapshot({"saved": table})[0][3].all()
+
+
+def test_a_grantee_that_stops_in_a_step_fails_and_the_snapshot_does_not(job):
+    table = job.store("table", np.zeros((1000, 16)), writable=True)
+    credential = output(FAIRFETCH, "tenant", "add", "stopped").split()[-1]
+    output(FAIRFETCH, "region", "grant", "default/table", "stopped", "--write")
+    saved = []
+    with fairfetch.Job(credential=credential, timeout_ms=LONGEST_TIMEOUT_MS) as grantee:
+        theirs = grantee.table("default/table")
+        with pytest.raises(fairfetch.Error) as raised, grantee.step():
+            theirs[3] = 1
+            saved = job.snapshot({"saved": table})
+        theirs[4] = 1
+    assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN and saved[0][3].all()
+
+
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="no moment has the whole step")
+def test_an_owner_that_stops_in_a_step_fails_no_snapshot(job):
+    table = job.store("table", np.zeros((1000, 16)), writable=True)
+    with fairfetch.Job(timeout_ms=6000) as other, job.step():
+        table[3] = 1
+        other.snapshot({"saved": other.table("table")})

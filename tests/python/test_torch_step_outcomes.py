@@ -5,6 +5,7 @@ import sys
 import numpy as np
 import pytest
 import torch
+from harness import FAIRFETCH, output
 from test_torch_optimizers import job, names  # noqa: F401
 
 import fairfetch
@@ -117,3 +118,31 @@ def test_long_rows_of_16_bits_round_once(job, dtype, width):  # noqa: F811
     optimizer.step()
     weights[ids] = (weights.float() - 0.375 * gradient.float()).to(dtype)[ids]
     assert torch.equal(module(torch.arange(20)), weights)
+
+
+@pytest.mark.parametrize("status", ["FULL", "DATA_LOST", "CORRUPT"])
+def test_a_refusal_of_some_blocks_leaves_the_step_in_doubt(job, monkeypatch, status):  # noqa: F811
+    module = far.Embedding(zeros(job, 4), lr=1)
+    monkeypatch.setattr(lib, "ff_step_rows", lambda *_: fairfetch.Status[status])
+    with pytest.raises(fairfetch.Error) as raised:
+        module(IDS).sum().backward()
+    assert raised.value.status.name == "WRITE_UNKNOWN"
+    assert raised.value.__cause__.status.name == status
+
+
+@pytest.mark.parametrize("rows", [1, 20_000])
+@pytest.mark.parametrize("lost", [0, 1])
+def test_so_does_a_revoked_table_once_another_has_stepped(job, rows, lost):  # noqa: F811
+    tables, tenant = [job.empty(next(names), (rows, 16), "f4") for _ in range(2)], next(names) + "t"
+    credential = output(FAIRFETCH, "tenant", "add", tenant).split()[-1]
+    granted = [f"default/{each.region.name}" for each in tables]
+    for name in granted:
+        output(FAIRFETCH, "region", "grant", name, tenant, "--write")
+    with fairfetch.Job(credential=credential, timeout_ms=60_000) as grantee:
+        modules = [far.Embedding(grantee.table(name)) for name in granted]
+        optimizer = far.SGD(modules, lr=1)
+        sum(each(torch.arange(rows)).sum() for each in modules).backward()
+        output(FAIRFETCH, "region", "revoke", granted[lost], tenant)
+        with pytest.raises(fairfetch.Error) as raised:
+            optimizer.step()
+    assert raised.value.status.name == ("WRITE_UNKNOWN" if tables[1 - lost][:].any() else "DENIED")
