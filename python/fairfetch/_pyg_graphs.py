@@ -120,9 +120,10 @@ def _for_all_nodes(starts: Any, end: int) -> Any:
     """PyG's sampler reads the start of any node that has features, and checks no bound."""
     if (call := arguments_of(sampler.NeighborSampler.__init__)) is None:
         return starts
+    stores = call["data"]
 
     def padded(edge_type: EdgeType, given: torch.Tensor) -> torch.Tensor:
-        count = _nodes_with_features(call["data"], edge_type and edge_type[end])
+        count = _nodes_with_features(stores, edge_type and edge_type[end])
         return torch.cat([given, given[-1:].repeat(max(count + 1 - len(given), 0))])
 
     if isinstance(starts, dict):

@@ -308,7 +308,7 @@ void BlockStore::free_frames(const Extent& extent) {
 
 std::vector<Holding> BlockStore::holdings() const {
   std::vector<Holding> all;
-  const std::size_t count = std::min<std::size_t>(shards_.size(), ClusterMap::kMaxShards);
+  const auto count = static_cast<ShardId>(std::min(shards_.size(), ClusterMap::kMaxShards));
   const bool is_any_short = !short_.empty();
   for (ShardId shard = 0; shard < count; ++shard) {
     const bool is_short = is_any_short && short_.contains(shard);

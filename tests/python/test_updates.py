@@ -205,7 +205,7 @@ def test_what_numpy_would_copy_can_be_changed(job: fairfetch.Job, statement: str
         exec(statement, names)
     assert_array_equal(far["table"][:], near["table"])
     assert_array_equal(far["other"], near["other"])
-    assert type(far["table"][[3]]) is type(far["table"][3].copy()) is np.ndarray
+    assert {type(far["table"][[3]]), type(far["table"][3].copy())} == {np.ndarray}
 
 
 def test_one_call_updates_many_tables(job: fairfetch.Job) -> None:

@@ -138,8 +138,7 @@ TEST_F(Steps, ArrearsArePaidAFewAtATime) {
   EXPECT_LT(server.counters().doubts_settled, kDebtors / 2);
   run_for();
   EXPECT_EQ(server.counters().doubts_settled, kDebtors);
-  confirm();
-  confirm();
+  run_for(kSecond);
   for (std::uint32_t block = 0; block < kDebtors; ++block) {
     ASSERT_TRUE(server.store().next(shard_of(block), {kRows.region, block}).value().debts.empty())
         << block;
@@ -188,7 +187,7 @@ TEST_F(Steps, ARowThatIsGivenBackAfterALossBringsWhatItOwes) {
     saved.emplace_back(copy, std::vector(copy.data.begin(), copy.data.end()));
   }
   ClusterMap map = lone_map(2, /*shard_epoch=*/2);
-  map.shards[0].reset_epoch = 2;
+  map.shards[0].reset_epoch = map.in_force = 2;
   map.shards[0].lost_below = 3;
   map.shards[0].eras = {{.end = 2}, {}};
   take_second_map(map);
