@@ -10,7 +10,7 @@
 
 **Test.** `test_a_grantee_that_stops_in_a_step_fails_and_the_snapshot_does_not`.
 
-**Cost.** Such a call gives `FF_WRITE_UNKNOWN`, and the snapshot may have a part of it, as of any call that fails.
+**Cost.** Such a call gives `FF_WRITE_UNKNOWN`, and the snapshot may have a part of it, as of any call that fails. So does a grantee's step that spans a restart of its agent, since the next agent can't know.
 
 **Why the owner's own step still holds it up.** Let a step write row A and stop. Another program reads A, writes it to row B, and returns. A later snapshot must have B, since that call has ended, and so A, since it shows one moment. It then has half of the step.
 So either the snapshot waits, or the step fails. Within one tenant the snapshot gives way, since a timeout loses nothing and half a step spoils a checkpoint. `test_an_owner_that_stops_in_a_step_fails_no_snapshot` is expected to fail.

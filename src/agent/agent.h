@@ -84,6 +84,8 @@ class Agent final : public Machine {
   // For a call whose last write said that more might follow.
   void end_call(Job& job, const Operation& operation, Nanos now);
   [[nodiscard]] bool has_open_call(const Job& job) const { return node_.calls.has_open(job.id); }
+  // The agent is about to stop, and its jobs' programs may go on with the next.
+  void leave_calls_open() { node_.calls.leave_open(); }
   // Before the agent stops. Snapshots would wait for calls whose end no server had heard of.
   void report_ended_calls(Nanos now) { writes_.report_ended(now); }
 

@@ -92,7 +92,10 @@ Calls::Open::iterator Calls::close(Open::iterator open) {
 
 void Calls::on_detached(JobId job) {
   auto open = open_.lower_bound({job, 0});
-  while (open != open_.end() && open->first.first == job) open = close(open);
+  while (open != open_.end() && open->first.first == job) {
+    if (leaves_open_) ++calls_.at(open->second).pending;
+    open = close(open);
+  }
 }
 
 void Calls::on_forbidden(JobId job, RegionId region) {

@@ -45,6 +45,8 @@ class Calls {
   void end_write(const WriteId& write, const RegionInfo& region, bool has_succeeded,
                  const ClusterMap& map);
   void on_detached(JobId job);
+  // From now on, detaching ends no claim.
+  void leave_open() { leaves_open_ = true; }
   // The job may write the region no more. Its open calls that have done so fail, and claim nothing.
   void on_forbidden(JobId job, RegionId region);
   // The same for the open calls that have written one of these sorted regions by a grant, and that
@@ -112,6 +114,7 @@ class Calls {
   std::vector<Slot> slots_;
   std::vector<std::uint32_t> free_slots_;
   Nanos next_review_ = 0;
+  bool leaves_open_ = false;
 };
 
 }  // namespace ff

@@ -222,6 +222,11 @@ void Cursor::finish(ff_ticket ticket, Status status) {
   if (trace_ != nullptr) thinking_since_ = clock_now();
   if (status == FF_OK) {
     if (details.region->kind == RegionKind::kSealed) return;
+    const auto is_granted = [](const auto& region) { return region->info().grant.has_value(); };
+    if (details.kind != RequestKind::kEndCall &&
+        (is_granted(details.region) || std::ranges::any_of(details.regions, is_granted))) {
+      call_.note_write_by_grant();
+    }
     return call_.note_success(details.moves, details.sent_at + longest_unheard_ns(timeout_ns()));
   }
   for (const auto& region : details.regions) {

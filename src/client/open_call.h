@@ -36,9 +36,11 @@ class OpenCall {
     if (agent == first_agent_) claimed_until_ = std::max(claimed_until_, claimed_until);
     has_changed_agents_ = has_changed_agents_ || agent != first_agent_;
   }
+  // An agent may fail such a call for a snapshot's sake, and the next agent would not know.
+  void note_write_by_grant() { is_grantees_ = is_grantees_ || has_parts_; }
   // Whether a snapshot may have stopped waiting for it, since its first agent has long been gone.
   [[nodiscard]] bool may_be_divided(Nanos now) const {
-    return has_changed_agents_ && now > claimed_until_;
+    return has_changed_agents_ && (is_grantees_ || now > claimed_until_);
   }
 
  private:
@@ -48,6 +50,7 @@ class OpenCall {
   bool has_parts_ = false;
   bool has_repeats_ = false;
   bool has_changed_agents_ = false;
+  bool is_grantees_ = false;
   std::uint32_t first_agent_ = 0;
   Nanos claimed_until_ = 0;
 };

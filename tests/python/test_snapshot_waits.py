@@ -39,15 +39,10 @@ def test_a_step_that_has_lost_its_right_fails_and_holds_up_nothing(job, loss):
 
 
 def test_an_agent_that_stops_ends_its_claims(job):
-    def restart_agent():
-        for _ in range(5):
-            output(FAIRFETCH, "cluster", "stop", "agent", 0)
-            output(FAIRFETCH, "cluster", "start", "agent", 0)
-
     table = job.store("table", np.zeros((1000, 16)), writable=True)
     with fairfetch.Job(timeout_ms=LONGEST_TIMEOUT_MS) as writer, ThreadPoolExecutor(1) as thread:
         own = writer.table("table")
-        restarts = thread.submit(restart_agent)
+        restarts = thread.submit(lambda: [restart_agent() for _ in range(5)])
         while not restarts.done():
             with writer.step():
                 own[2] = own[3] = 1
@@ -55,16 +50,36 @@ def test_an_agent_that_stops_ends_its_claims(job):
     assert job.snapshot({"saved": table})[0][3].all()
 
 
-def test_a_grantee_that_stops_in_a_step_fails_and_the_snapshot_does_not(job):
+def restart_agent():
+    output(FAIRFETCH, "cluster", "stop", "agent", 0)
+    output(FAIRFETCH, "cluster", "start", "agent", 0)
+
+
+def test_but_not_the_claim_of_a_step_that_goes_on_with_the_next_agent():
+    writer, keeper = fairfetch.Job(timeout_ms=LONGEST_TIMEOUT_MS), fairfetch.Job(node=1)
+    with writer, keeper, ThreadPoolExecutor(1) as thread:
+        own = writer.store("halves", np.zeros(2), writable=True)
+        with writer.step():
+            own[0] = 1
+            saved = thread.submit(keeper.snapshot, {"saved": keeper.table("halves")})
+            restart_agent()
+            own[1] = 1
+        assert saved.exception() or saved.result()[0][:].all()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_grantee_that_stops_in_a_step_fails_and_the_snapshot_does_not(job, restarts):
     table = job.store("table", np.zeros((1000, 16)), writable=True)
-    credential = output(FAIRFETCH, "tenant", "add", "stopped").split()[-1]
-    output(FAIRFETCH, "region", "grant", "default/table", "stopped", "--write")
+    credential = output(FAIRFETCH, "tenant", "add", f"stopped-{restarts}").split()[-1]
+    output(FAIRFETCH, "region", "grant", "default/table", f"stopped-{restarts}", "--write")
     saved = []
     with fairfetch.Job(credential=credential, timeout_ms=LONGEST_TIMEOUT_MS) as grantee:
         theirs = grantee.table("default/table")
         with pytest.raises(fairfetch.Error) as raised, grantee.step():
             theirs[3] = 1
             saved = job.snapshot({"saved": table})
+            if restarts:
+                restart_agent()
         theirs[4] = 1
     assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN and saved[0][3].all()
 

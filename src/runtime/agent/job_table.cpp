@@ -270,7 +270,10 @@ bool JobTable::wind_down() {
     wait_while(is_writing, clock_now() + kQuietingLimit);
     const bool is_quiet = std::ranges::none_of(entries_, is_writing);
     runtime_.threads().locked([](Agent& agent, Nanos now) { agent.report_ended_calls(now); });
-    if (is_quiet || clock_now() >= deadline) return is_quiet;
+    if (is_quiet || clock_now() >= deadline) {
+      runtime_.threads().locked([](Agent& agent, Nanos /*now*/) { agent.leave_calls_open(); });
+      return is_quiet;
+    }
     for (const auto& each : entries_) {
       if (is_writing(each)) held_up.insert(each.first);
       if (!held_up.contains(each.first)) each.second.job->resume_starting();
