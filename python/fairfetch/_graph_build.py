@@ -7,13 +7,13 @@ target, and of its weight's bits if it has one.
 """
 
 import contextlib
-from typing import Any, Callable, Iterable, Iterator, Optional, Sequence, Union
+from typing import Any, Callable, Iterable, Iterator, Optional, Sequence, TypeVar, Union
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _stored_graph
-from ._abi import BLOCK_SIZE, unsigned
+from ._abi import BLOCK_SIZE, Error, Status, unsigned
 from ._csr import MOST_WEIGHT, Csr, mark_count, windows
 from ._kernels import sort_records
 from ._progress import Display
@@ -31,6 +31,20 @@ _RUN_BLOCKS = 512  # The unit of sorting and of merging. A build's memory is a f
 _BLOCK_WORDS = BLOCK_SIZE // 8
 _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after every edge.
 _HALF = np.uint64(32)
+_RETRIES = 2
+
+_Result = TypeVar("_Result")
+
+
+def _despite_doubt(write: Callable[[], _Result]) -> _Result:
+    """An agent's death leaves a write in doubt, and the caller can't give its chunks again."""
+    for _ in range(_RETRIES):
+        try:
+            return write()
+        except Error as error:
+            if error.status != Status.WRITE_UNKNOWN:
+                raise
+    return write()
 
 
 def _may_be_edges(chunk: Sequence[Any]) -> bool:
@@ -145,7 +159,8 @@ class _Runs:
             more = len(blocks) * (1 + self._blocks // _RUN_BLOCKS // 4)
             self._regions.append(self._job.create("edge-runs", more * BLOCK_SIZE, "private"))
             self._starts.append(self._blocks + more)
-        self._regions[-1].write(self._blocks - self._starts[-2] + np.arange(len(blocks)), blocks)
+        places = self._blocks - self._starts[-2] + np.arange(len(blocks))
+        _despite_doubt(lambda: self._regions[-1].write(places, blocks))
         self._first_keys.append(blocks[:, 0].copy())
         self._blocks += len(blocks)
 
@@ -155,7 +170,7 @@ class _Runs:
         What is beyond the next block's first key must wait, which is at most a block of each run.
         """
         keys = np.concatenate([*self._first_keys, [_PADDING - np.uint64(1)]])
-        self._first_keys.clear()
+        self._first_keys = [keys[:-1]]
         order = np.argsort(keys, kind="stable")
         waiting = np.empty((0, self._words), np.uint64)
         done = 0
@@ -209,6 +224,22 @@ def _write_marks(tables: dict[str, Table], report: Progress) -> None:
         report("summing weights", edges.stop, len(tables["weights"]))
 
 
+def _merge(
+    job: Job, name: str, replace: bool, edge_list: _EdgeList, runs: _Runs, report: Progress
+) -> Region:
+    target_bytes = 4 if edge_list.vertices <= 1 << 31 else 8
+    header = target_bytes, edge_list.weight_bytes, edge_list.vertices, edge_list.edges
+    region = job.create(name, _stored_graph.size_bytes(header), "sealed", replace=replace)
+    with _closing_on_error(region):
+        _stored_graph.write_header(region, header, edge_list.is_sorted)
+        tables = _stored_graph.tables(region, header)
+        _write_lists(tables, runs, report)
+        if "weights" in tables:
+            _write_marks(tables, report)
+        region.seal()
+    return region
+
+
 def build(
     job: Job,
     name: str,
@@ -226,15 +257,4 @@ def build(
         for run in edge_list.runs(chunks):
             runs.add(run)
             report("reading", edge_list.edges, None)
-        target_bytes = 4 if edge_list.vertices <= 1 << 31 else 8
-        header = target_bytes, edge_list.weight_bytes, edge_list.vertices, edge_list.edges
-        region = job.create(name, _stored_graph.size_bytes(header), "sealed", replace=replace)
-        with _closing_on_error(region):
-            _stored_graph.write_header(region, header, edge_list.is_sorted)
-            tables = _stored_graph.tables(region, header)
-            _write_lists(tables, runs, report)
-            runs.close()
-            if "weights" in tables:
-                _write_marks(tables, report)
-            region.seal()
-    return region
+        return _despite_doubt(lambda: _merge(job, name, replace, edge_list, runs, report))

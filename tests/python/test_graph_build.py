@@ -198,3 +198,16 @@ def test_the_guides_code(job, tmp_path):
     """test_pyg.py runs the part that needs PyG."""
     program = "".join(block for block in python_blocks("graphs.md") if "fairfetch.pyg" not in block)
     assert output(sys.executable, "-c", program, cwd=tmp_path) == "100000 vertices reached\n"
+
+
+@pytest.mark.parametrize("method", ["write", "scatter"])
+def test_a_build_outlasts_a_write_in_doubt(job, monkeypatch, method):
+    def in_doubt(*_):
+        monkeypatch.undo()
+        failures.append(method)
+        raise fairfetch.Error(fairfetch.Status.WRITE_UNKNOWN, "the agent has gone")
+
+    failures, edges = [], (np.array([2, 0, 1, 0]), np.array([0, 2, 1, 1]))
+    monkeypatch.setattr(fairfetch.Region, method, in_doubt)
+    graph = fairfetch.Graph.from_edges(job, f"doubted-{method}", [edges], progress=False)
+    assert failures and graph.indices[:].tolist() == [1, 2, 1, 0]
