@@ -1,6 +1,7 @@
 // The C ABI's reads, writes and hints.
 #include "client/batch.h"
 #include "client/c_api.h"
+#include "client/spared_ids.h"
 
 using ff::guarded;
 using ff::kBlockBytes;
@@ -76,7 +77,9 @@ ff_status ff_write(ff_region* region, uint64_t block, const void* data) {
 ff_status ff_read_batch(ff_region* region, const uint64_t* blocks, size_t count, void* out) {
   return guarded([&] {
     const auto list = numbers(region, blocks, count, out);
-    read_batch(cursor_of(region), region->handle, list, static_cast<std::byte*>(out));
+    ff::SparedIds spared;
+    spared.add_output(out, count * ff::kBlockBytes);
+    read_batch(cursor_of(region), region->handle, spared.spare(list), static_cast<std::byte*>(out));
   });
 }
 

@@ -4,6 +4,7 @@
 #include "client/batch.h"
 #include "client/forks.h"
 #include "client/ranges.h"
+#include "client/spared_ids.h"
 
 using ff::fail;
 using ff::guarded;
@@ -50,14 +51,26 @@ ff::Cursor& begin_call(const ff_region* region) {
   return cursor;
 }
 
-// Checks the parts, and gives them to the thread's cursor. Null if there are none.
-ff::Cursor* take_parts(std::span<const ff_rows> parts, bool needs_data) {
+// Checks the parts, and gives them to the thread's cursor. Null if there are none. A hint has no
+// output, and so no `spared`.
+ff::Cursor* take_parts(std::span<const ff_rows> parts, ff::SparedIds* spared) {
   if (parts.empty()) return nullptr;
   require(parts.data());
   ff::Cursor& cursor = begin_call(parts.front().region);
+  absl::InlinedVector<ff::RowPart, 4> checked;
+  checked.reserve(parts.size());
   for (const ff_rows& rows : parts) {
-    const ff::RowPart part = ff::checked_part(rows, parts.front(), needs_data);
-    if (!part.ids.empty()) cursor.rows().parts().add(part, rows.region->handle);
+    checked.push_back(ff::checked_part(rows, parts.front(), spared != nullptr));
+    if (spared != nullptr) spared->add_output(rows.data, checked.back().bytes());
+  }
+  for (std::size_t at = 0; at < parts.size(); ++at) {
+    ff::RowPart& part = checked[at];
+    if (part.ids.empty()) continue;
+    if (spared != nullptr) {
+      part.ids = spared->spare(part.ids);
+      if (part.stops != nullptr) part.stops = spared->spare({part.stops, part.ids.size()}).data();
+    }
+    cursor.rows().parts().add(part, parts[at].region->handle);
   }
   return &cursor;
 }
@@ -107,7 +120,11 @@ ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, si
                     void* out) {
   return guarded([&] {
     if (count != 0 && length != 0) require(out);
-    read_ranges(take_ranges(region, {offsets, count}, length, out));
+    ff::SparedIds spared;
+    spared.add_output(out, count * length);
+    ff::Numbers starts(offsets, count);
+    if (offsets != nullptr) starts = spared.spare(starts);
+    read_ranges(take_ranges(region, starts, length, out));
   });
 }
 
@@ -117,13 +134,14 @@ ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t coun
 
 ff_status ff_read_rows(const ff_rows* parts, size_t count) {
   return guarded([&] {
-    if (ff::Cursor* cursor = take_parts({parts, count}, true)) read_ranges(*cursor);
+    ff::SparedIds spared;
+    if (ff::Cursor* cursor = take_parts({parts, count}, &spared)) read_ranges(*cursor);
   });
 }
 
 ff_status ff_hint_rows(const ff_rows* parts, size_t count) {
   return guarded([&] {
-    if (ff::Cursor* cursor = take_parts({parts, count}, false)) hint_ranges(*cursor);
+    if (ff::Cursor* cursor = take_parts({parts, count}, nullptr)) hint_ranges(*cursor);
   });
 }
 
@@ -138,7 +156,8 @@ ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** re
   return guarded([&] {
     require(reading);
     auto made = std::make_unique<ff_reading>();
-    if (ff::Cursor* cursor = take_parts({parts, count}, true))
+    ff::SparedIds spared;
+    if (ff::Cursor* cursor = take_parts({parts, count}, &spared))
       made->started = start_ranges(*cursor);
     *reading = made.release();
   });
