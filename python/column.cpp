@@ -66,7 +66,8 @@ const Column::Batch& Column::fetch(std::span<const Range> ranges, Place begin) {
   return present_;
 }
 
-// Ranges that follow each other become one.
+// Ranges that follow each other become one. A batch ends only where a part does, so that a range
+// comes in the same parts wherever the column lies.
 void Column::plan(Batch& batch, std::span<const Range> ranges, Place begin) const {
   batch.starts.clear();
   batch.stops.clear();
@@ -77,7 +78,8 @@ void Column::plan(Batch& batch, std::span<const Range> ranges, Place begin) cons
   for (Id before = -1; next.index < last && values < most_values;) {
     const Range whole = ranges[next.index];
     const Id first = whole.begin + next.done;
-    const Id stop = std::min(whole.end, first + most_values - values);
+    const Id parts = (most_values - values + kPartValues - 1) / kPartValues;
+    const Id stop = std::min(whole.end, first + parts * kPartValues);
     next = stop == whole.end ? Place{next.index + 1} : Place{next.index, stop - whole.begin};
     if (stop <= first) continue;
     values += stop - first;

@@ -211,3 +211,12 @@ def test_a_build_outlasts_a_write_in_doubt(job, monkeypatch, method):
     monkeypatch.setattr(fairfetch.Region, method, in_doubt)
     graph = fairfetch.Graph.from_edges(job, f"doubted-{method}", [edges], progress=False)
     assert failures and graph.indices[:].tolist() == [1, 2, 1, 0]
+
+
+@pytest.mark.parametrize("p", [1, 0.25])
+def test_weighted_draws_that_fill_many_batches_are_those_of_local_arrays(job, p):
+    random, starts = np.random.default_rng(1), np.arange(2000).repeat(8)
+    edges = (*random.integers(2000, size=(2, 200_000)), random.random(200_000))
+    far = fairfetch.Graph.from_edges(job, f"batches-{p}", [edges], progress=False)
+    local = fairfetch.Graph(far.indptr[:], far.indices[:], far.weights[:])
+    assert (far.walk(starts, 8, p=p, rng=1) == local.walk(starts, 8, p=p, rng=1)).all()
