@@ -29,6 +29,7 @@ class State:
 
     rows: Rows
     count: Rows  # One number.
+    uncounted = 0  # Its steps that needed no number, and so were spared that write.
 
     def __init__(self, table: Rows, method: Method) -> None:
         self.table, self._terms = table, Terms(method)
@@ -82,8 +83,8 @@ class State:
     def saved(self) -> tuple[int, NDArray[Any]]:
         """Copies of the count and the rows."""
         if not isinstance(self.rows, Table):
-            return int(self.count[0]), self.rows.copy()
-        return int(self.count[0]), saved_rows(self._caught_up(self.rows))
+            return int(self.count[0]) + self.uncounted, self.rows.copy()
+        return int(self.count[0]) + self.uncounted, saved_rows(self._caught_up(self.rows))
 
     def load(self, count: int, rows: NDArray[Any]) -> None:
         if isinstance(self.rows, Table):
@@ -91,7 +92,7 @@ class State:
                 self._set(np.arange(part.start, part.stop), rows[part])
         else:
             self.rows[:] = rows
-        self.count[0] = count
+        self.count[0], self.uncounted = count, 0
 
 
 def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:

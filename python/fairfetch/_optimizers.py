@@ -173,6 +173,10 @@ class _Optimizer(Trainer):
         carry_out(list(dict.fromkeys(each.ranks for each in piles)), self._plan)
         for pile in piles:
             pile.was_stepped = not pile.is_zero
+        for group in self.param_groups:
+            tables = (x.rule.table for pile in _piles_in(group) for x in pile.own + pile.share)
+            for state in set(filter(None, map(self._state_of, tables))):
+                state.uncounted = 0 if self._counts_steps(group) else state.uncounted + 1
 
     def _plan(self, ranks: Optional[Ranks]) -> Plan:
         """For the tables that these ranks share, or else for those that this process steps."""

@@ -469,3 +469,11 @@ def test_a_slice_of_a_gradient_does_not_pass_for_all_of_it(job, statement):
     model.table_switch.grad[...] *= 2
     optimizer.step()
     assert model.table[5] == -2
+
+
+def test_a_decay_that_is_set_later_goes_by_all_the_steps(job):
+    pair = Pair(job, far.Adagrad)
+    for decay in 0, 1, 0, 1:
+        for _, optimizer in pair:
+            optimizer.param_groups[0]["lr_decay"] = decay
+        pair.train(2)
