@@ -34,7 +34,10 @@ std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   FF_ASSERT(job.prefetches == 0 && job.prefetches_in_flight == 0);
   caches_.drop_unsettled(job, now);
   reclaimer_.on_detached(job);
+  const bool was_in_call = has_open_call(job);
   node_.calls.on_detached(job.id);
+  if (was_in_call && leased_regions_ == 0) writes_.report_ended(now);
+  update_needs(now);
   node_.couriers.tell_all(notice::Detached{job.id});
   node_.admission->remove_job(job.id);
   return node_.jobs.extract(job.id);
@@ -96,7 +99,10 @@ void Agent::update_needs(Nanos now) {
   FF_ASSERT((leased_regions_ != 0) == std::ranges::any_of(node_.jobs, [](const auto& entry) {
               return entry.second.has_leased_region();
             }));
-  node_.servers.set_needs(open_regions_ != 0, leased_regions_ != 0, now);
+  // Only renewals keep a call's claims in force, and it may have closed its regions.
+  const bool needs_leases =
+      leased_regions_ != 0 || node_.calls.ended_below() <= node_.calls.last_id();
+  node_.servers.set_needs(open_regions_ != 0 || needs_leases, needs_leases, now);
 }
 
 Epoch Agent::end_loading(Job& job, RegionId region) const {
@@ -218,8 +224,11 @@ void Agent::write_sections(Job& job, const Operation& operation, Bytes batch, Na
 void Agent::end_call(Job& job, const Operation& operation, Nanos now) {
   const auto later = [=, this, &job](Nanos then) { end_call(job, operation, then); };
   if (gate_.hold(job, operation, {}, later, now)) return;
-  const Calls::Entry entry(node_.calls, job, operation, now);
-  job.port.complete(operation.token, entry.has_lapsed() ? FF_TIMEOUT : FF_OK, {});
+  const bool has_lapsed = Calls::Entry(node_.calls, job, operation, now).has_lapsed();
+  job.port.complete(operation.token, has_lapsed ? FF_TIMEOUT : FF_OK, {});
+  if (leased_regions_ != 0) return;
+  writes_.report_ended(now);
+  update_needs(now);
 }
 
 void Agent::pass(Job& job, std::span<const BlockKey> keys, Nanos now) {

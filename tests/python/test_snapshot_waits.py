@@ -1,5 +1,7 @@
 """A snapshot waits for no writer whose call has ended, or who may write no more."""
 
+import contextlib
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -90,3 +92,13 @@ def test_an_owner_that_stops_in_a_step_fails_no_snapshot(job):
     with fairfetch.Job(timeout_ms=6000) as other, job.step():
         table[3] = 1
         other.snapshot({"saved": other.table("table")})
+
+
+def test_a_step_outlasts_its_timeout_though_it_has_closed_its_table():
+    with fairfetch.Job(timeout_ms=5000) as writer:
+        writer.empty("closed", 2, "i8").region.close()
+        with writer.step():
+            with contextlib.closing(writer.open("closed")) as region:
+                fairfetch.Table(region)[0] = 1
+            time.sleep(10)  # A claim that is not renewed lasts for the timeout and two leases.
+            writer.table("closed")[1] = 1
