@@ -13,10 +13,10 @@
 | Each block that was settled made the primary review all its arrears, and it began all their payments at once. | up to 0.3 s |
 | Each heartbeat looked all 16,384 possible shards up in a set. | 16% of a server's CPU |
 
-**Fix.** A long write is applied 256 blocks at a time, each lot as a commit of its own. A map makes arrears only in the shards whose epoch it changes. Arrears are reviewed 32 blocks at a time, and news of one block reviews only that. A heartbeat skips an empty set.
+**Fix.** A long write is applied 512 blocks at a time, each lot as a commit of its own. A map makes arrears only in the shards whose epoch it changes. Arrears are reviewed 32 blocks at a time, and news of one block reviews only that. A heartbeat skips an empty set.
 
 **Test.** `LongWrites.AreAppliedAFewHundredBlocksAtATime`, `Steps.AMapThatLeavesAShardAloneWithholdsNoneOfItsStates` and `Steps.ArrearsArePaidAFewAtATime` run one server on a simulated clock. The cluster's simulator charges no time for a server's work, so it can't show the storm itself. The first test no longer skips.
 
-**Cost.** A message of 512 blocks or more, which has rows of under about 230 bytes, goes to its backup as several. That has not been timed.
+**Cost.** A message of over 512 blocks, which has rows of under about 230 bytes, goes to its backup as several. That has not been timed.
 
-**Wrong guesses.** Snapshots' marks and withheld debts were suspected of waiting for each other, and don't. With only the arrears mended, the test still failed 3 times of 3 at a load of 100 on 32 cores.
+**Wrong guesses.** Snapshots' marks and withheld debts were suspected of waiting for each other, and don't. With only the arrears mended, the test still failed 3 times of 3 at a load of 100 on 32 cores. Lots of 256 blocks sent too many messages for `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite`.

@@ -14,12 +14,10 @@ constexpr Nanos kReviewsPerLease = 4;
 // A message of short rows has thousands of blocks. Reads would wait for them all, and so would the
 // heartbeat, here and at the backup. The demand lane's messages are short.
 std::size_t bytes_at_once(Bytes patches, Lane lane) {
-  constexpr std::size_t kBlocksAtOnce = 256;
+  constexpr std::size_t kBlocksAtOnce = 512;
   std::size_t blocks = 0;
-  std::size_t bytes = 0;
   for (PatchReader reader(patches); lane == Lane::kBulk && reader.next();) {
-    if (++blocks == kBlocksAtOnce) bytes = patches.size() - reader.rest().size();
-    if (blocks == 2 * kBlocksAtOnce) return bytes;  // A short rest is not worth another commit.
+    if (++blocks == kBlocksAtOnce) return patches.size() - reader.rest().size();
   }
   return patches.size();
 }

@@ -161,7 +161,7 @@ TEST(LongWrites, AreAppliedAFewHundredBlocksAtATime) {
   for (std::size_t turn = 0; turn < kBlocks && lone.acknowledged_writes == 0; ++turn) {
     const std::size_t before = lone.server.store().size();
     lone.run_for(1);
-    ASSERT_LT(lone.server.store().size() - before, 512);
+    ASSERT_LE(lone.server.store().size() - before, 512);
   }
   EXPECT_EQ(lone.acknowledged_writes, 1);
   EXPECT_EQ(lone.server.store().size(), kBlocks);
