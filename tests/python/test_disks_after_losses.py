@@ -3,10 +3,12 @@
 import json
 import os
 import shutil
+import signal
 import time
 from pathlib import Path
 
 import fairfetch
+import numpy as np
 from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
 
 MIB = 1 << 20
@@ -42,6 +44,13 @@ def store_sparse(name, size):
 def crash_servers():
     kill_all("server")
     wait_for(lambda: all(each["role"] != "server" for each in status()["processes"]))
+
+
+def kill_server(server):
+    for each in status()["processes"]:
+        if (each["role"], each["id"]) == ("server", server):
+            os.kill(each["pid"], signal.SIGKILL)
+    wait_for(lambda: not status()["servers"][server]["up"])
 
 
 def stop_server(server):
@@ -97,3 +106,19 @@ def test_files_that_one_server_gets_back_do_not_wait_behind_other_losses():
             (folder(0) / name).write_bytes(data)
         assert comes_to("lost_sealed_regions", 4)
         assert attempt(FAIRFETCH, "get", "table", "-").returncode == 0
+
+
+def test_a_full_server_stands_in_for_two_that_are_down():
+    def have_fills_ended():
+        now = status()
+        return now["degraded_shards"] == now["shards_without_room"]
+
+    with local_cluster("--capacity", "128M", servers=5), fairfetch.Job(timeout_ms=60_000) as job:
+        rows = np.arange((status()["room_bytes"] - MIB) // 4096 * 512).reshape(-1, 512)
+        job.store("table", rows)
+        for server in 4, 3, 2:
+            wait_for(have_fills_ended)
+            job.sync()
+            kill_server(server)
+        with fairfetch.Job(node=1, timeout_ms=30_000) as reader:
+            assert np.array_equal(reader.table("table")[:], rows)

@@ -40,6 +40,20 @@ void SegmentLoader::drop_stand_in_blocks() {
   replica_.is_view_outdated = true;
 }
 
+bool SegmentLoader::lacks_room_to_stand_in() const {
+  return !replica_.store.has_stand_in_reserve() &&
+         replica_.store.room() <= replica_.spare_blocks() + 1;
+}
+
+// Readers must have had time to come back for the last segment.
+void SegmentLoader::make_room_to_stand_in(Nanos now) {
+  const bool is_read = now >= stood_in_at_ + replica_.options.timing.heartbeat_ns;
+  if ((replica_.is_nearly_full() && replica_.store.do_stand_ins_take_room()) ||
+      (lacks_room_to_stand_in() && is_read && !replica_.store.is_sweeping())) {
+    drop_stand_in_blocks();
+  }
+}
+
 bool SegmentLoader::may_begin(bool is_urgent) const {
   const std::size_t shares = is_urgent ? 2 : 1;
   return loading_.size() < shares * kLoadsAtOnce && loading_bytes_ < shares * kBytesAtOnce &&
@@ -66,8 +80,8 @@ bool SegmentLoader::store(ShardId shard, BlockCopy copy) {
     store.mend(place, copy);
     return true;
   }
-  // No room is kept for standing in, so those blocks give way to each other and to all else.
-  if (store.room() == 0 || (place == kStandInShard && replica_.is_nearly_full())) return false;
+  // Beyond their reserve, the blocks that it stands in with give way to all else.
+  if (place == kStandInShard ? lacks_room_to_stand_in() : store.room() == 0) return false;
   // The shard may cease to count as lost before its other copy has loaded the block too. A save
   // that is given back brings that about, and first has each doubtful block replicated.
   copy.doubtful = replica_.map().shards[shard].is_lost(copy.key.region);
@@ -80,6 +94,8 @@ void SegmentLoader::end(const Segment& segment, Finding finding, Nanos now) {
   if (seal == nullptr || finding == Finding::kUnsure) return;
   lost_.erase(segment);
   if (finding == Finding::kFound) residence_.note_loaded(segment);
+  if (finding == Finding::kFound && residence_.place_of(segment.shard) == kStandInShard)
+    stood_in_at_ = now;
   if (finding == Finding::kLost) {
     lost_[segment] = now + replica_.options.timing.lease_ns;
     residence_.give_up(segment);
@@ -89,7 +105,7 @@ void SegmentLoader::end(const Segment& segment, Finding finding, Nanos now) {
 }
 
 void SegmentLoader::advance(std::size_t blocks, Nanos now) {
-  if (replica_.is_nearly_full()) drop_stand_in_blocks();
+  make_room_to_stand_in(now);
   for (; !urgent_.empty() && may_begin(true); urgent_.pop_front()) {
     begin(urgent_.front(), true, now);
   }

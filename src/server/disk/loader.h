@@ -41,6 +41,8 @@ class SegmentLoader {
   // False if that can't be done now.
   bool store(ShardId shard, BlockCopy copy);
   void end(const Segment& segment, Finding finding, Nanos now);
+  [[nodiscard]] bool lacks_room_to_stand_in() const;
+  void make_room_to_stand_in(Nanos now);
   void drop_stand_in_blocks();
 
   Replica& replica_;
@@ -52,6 +54,7 @@ class SegmentLoader {
   std::size_t loading_bytes_ = 0;
   std::deque<Found> found_;
   absl::btree_map<Segment, Nanos> lost_;  // Until when no read has it looked for again.
+  Nanos stood_in_at_ = 0;                 // When it last loaded a segment for that.
   bool is_paused_ = false;
 };
 
