@@ -6,8 +6,8 @@
 
 **Cause.** The seal, the end of the sync and the publication are each a commit for one region. Other publications share commits.
 
-**Fix.** It is still open. Sealing a batch before waiting raised that to about 470. Also syncing all before publishing any gained nothing. The rest needs a sync of many regions in one call to the agent and the controller.
+**Fix.** The library asks about up to 128 regions in one call, which the agent passes on as one, and then publishes them in one. So each of the three steps shares its commits. Earlier tries had sealed a batch before waiting, which doubled the rate, and synced all before publishing any, which gained nothing.
 
-**Test.** None yet.
+**Test.** `DisksTest.ManyReplacementsOfSyncedRegionsShareTheirCommits` counts etcd's commits.
 
 **Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** The catalog records the end of one region's sync, but only the beginning of a tenant's or an operator's. So the renaming syncs again.
 
-**Fix.** It is still open. The catalog should also count the seals whose sync has ended.
+**Fix.** A tenant's or an operator's sync records, when it ends, how many seals it has seen on the disks. A region that had its name by then needs no sync of its own. One that was sealed while hidden does, since no such sync covers it. The old counts marked beginnings, so they still protect names but prove nothing.
 
-**Test.** `test_a_synced_successor_is_renamed_while_a_server_is_down` is expected to fail.
+**Test.** `test_a_synced_successor_is_renamed_while_a_server_is_down`.
 
-**Cost.** None.
+**Cost.** One more member in a tenant's record and in the counters.

@@ -80,7 +80,7 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
       }
       const std::unique_ptr<ff_region, void (*)(ff_region*)> moved(
           ff::add_region(job, {.verb = ff::JobVerb::kOpen, .name = from}), ff_close);
-      if (moved->handle->kind == ff::RegionKind::kSealed) ff::sync_successor(*moved);
+      ff::sync_successors(std::array{moved.get()});
     }
   });
 }

@@ -130,34 +130,50 @@ ff::JobReply ask_to_publish(std::span<ff_region* const> regions, const ff::JobCa
   }
 }
 
-// Regions that are to replace synced ones are all sealed before any is waited for, so that the
-// servers write them together.
-void seal_hidden(const ff_region* region) {
-  if (region->handle->kind != RegionKind::kSealed) return;
+// Its sync will seal it.
+void stop_writing(const ff_region* region) {
   doubt_publication(region);
   check_publishable(*region);
-  ff::seal_successor(*region);
 }
 
-// For those whose replies are FF_PENDING. After an `outage`, the call's others don't wait again.
+// Takes a step for those whose replies are FF_PENDING. Those that pass it get that status.
+template <typename Step>
+void for_pending(std::span<ff_region* const> regions, std::vector<ff::JobReply>& replies,
+                 ff::JobReply& outage, ff::Status if_passed, const Step& step) {
+  std::vector<ff_region*> pending;
+  for (std::size_t at = 0; at < regions.size(); ++at) {
+    if (replies.at(at).status == FF_PENDING) pending.push_back(regions[at]);
+  }
+  if (pending.empty()) return;
+  std::vector<ff::JobReply> outcomes;
+  try {
+    outcomes = step(pending);
+  } catch (const ff::Error& error) {
+    outcomes.assign(pending.size(), {static_cast<std::uint32_t>(error.status()), error.what()});
+  }
+  auto next = outcomes.begin();
+  for (ff::JobReply& reply : replies) {
+    if (reply.status != FF_PENDING || next == outcomes.end()) continue;
+    reply = std::move(*next++);
+    if (reply.status == FF_TIMEOUT || reply.status == FF_UNAVAILABLE) outage = reply;
+    if (reply.status == FF_OK) reply.status = if_passed;
+  }
+}
+
+// After an `outage`, the call's others don't wait again.
 void publish_from_disk(std::span<ff_region* const> regions, std::span<const ff::JobCall> calls,
                        std::vector<ff::JobReply>& replies, ff::JobReply& outage) {
-  const auto for_pending = [&](const auto& step) {
-    for (std::size_t at = 0; at < regions.size(); ++at) {
-      if (replies.at(at).status == FF_PENDING && outage.status != FF_OK) replies[at] = outage;
-      try {
-        if (replies[at].status == FF_PENDING) step(at);
-      } catch (const ff::Error& error) {
-        replies[at] = {static_cast<std::uint32_t>(error.status()), error.what()};
-        if (error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE) outage = replies[at];
-      }
+  for_pending(regions, replies, outage, FF_PENDING, [&](std::span<ff_region* const> pending) {
+    if (outage.status != FF_OK) return std::vector(pending.size(), outage);
+    std::ranges::for_each(pending, stop_writing);
+    return ff::sync_each_successor(pending);
+  });
+  for_pending(regions, replies, outage, FF_OK, [&](std::span<ff_region* const> pending) {
+    ff::JobCall again{.verb = JobVerb::kEach};
+    for (std::size_t at = 0; at < calls.size(); ++at) {
+      if (replies[at].status == FF_PENDING) again.parts.push_back(calls[at]);
     }
-  };
-  for_pending([&](std::size_t at) { seal_hidden(regions[at]); });
-  for_pending([&](std::size_t at) {
-    ff::sync_successor(*regions[at]);
-    replies[at] =
-        ask_to_publish(regions.subspan(at, 1), publication(*regions[at], calls[at].predecessor));
+    return ask_to_publish(pending, again).parts;
   });
 }
 
@@ -249,10 +265,8 @@ void ff::publish_all(std::span<ff_region* const> regions) {
     epoch = ask_to_publish(regions, call).region.sealed_epoch;
   } catch (const Error& error) {
     if (error.status() != FF_PENDING) throw;
-    std::ranges::for_each(regions, seal_hidden);
-    for (const ff_region* region : regions) {
-      if (region->handle->kind == RegionKind::kSealed) sync_successor(*region);
-    }
+    std::ranges::for_each(regions, stop_writing);
+    sync_successors(regions);
     epoch = ask_to_publish(regions, call).region.sealed_epoch;
   }
   for (std::size_t at = 0; at < regions.size(); ++at) {

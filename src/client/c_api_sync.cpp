@@ -5,29 +5,76 @@
 
 namespace {
 
-ff::SyncState ask_about_disks(ff::ClientJob& job, ff::HandleId handle, std::uint64_t up_to) {
-  const ff::JobCall call{.verb = ff::JobVerb::kSync, .handle = handle, .sync_up_to = up_to};
-  return job.link().call(call, job.call_deadline()).sync;
+void await_disks(ff::ClientJob& job, ff::HandleId handle) {
+  const auto ask = [&](std::uint64_t up_to) {
+    const ff::JobCall call{.verb = ff::JobVerb::kSync, .handle = handle, .sync_up_to = up_to};
+    return job.link().call(call, job.call_deadline()).sync;
+  };
+  ff::await_sync(ask, job.call_deadline() - ff::clock_now());
 }
 
-void await_disks(ff::ClientJob& job, ff::HandleId handle) {
-  const auto ask = [&](std::uint64_t up_to) { return ask_about_disks(job, handle, up_to); };
-  ff::await_sync(ask, job.call_deadline() - ff::clock_now());
+std::string why_not_replaced(const ff_region& region, std::string_view cause) {
+  return fmt::format(
+      "'{}' must be on disk before it replaces a synced region, so nothing was replaced: {}",
+      region.handle->name, cause);
+}
+
+// Asks about those whose outcome is still FF_PENDING, and returns the state of the first that stays
+// so. They share their calls and their commits.
+ff::SyncState ask_about_each(std::span<ff_region* const> regions,
+                             std::vector<ff::JobReply>& outcomes) {
+  ff::JobCall call{.verb = ff::JobVerb::kEach};
+  std::vector<std::size_t> places;
+  for (std::size_t at = 0; at < regions.size(); ++at) {
+    if (outcomes[at].status != FF_PENDING) continue;
+    call.parts.push_back({.verb = ff::JobVerb::kSync, .handle = regions[at]->handle->number});
+    places.push_back(at);
+  }
+  ff::ClientJob& job = regions.front()->job->client;
+  const std::vector<ff::JobReply> replies = job.link().call(call, job.call_deadline()).parts;
+  ff::SyncState first;
+  for (std::size_t next = 0; const std::size_t at : places) {
+    const ff::JobReply& reply = replies.at(next++);
+    if (reply.status != FF_OK) {
+      outcomes[at] = {reply.status, why_not_replaced(*regions[at], reply.message)};
+    } else if (reply.sync.lost != 0) {
+      outcomes[at] = {FF_DATA_LOST, why_not_replaced(*regions[at], reply.sync.obstacle)};
+    } else if (reply.sync.is_done()) {
+      outcomes[at] = {};
+    } else if (first.is_done()) {
+      first = reply.sync;
+    }
+  }
+  return first;
 }
 
 }  // namespace
 
-void ff::seal_successor(const ff_region& region) {
-  ask_about_disks(region.job->client, region.handle->number, 0);
+std::vector<ff::JobReply> ff::sync_each_successor(std::span<ff_region* const> regions) {
+  std::vector<JobReply> outcomes(regions.size(), {FF_PENDING});
+  if (regions.empty()) return outcomes;
+  try {
+    await_sync([&](std::uint64_t /*up_to*/) { return ask_about_each(regions, outcomes); },
+               regions.front()->job->client.call_deadline() - clock_now());
+  } catch (const Error& error) {
+    for (std::size_t at = 0; at < regions.size(); ++at) {
+      if (outcomes[at].status != FF_PENDING) continue;
+      outcomes[at] = {static_cast<std::uint32_t>(error.status()),
+                      why_not_replaced(*regions[at], error.what())};
+    }
+  }
+  return outcomes;
 }
 
-void ff::sync_successor(const ff_region& region) {
-  try {
-    await_disks(region.job->client, region.handle->number);
-  } catch (const Error& error) {
-    fail(error.status(),
-         "'{}' must be on disk before it replaces a synced region, so nothing was replaced: {}",
-         region.handle->name, error.what());
+void ff::sync_successors(std::span<ff_region* const> regions) {
+  std::vector<ff_region*> sealed(regions.begin(), regions.end());
+  std::erase_if(sealed, [](ff_region* one) { return one->handle->kind != RegionKind::kSealed; });
+  for (std::size_t at = 0; at < sealed.size(); at += kMaxParts) {
+    const auto batch = std::span(sealed).subspan(at, std::min(kMaxParts, sealed.size() - at));
+    for (const JobReply& outcome : sync_each_successor(batch)) {
+      if (outcome.status != FF_OK)
+        throw Error(static_cast<Status>(outcome.status), outcome.message);
+    }
   }
 }
 

@@ -4,10 +4,11 @@
 
 namespace ff {
 
-// For a region whose publication or renaming gave FF_PENDING, because it would replace one that has
-// been synced. A hidden one is sealed first, and stays hidden.
-void sync_successor(const ff_region& region);
-// Begins that, and doesn't wait.
-void seal_successor(const ff_region& region);
+// For regions whose publication or renaming gave FF_PENDING, because they would replace ones that
+// have been synced. Hidden ones are sealed first, and stay hidden. Gives each one's outcome.
+// There may be kMaxParts of them.
+std::vector<JobReply> sync_each_successor(std::span<ff_region* const> regions);
+// The same for any number, all of which must succeed. It passes over writable ones.
+void sync_successors(std::span<ff_region* const> regions);
 
 }  // namespace ff

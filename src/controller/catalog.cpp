@@ -204,6 +204,11 @@ bool Catalog::is_reflected_in(const ClusterMap& map) const {
   return are_losses_in(map) && map.weights == weights();
 }
 
+void Catalog::drop_needless_sizes(ClusterMap& map) const {
+  std::erase_if(map.sizes_at_losses,
+                [&](const SizeAtLoss& size) { return !regions_.contains(size.region); });
+}
+
 void Catalog::reflect_in(ClusterMap& map) const {
   map.weights = weights();
   map.tenant_horizon = counters_.next_tenant;
@@ -212,6 +217,7 @@ void Catalog::reflect_in(ClusterMap& map) const {
   map.old_region_horizon = 0;
   map.old_regions.clear();
   map.deletions = counters_.next_region - 1 - regions_.size();  // Ids start at 1.
+  drop_needless_sizes(map);
   for (ShardConfig& shard : map.shards) {
     if (shard.reset_epoch == map.epoch) shard.lost_below = counters_.next_region;
   }

@@ -129,11 +129,13 @@ struct TenantRecord {
   std::uint64_t quota_bytes = 0;    // 0: no limit.
   std::vector<RegionGrant> grants;  // To others, on this tenant's regions.
   std::uint64_t lost_credentials = 0;
-  std::uint64_t lost_grants = 0;   // Before format 5. Catalog::losses adds the later ones.
-  std::uint32_t synced_seals = 0;  // How many seals there were when it last began a sync.
+  std::uint64_t lost_grants = 0;  // Before format 5. Catalog::losses adds the later ones.
+  // How many seals there were when it last began a sync, under a release that recorded no end.
+  std::uint32_t asked_seals = 0;
+  std::uint32_t synced_seals = 0;  // How many a sync has since seen on the disks.
 
   FF_FIELDS(id, name, credential_hash, weight, quota_bytes, grants, lost_credentials, lost_grants,
-            synced_seals)
+            asked_seals, synced_seals)
 };
 
 // Whether the grant may leave its grantee with less. If so, then so may a repeat of it.
@@ -165,7 +167,12 @@ struct Renaming {
 };
 
 // How far a sync of one sealed region alone has got.
-enum class Syncing : std::uint8_t { kUnasked, kAsked, kDone };
+enum class Syncing : std::uint8_t {
+  kUnasked,
+  kOwed,  // Its name counts as synced, though it may not be on disk itself.
+  kDone,
+  kBegun,  // It was sealed for that while it was hidden, when no other sync covers a region.
+};
 
 struct RegionRecord {
   RegionInfo info;
@@ -182,10 +189,15 @@ struct RegionRecord {
   std::uint64_t renamed_by = 0;  // The request of its last Renaming.
   bool is_unlinked = false;      // It counts as replaced, though by nothing, and has no lineage.
   std::uint32_t seal_count = 0;  // As in SealNumber.
-  Syncing syncing = Syncing::kAsked;  // Releases that kept no record of syncs may have had one.
+  Syncing syncing = Syncing::kOwed;  // Releases that kept no record of syncs may have had one.
+  // The lowest of the versions that it has replaced. A sync of those waits for this one instead.
+  std::uint32_t inherited_count = std::numeric_limits<std::uint32_t>::max();
 
   FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
-            renamed_by, is_unlinked, seal_count, syncing)
+            renamed_by, is_unlinked, seal_count, syncing, inherited_count)
+  [[nodiscard]] std::uint32_t first_seal_count() const {
+    return std::min(seal_count, inherited_count);
+  }
   // What it counts for towards the limits on regions. A long name takes as much memory as the rest.
   [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
   [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
@@ -320,11 +332,16 @@ class Catalog {
   [[nodiscard]] bool has_intent() const { return intent_.has_value(); }
   // While there is one, this is the only operation allowed. It takes the next step.
   void pursue_intent(Edit& edit) const;
-  // A sync begins: of one region, of all a tenant's, or with neither of all. From now on these are
-  // replaced only by a region that has been synced itself, and until then that gives FF_PENDING.
-  // A hidden region is sealed for the purpose.
-  void begin_sync(TenantId tenant, RegionId region, Epoch map_epoch, Edit& edit) const;
+  [[nodiscard]] std::uint32_t seals() const { return counters_.seals; }
+  // Seals a hidden region, so that it can be synced before it gets its name.
+  void seal_hidden(RegionId region, Epoch map_epoch, Edit& edit) const;
+  // A sync has seen it on the disks. From now on it is replaced only by a region that has been
+  // synced itself, and until then that gives FF_PENDING.
   void end_sync(RegionId region, Edit& edit) const;
+  // The same for so many seals: of one tenant's regions, or with 0 of all.
+  void end_sync(TenantId tenant, std::uint32_t seals, Edit& edit) const;
+  // For the successor of a region that was replaced before its sync ended.
+  void owe_sync(RegionId region, Edit& edit) const;
   // The region takes the new name as a publication would, and loses the old as in a deletion.
   // Returns whether that may take a right from a grantee.
   bool rename(const Renaming& renaming, Edit& edit) const;
@@ -395,6 +412,7 @@ class Catalog {
   [[nodiscard]] bool is_reflected_in(const ClusterMap& map) const;
   // `map` must be about to be committed, on condition that the catalog has not changed.
   void reflect_in(ClusterMap& map) const;
+  void drop_needless_sizes(ClusterMap& map) const;
 
  private:
   struct Counters {
@@ -404,9 +422,10 @@ class Catalog {
     std::uint64_t run = 1;     // See AgentRecord.
     std::uint32_t seals = 0;
     TenantCounts late_ids;  // How many of the second half of the regions' ids each has taken.
-    std::uint32_t synced_seals = 0;  // As in TenantRecord, for operators' syncs.
+    std::uint32_t asked_seals = 0;  // These two are as in TenantRecord, for operators' syncs.
+    std::uint32_t synced_seals = 0;
 
-    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids, synced_seals)
+    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids, asked_seals, synced_seals)
   };
   struct Holdings {
     std::uint64_t blocks = 0;

@@ -155,6 +155,9 @@ void Catalog::take_name(RegionRecord& region, Edit& edit) const {
   RegionRecord old = *present;
   old.replaced = true;
   region.lineage = old.lineage;
+  if (old.info.kind == RegionKind::kSealed) {
+    region.inherited_count = std::min(region.inherited_count, old.first_seal_count());
+  }
   edit[region_key(old.info.id)] =
       old.info.kind == RegionKind::kSealed ? std::optional(pack(old)) : std::nullopt;
 }

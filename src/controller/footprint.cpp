@@ -8,12 +8,16 @@
 namespace ff {
 namespace {
 
-bool is_lost(const RegionInfo& region, const ClusterMap& map, const ShardConfig& shard) {
+bool is_served(const RegionInfo& region, const ClusterMap& map, const ShardConfig& shard) {
   const auto up = [&](ServerId id) { return id != kNoServer && map.servers[id].up; };
   const auto serves = [&](ServerId id) { return up(id) && shard.is_full_copy(id); };
   const bool will_merge = shard.merging && up(shard.backup) && std::ranges::all_of(shard.bases, up);
-  return shard.is_lost(region.id) || !(serves(shard.primary) || serves(shard.backup) ||
-                                       up(shard.base_with(region.sealed_epoch)) || will_merge);
+  return serves(shard.primary) || serves(shard.backup) ||
+         up(shard.base_with(region.sealed_epoch)) || will_merge;
+}
+
+bool is_lost(const RegionInfo& region, const ClusterMap& map, const ShardConfig& shard) {
+  return shard.is_lost(region.id) || !is_served(region, map, shard);
 }
 
 // Gives `visit` each extent's shard and number of blocks, for as long as it returns true.
@@ -75,11 +79,44 @@ std::uint64_t lost_blocks(const RegionInfo& region, const ClusterMap& map) {
   std::erase_if(lost, [&](ShardId id) { return !is_lost(region, map, map.shards[id]); });
   if (lost.empty()) return 0;
   std::uint64_t count = 0;
+  std::uint32_t end = 0;
   for_each_extent(region, map, [&](ShardId id, std::uint64_t blocks) {
-    if (std::ranges::binary_search(lost, id)) count += blocks;
+    const std::uint32_t first = std::exchange(end, end + blocks);
+    if (!std::ranges::binary_search(lost, id)) return true;
+    std::uint32_t lost_end = end;
+    while (lost_end > first && !map.is_lost(id, {region.id, lost_end - 1}) &&
+           is_served(region, map, map.shards[id])) {
+      --lost_end;
+    }
+    count += lost_end - first;
     return true;
   });
   return count;
+}
+
+Epoch first_map_for_growth(const RegionInfo& region, const ClusterMap& map) {
+  const BlockKey end{region.id, static_cast<std::uint32_t>(region.blocks())};
+  for (std::size_t id = 0; id < map.shards.size(); ++id) {
+    if (map.is_lost(static_cast<ShardId>(id), end)) return map.epoch + 1;
+  }
+  const auto listed =
+      std::ranges::upper_bound(map.sizes_at_losses, region.id, {}, &SizeAtLoss::region);
+  const bool has_one =
+      listed != map.sizes_at_losses.begin() && std::prev(listed)->region == region.id;
+  return has_one ? std::prev(listed)->epoch + 1 : 0;
+}
+
+ClusterMap list_size(const RegionInfo& region, ClusterMap map) {
+  constexpr std::size_t kMostListed = 16384;  // The map must fit in a request to etcd.
+  std::vector<SizeAtLoss>& sizes = map.sizes_at_losses;
+  if (sizes.size() >= kMostListed) {
+    fail(FF_DATA_LOST,
+         "the region has lost blocks, and {} such regions have grown already: load it again",
+         kMostListed);
+  }
+  const SizeAtLoss size{region.id, static_cast<std::uint32_t>(region.blocks()), map.epoch};
+  sizes.insert(std::ranges::upper_bound(sizes, size), size);
+  return map;
 }
 
 }  // namespace ff

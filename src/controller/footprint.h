@@ -17,4 +17,10 @@ std::uint64_t lost_blocks(const RegionInfo& region, const ClusterMap& map);
 // has not got its blocks back.
 void require_no_loss(const RegionInfo& region, const ClusterMap& map);
 
+// For a region that is about to grow: the oldest map that keeps servers from taking its new blocks
+// for lost ones. If that is the next map, `list_size` must make it so.
+Epoch first_map_for_growth(const RegionInfo& region, const ClusterMap& map);
+// Throws FF_DATA_LOST if the map has no room for it.
+ClusterMap list_size(const RegionInfo& region, ClusterMap map);
+
 }  // namespace ff

@@ -87,7 +87,7 @@ enum class JobVerb : std::uint8_t {
   kSnapshot,
   kSync,     // Only asks: see await_sync. With no handle, about all the tenant's sealed regions.
   kRefresh,  // Gives the region's present size.
-  kEach,     // Its parts all create, open, reopen, publish or delete, and each has its own reply.
+  kEach,     // Its parts all create, open, reopen, publish, delete or sync. Each has its own reply.
   // The snapshot's targets, at one moment. The reply's region has only their sealed_epoch.
   kPublishAll
 };

@@ -56,6 +56,11 @@ struct RegionAnswer {
 };
 using RegionAnswers = std::vector<RegionAnswer>;
 
+struct SyncAnswer {
+  RegionAnswer outcome;  // With no region.
+  SyncState state;
+};
+
 // Replaces the answers that are `open` by what `ask` gives for the questions in their places.
 template <typename Question>
 void fill_in(RegionAnswers& answers, const auto& is_open, const std::vector<Question>& questions,
@@ -108,8 +113,9 @@ class CatalogClient {
                       Nanos deadline) = 0;
   virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,
                           std::uint64_t size_bytes, Nanos deadline) = 0;
-  // For await_sync: of one sealed region, or with 0 of all the tenant's.
-  virtual SyncState sync(TenantId tenant, RegionId region, std::uint64_t up_to) = 0;
+  // For await_sync: each of one sealed region, or with 0 of all the tenant's.
+  virtual std::vector<SyncAnswer> sync(TenantId tenant, const std::vector<RegionId>& regions,
+                                       std::uint64_t up_to) = 0;
   // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
   // Nor to one whose lifetime is longer than the one that has `ended`.
   virtual void discard(const JobRef& job, RegionId region, Lifetime ended) = 0;

@@ -59,7 +59,7 @@ class Commits {
     return unseen_.contains({shard, key});
   }
   // Whether the block must be seeded before it gets a new version: see commits_seeds.cpp.
-  [[nodiscard]] bool needs_seed(ShardId shard, RegionId region, const Block& block) const;
+  [[nodiscard]] bool needs_seed(ShardId shard, BlockKey key, const Block& block) const;
   enum class SeedFor : std::uint8_t {
     kBatch,
     kSmallWrite,  // It goes ahead of the others.

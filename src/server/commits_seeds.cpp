@@ -16,13 +16,13 @@ constexpr std::size_t kBareSeedsAtOnce = 256;
 
 // A full backup knows itself to be one only once it has seen the map. No server joins without the
 // first. A doubtful block's version may be provisional, and its backup's copy damaged.
-bool Commits::needs_seed(ShardId shard, RegionId region, const Block& block) const {
+bool Commits::needs_seed(ShardId shard, BlockKey key, const Block& block) const {
   const ShardConfig& config = replica_.map().shards[shard];
   const Epoch seeded = shard < seeded_.size() ? seeded_[shard] : kFirstEpoch;
   if (block.epoch == config.epoch || block.commit != kNoCommit) return false;
   if (seeded == config.epoch && !config.filling && !block.doubtful) return false;
   if (config.backup == kNoServer || block.is_damaged) return false;
-  return block.written() || (!config.is_lost(region) && config.may_write(region) &&
+  return block.written() || (!replica_.map().is_lost(shard, key) && config.may_write(key.region) &&
                              !replica_.refusal_of_new_block(shard));
 }
 
@@ -46,7 +46,7 @@ const Block* Commits::to_be_seeded(const Seed& seed) {
   if (!seeds_.contains(seed)) return nullptr;
   Block& block = replica_.store.at(seed.shard, seed.key);
   const bool is_due = seeds_.at(seed) ? block.epoch != seed.epoch && block.commit == kNoCommit
-                                      : needs_seed(seed.shard, seed.key.region, block);
+                                      : needs_seed(seed.shard, seed.key, block);
   if (is_due && mender_.is_sound(seed.shard, seed.key, block)) return &block;
   end_seed(seed);
   return nullptr;

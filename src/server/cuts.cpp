@@ -127,7 +127,7 @@ RegionMarks::Image* Cuts::image_of(ShardId shard, BlockKey key, RegionMarks::Mar
     return mark.add_image(key.block, replica_.store.frames().at(block->frame), block->crc,
                           block->doubtful);
   }
-  if (replica_.map().shards[shard].is_lost(key.region)) return nullptr;
+  if (replica_.map().is_lost(shard, key)) return nullptr;
   const BlockCopy zeros = replica_.blank(key);
   return mark.add_image(key.block, zeros.data, zeros.crc, /*is_doubtful=*/false);
 }

@@ -22,8 +22,8 @@ Epoch Coverage::epoch_of(BlockKey key, const Block& block) const {
 
 // A lost block is not zeros, though a write that replaces it whole can be applied to them.
 Epoch Mender::covered_epoch(ShardId shard, BlockKey key, const Block& block) const {
-  if (!block.written() && (replica_.map().shards[shard].is_lost(key.region) ||
-                           replica_.is_omitted(shard, key.region))) {
+  if (!block.written() &&
+      (replica_.map().is_lost(shard, key) || replica_.is_omitted(shard, key.region))) {
     return 0;
   }
   return (shard < coverage_.size() ? coverage_[shard] : Coverage{}).epoch_of(key, block);

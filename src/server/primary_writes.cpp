@@ -208,7 +208,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
     const bool is_open = block != nullptr && !block->is_refused;
     const BlockHead& head = patches.head;
     if (is_open && block->epoch != head.epoch &&
-        commits_.needs_seed(head.shard, write.region, *block)) {
+        commits_.needs_seed(head.shard, {write.region, head.block}, *block)) {
       const BlockKey key{write.region, head.block};
       commits_.seed(head.shard, key, purpose, now);
       if (deferred.empty() || awaited.second != nullptr) awaited = {key, block};
@@ -296,7 +296,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
 std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead& head, Block& block,
                                                   bool always_checks) {
   if (!block.written()) {
-    const bool is_lost = replica_.map().shards[head.shard].is_lost(key.region);
+    const bool is_lost = replica_.map().is_lost(head.shard, key);
     return is_lost ? std::optional(Reason::kLost) : std::nullopt;
   }
   const bool checks = always_checks || block.is_damaged || block.epoch != head.epoch;
@@ -306,7 +306,7 @@ std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead&
 bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nanos now) {
   const Epoch epoch = replica_.map().shards[shard].epoch;
   if (!can_commit(shard, epoch, now) || !commits_.has_room()) return false;
-  if (!block.doubtful && commits_.needs_seed(shard, key.region, block)) {
+  if (!block.doubtful && commits_.needs_seed(shard, key, block)) {
     commits_.seed(shard, key, Commits::SeedFor::kItself, now);
     return true;
   }

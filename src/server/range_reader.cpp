@@ -126,7 +126,7 @@ class PartReader {
   Outcome read_unwritten(RoutedPiece piece, std::byte* out, Bytes& page, std::uint32_t& sum) const {
     static constexpr std::array<std::byte, kBlockBytes> kZeros{};
     if (shards_[piece.shard].is_partial) return {Kind::kAbsent};
-    if (map_.shards[piece.shard].is_lost(part_.region)) {
+    if (map_.is_lost(piece.shard, {part_.region, piece.block})) {
       const bool may_be_on_disk = !is_leased() && access_.options.storage != nullptr;
       return may_be_on_disk ? Outcome{Kind::kAbsent} : Outcome{Kind::kRefused, Reason::kLost};
     }

@@ -7,8 +7,8 @@ namespace ff {
 namespace {
 
 // For a block that a step has yet to be paid to.
-Reason why_withheld(const Block& block, const ShardConfig& shard, RegionId region) {
-  return !block.written() && shard.is_lost(region) ? Reason::kLost : Reason::kRetry;
+Reason why_withheld(const Block& block, const ClusterMap& map, ShardId shard, BlockKey key) {
+  return !block.written() && map.is_lost(shard, key) ? Reason::kLost : Reason::kRetry;
 }
 
 }  // namespace
@@ -63,7 +63,7 @@ void Referrals::decide(const Case& each, Nanos now) {
   if (replica_.stood_in_for.contains(shard)) return refuse_damaged(Reason::kCorrupt);
   if (Block* block = replica_.store.find(shard, key)) {
     if (block->is_owed && !block->is_damaged) {
-      return refuse(each, why_withheld(*block, replica_.map().shards[shard], key.region));
+      return refuse(each, why_withheld(*block, replica_.map(), shard, key));
     }
     const bool is_doubtful = part.sealed_epoch == 0 && block->doubtful;
     // A base may have a sound copy, which settling this one would outrank.
@@ -115,7 +115,7 @@ void Referrals::await_write(const Case& each, ShardId shard, BlockKey key, const
     waiting_.erase(transfer.task);
   }
   // A first write that can't be finished now has not taken effect.
-  const bool is_lost = replica_.map().shards[shard].is_lost(key.region);
+  const bool is_lost = replica_.map().is_lost(shard, key);
   refuse(each, !is_unseen ? Reason::kRetry : is_lost ? Reason::kLost : Reason::kUnwritten);
 }
 

@@ -132,7 +132,7 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     return reason == Reason::kUnwritten ? std::nullopt : std::optional(reason);
   }
   if (image != nullptr ? image->data.empty() : block == nullptr || !block->written()) {
-    return config.is_lost(from.region) ? std::optional(Reason::kLost) : std::nullopt;
+    return replica_.map().is_lost(shard, from) ? std::optional(Reason::kLost) : std::nullopt;
   }
   if (image == nullptr) {
     if (const auto objection = mender_.objection_to(shard, from, *block)) return objection;

@@ -88,7 +88,7 @@ bool Stepper::trim_debts(BlockKey key, const Block& block) {
 std::optional<Reason> Stepper::objection_to(ShardId shard, BlockKey key, Block& block,
                                             SectorSums::Sectors sectors) {
   if (!block.written()) {
-    if (replica_.map().shards[shard].is_lost(key.region)) return Reason::kLost;
+    if (replica_.map().is_lost(shard, key)) return Reason::kLost;
     return replica_.refusal_of_new_block(shard);
   }
   if (!block.is_damaged && replica_.store.match_sums(key, block, sectors)) return std::nullopt;

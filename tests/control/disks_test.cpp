@@ -4,10 +4,12 @@
 
 #include <fstream>
 
+#include "base/pack.h"
 #include "control/deployment_fixture.h"
 #include "fails.h"
 #include "fairfetch/snapshots.h"
 #include "fairfetch/steps.h"
+#include "protocol/sync.h"
 #include "runtime/control/operator_client.h"
 
 namespace ff {
@@ -28,6 +30,10 @@ class DisksTest : public DeploymentTest {
   }
   [[nodiscard]] fs::path folder(int server) const {
     return directory / fmt::format("server-{}.sealed", server);
+  }
+  std::uint64_t commits() {
+    const Json reply = etcd("kv/range", {{"key", "AA=="}});
+    return std::stoull(reply.at("header").at("revision").get<std::string>());
   }
   // Every use of it then fails.
   void break_disk(int server) {
@@ -252,6 +258,49 @@ TEST_F(DisksTest, AFailingOneShowsInStatusAndFailsSyncWhileNoOtherCanStandIn) {
   fs::remove(folder(1));
   EXPECT_TRUE(status_comes_to([](const Json& status) { return status["problems"].empty(); }));
   attach().sync();
+}
+
+TEST_F(DisksTest, ManyReplacementsOfSyncedRegionsShareTheirCommits) {
+  constexpr std::size_t kCount = 200;
+  const fairfetch::Job job = attach();
+  const auto publish = [&] {
+    std::vector<fairfetch::Region> regions;
+    std::vector<ff_region*> handles;
+    regions.reserve(kCount);
+    handles.reserve(kCount);
+    for (std::size_t number = 0; number < kCount; ++number) {
+      handles.push_back(
+          regions
+              .emplace_back(job.create(std::to_string(number),
+                                       {.size_bytes = 8, .kind = FF_REGION_SEALED, .replace = 1}))
+              .get());
+    }
+    const std::uint64_t before = commits();
+    EXPECT_EQ(ff_publish_many(handles.data(), kCount, nullptr), FF_OK);
+    return commits() - before;
+  };
+  publish();
+  job.sync();
+  EXPECT_LT(publish(), kCount);
+}
+
+TEST_F(DisksTest, ASyncWaitsForWhatHasReplacedItsRegionsMeanwhile) {
+  const auto ask = [&](std::uint64_t up_to) {
+    const Json reply = cluster->call(Role::kController, 0, "/sync", {{"up_to", up_to}});
+    return unpack<SyncState>(reply.get<std::string>());
+  };
+  break_disk(0);
+  break_disk(1);
+  seal("sealed", 100);
+  const SyncState first = ask(0);
+  ASSERT_FALSE(first.is_done());
+  seal("sealed", 200);
+  ASSERT_TRUE(status_comes_to([](const Json& status) { return status["regions"] == 1; }));
+  EXPECT_FALSE(ask(first.up_to).is_done());
+  fs::remove(folder(0));
+  ASSERT_TRUE(wait_until(kPatience, [&] { return ask(first.up_to).is_done(); }));
+  kill_and_start_servers();
+  expect_stored("sealed", 200);
 }
 
 TEST_F(DisksTest, AFolderThatIsDeletedUnderItsServerIsFilledAgain) {

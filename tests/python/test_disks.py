@@ -51,17 +51,28 @@ def test_fsync_returns_once_the_file_is_on_the_disks():
         assert sum(data in each.read_bytes() for each in kept) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the map keeps no size with a loss")
 def test_what_a_region_grows_by_after_a_loss_is_not_lost():
-    with fairfetch.Job(timeout_ms=60_000) as job:
-        region = job.create("log", 1 << 20)
-        lose_every_server()
-        region.grow(2 << 20)
+    def is_lost(offset):
         try:
-            region.gather([1 << 20], 1 << 20)
+            assert not region.gather([offset], 4096).any()
         except fairfetch.Error as error:
-            assert error.status != fairfetch.Status.DATA_LOST
-            raise
+            assert error.status == fairfetch.Status.DATA_LOST
+            return True
+        return False
+
+    with fairfetch.Job(timeout_ms=60_000) as job:
+        region = job.create("log", MIB)
+        for size in MIB, 2 * MIB:
+            lose_every_server()
+            region.grow(size + MIB)
+            assert not region.gather([size + 4096], MIB - 8192).any()
+            region.scatter(size + 8, np.arange(4))
+            assert region.gather([size], 48).view(int).tolist() == [[0, 0, 1, 2, 3, 0]]
+            assert is_lost(size - 4096) and not is_lost(size + 8192)
+            region.scatter(size, np.ones(MIB, np.uint8))
+        (listed,) = (each for each in json.loads(output(FAIRFETCH, "region", "list", "--json"))
+                     if each["name"] == "log")
+        assert listed["lost_blocks"] == 2 * MIB // 4096
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root may trace the agent")

@@ -34,6 +34,13 @@ def cut_power(pids):
     output(FAIRFETCH, "cluster", "up")
 
 
+def break_disk(server):
+    disk = Path(os.environ["FAIRFETCH_DIR"], f"server-{server}.sealed")
+    wait_for(disk.exists)
+    disk.rename(disk.with_name("gone"))
+    disk.touch()
+
+
 def by_store(job):
     job.store("name", OLD[::-1], replace=True)  # Nobody syncs this one.
     job.store("name", NEW, replace=True)
@@ -90,7 +97,6 @@ def test_many_replacements_wait_out_an_outage_only_once(job):
     assert statuses == [fairfetch.Status.TIMEOUT] and list(job.entries()) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tenant's sync isn't recorded")
 def test_a_synced_successor_is_renamed_while_a_server_is_down(job):
     job.store("name", OLD)
     job.store("next", -OLD)
@@ -104,9 +110,16 @@ def test_a_synced_successor_is_renamed_while_a_server_is_down(job):
 def test_one_bad_disk_of_three_stops_no_replacement():
     with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as job:
         job.store("name", OLD).region.sync()
-        disk = Path(os.environ["FAIRFETCH_DIR"], "server-0.sealed")
-        disk.rename(disk.with_name("gone"))
-        disk.touch()
+        break_disk(0)
         with contextlib.suppress(fairfetch.Error):
             job.store("name", NEW, replace=True)
         assert len(job.table("name")) == len(NEW)
+
+
+@pytest.mark.parametrize("sync", [lambda job: job.sync(), lambda job: job.open("name").sync()])
+def test_a_sync_that_fails_holds_up_no_replacement(job, sync):
+    break_disk(0)
+    job.store("name", OLD)
+    with pytest.raises(fairfetch.Error, match="Not a directory"):
+        sync(job)
+    assert np.array_equal(job.store("name", -OLD, replace=True)[:], -OLD)

@@ -110,6 +110,7 @@ class JobSession {
       case JobVerb::kReopen:
       case JobVerb::kPublish:
       case JobVerb::kDelete:
+      case JobVerb::kSync:
         return replies_to({&call, 1}, call).front();
       case JobVerb::kEach:
         return {.parts = replies_to(call.parts, call)};
@@ -133,14 +134,6 @@ class JobSession {
         return grow(call);
       case JobVerb::kRefresh:
         return refresh(handle(call.handle));
-      case JobVerb::kSync: {
-        const RegionId region = call.handle != 0 ? handle(call.handle).region : 0;
-        if (region != 0 && handle(call.handle).is_owner) {  // This seals it.
-          job_.threads->locked(
-              [&](Agent& agent, Nanos /*now*/) { agent.end_loading(state_, region); });
-        }
-        return {.sync = node_.catalog.sync(tenant_.id, region, call.sync_up_to)};
-      }
       case JobVerb::kList:
         return {.listed = node_.catalog.list(tenant_.id, call.query)};
       case JobVerb::kDeclareIndex:
@@ -214,7 +207,31 @@ class JobSession {
     return node_.claims.discard_leftovers(name_, signature_.owner(), known);
   }
 
+  Replies ask_about_disks(Calls calls, std::uint64_t up_to) {
+    std::vector<RegionId> regions;
+    for (const JobCall& call : calls) {
+      const RegionId region =
+          regions.emplace_back(call.handle != 0 ? handle(call.handle).region : 0);
+      if (region != 0 && handle(call.handle).is_owner) {  // This seals it.
+        job_.threads->locked(
+            [&](Agent& agent, Nanos /*now*/) { agent.end_loading(state_, region); });
+      }
+    }
+    Replies replies;
+    for (auto& [outcome, sync] : node_.catalog.sync(tenant_.id, regions, up_to)) {
+      if (calls.size() > 1) sync.obstacle = sync.obstacle.substr(0, 2 * kMaxTextBytes);
+      replies.push_back({outcome.status, outcome.refusal.substr(0, 2 * kMaxTextBytes)});
+      replies.back().sync = std::move(sync);
+    }
+    return replies;
+  }
+
   Replies replies_to(Calls calls, const JobCall& whole) {
+    if (calls.empty() || calls.size() > kMaxParts ||
+        std::ranges::count(calls, calls[0].verb, &JobCall::verb) != std::ssize(calls)) {
+      fail(FF_INVALID, "a call has from 1 to {} parts, all of one kind", kMaxParts);
+    }
+    if (calls[0].verb == JobVerb::kSync) return ask_about_disks(calls, whole.sync_up_to);
     Replies replies;
     for (auto& [status, refusal, region, is_replaced] : answer_each(calls, whole)) {
       replies.push_back(status == FF_OK ? describe(std::move(region))
@@ -225,10 +242,6 @@ class JobSession {
   }
 
   RegionAnswers answer_each(Calls calls, const JobCall& whole) {
-    if (calls.empty() || calls.size() > kMaxParts ||
-        std::ranges::count(calls, calls[0].verb, &JobCall::verb) != std::ssize(calls)) {
-      fail(FF_INVALID, "a call has from 1 to {} parts, all of one kind", kMaxParts);
-    }
     std::set<HandleId> seen;
     for (const JobCall& call : calls) {
       if (call.verb == JobVerb::kDelete) break;

@@ -94,9 +94,17 @@ class RemoteCatalog final : public CatalogClient {
     return unpack<ListPage>(reply.get<std::string>());
   }
 
-  SyncState sync(TenantId tenant, RegionId region, std::uint64_t up_to) override {
-    const Json reply = call("/sync", {{"tenant", tenant}, {"region", region}, {"up_to", up_to}});
-    return unpack<SyncState>(reply.get<std::string>());
+  std::vector<SyncAnswer> sync(TenantId tenant, const std::vector<RegionId>& regions,
+                               std::uint64_t up_to) override {
+    const Json request{
+        {"tenant", tenant}, {"up_to", up_to}, {"each", each_with("region", regions)}};
+    std::vector<SyncAnswer> answers;
+    for (const Json& reply : call("/sync", request)) {
+      answers.push_back(reply.is_object()
+                            ? SyncAnswer{answer_in(reply)}
+                            : SyncAnswer{.state = unpack<SyncState>(reply.get<std::string>())});
+    }
+    return answers;
   }
 
   RegionAnswers publish(const JobRef& job, const std::vector<Publication>& regions, Epoch map_epoch,

@@ -13,6 +13,8 @@
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/disk_status.h"
+#include "runtime/control/sync_call.h"
+#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
@@ -194,11 +196,25 @@ Json rename_region(const Json& request, const State& state, Edit& edit) {
   return state.catalog.rename(packed<Renaming>(request, "renaming"), edit);
 }
 
+// After a loss, the servers must first learn where the region ended. Null until they have.
 Json grow_region(const Json& request, const State& state, Edit& edit) {
-  return pack(
-      completed(state.catalog.grow(request.at("tenant"), packed<JobRef>(request, "job"),
-                                   request.at("id"), request.at("size_bytes"), *state.map, edit),
-                state));
+  Edit growth;
+  RegionInfo grown =
+      state.catalog.grow(request.at("tenant"), packed<JobRef>(request, "job"), request.at("id"),
+                         request.at("size_bytes"), *state.map, growth);
+  const RegionInfo& old = state.catalog.regions().at(grown.id).info;
+  const Epoch needed = growth.empty() ? 0 : first_map_for_growth(old, *state.map);
+  if (needed > state.map->epoch) {
+    ClusterMap map = *state.map;
+    state.catalog.drop_needless_sizes(map);
+    Ledger::put_map(state, list_size(old, std::move(map)), edit);
+  }
+  if (needed != 0 && !request.contains("is_overdue") &&
+      !state.feed->disks.have_all_seen(needed, *state.map, clock_now())) {
+    return nullptr;
+  }
+  edit.merge(growth);
+  return pack(completed(std::move(grown), state));
 }
 
 Json discard_region(const Json& request, const State& state, Edit& edit) {
@@ -632,6 +648,20 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
   return is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);
 }
 
+// A server that stays silent only gives errors for the new blocks, so it can't stop the growth.
+Json commit_growth(Json request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
+                   Audience& audience) {
+  Json reply;
+  const auto has_grown = [&] {
+    reply = commit(grow_region, request, deadline, ledger, keeper, audience);
+    return !reply.is_null();
+  };
+  if (wait_until((deadline - clock_now()) / 2, has_grown)) return reply;
+  request["is_overdue"] = true;
+  has_grown();
+  return reply;
+}
+
 Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
            const Enforcer& enforcer) try {
   // A caller that waited for a failing etcd would give up first, and never learn the cause.
@@ -640,7 +670,8 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   }
   if (needs_room(call)) enforcer.await_suspects((deadline - clock_now()) / 2);
   Audience audience;
-  Json reply = commit(call, request, deadline, ledger, keeper, audience);
+  Json reply = call == grow_region ? commit_growth(request, deadline, ledger, keeper, audience)
+                                   : commit(call, request, deadline, ledger, keeper, audience);
   if (needs_room(call)) enforcer.await_room();
   if (call == publish_all) ledger.update([](const State&, Edit&) {});  // It carries that out.
   if (call == hold_regions) {

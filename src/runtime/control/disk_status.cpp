@@ -3,19 +3,11 @@
 #include <nlohmann/json.hpp>
 
 #include "base/clock.h"
-#include "base/pack.h"
 #include "controller/catalog_keys.h"
 #include "controller/forgetting.h"
 
 namespace ff {
 namespace {
-
-std::string describe_loss(const Catalog& catalog, RegionId id) {
-  return fmt::format(
-      "part of the sealed region '{}' was lost before it was on disk, or with its disks: load it "
-      "again, or delete it (its id is {})",
-      catalog.regions().at(id).spec.name, id);
-}
 
 // Empty unless the drain can't end without an operator.
 std::string why_files_stay(const Ledger::State& state) {
@@ -75,48 +67,6 @@ std::vector<Seal> seals_in(const Ledger::State& state, const Edit* edit) {
     }
   }
   return seals;
-}
-
-Json sync_state(const Json& request, const Ledger::State& state, Edit& edit) {
-  const RegionId only = request.value("region", RegionId{0});
-  const TenantId tenant = request.value("tenant", TenantId{0});
-  const auto& regions = state.catalog.regions();
-  if (request.value("up_to", SealNumber{0}) == 0) {
-    state.catalog.begin_sync(tenant, only, state.map->epoch, edit);
-    if (regions.contains(only) && regions.at(only).info.sealed_epoch == 0) {
-      return pack(SyncState{.obstacle = "the region is being sealed"});
-    }
-  }
-  // Servers hear of no seal that has been deleted.
-  const SealNumber asked = request.value("up_to", SealNumber{0});
-  DiskBook::Goal goal{state.feed->seals.latest(asked != 0 ? asked : ~SealNumber{0})};
-  goal.despite_losses = request.value("despite_losses", false);
-  // A table is of no use without its optimizers' states, on which programs have no handles.
-  std::vector<RegionId> parts;
-  goal.concerns = [&](RegionId id) {
-    const auto seal = state.feed->seals.find(id);
-    if (!seal || seal->number > goal.up_to || !regions.contains(id)) return false;
-    if (only != 0) return std::ranges::count(parts, id) != 0;
-    // Readers may hold a lost version for long after it has been loaded again.
-    const RegionRecord& region = regions.at(id);
-    return region.published && !region.replaced && (tenant == 0 || region.tenant == tenant);
-  };
-  if (only != 0) {
-    if (!state.feed->seals.find(only)) fail(FF_NOT_FOUND, "the region has been deleted");
-    parts = state.catalog.optimizer_states(only);
-    parts.push_back(only);
-    goal.up_to = 0;
-    for (const RegionId part : parts) {
-      const auto seal = state.feed->seals.find(part);
-      if (!seal || seal->shards.empty()) continue;
-      goal.up_to = std::max(goal.up_to, seal->number);
-      goal.shards.insert(goal.shards.end(), seal->shards.begin(), seal->shards.end());
-    }
-  }
-  SyncState sync = state.feed->disks.judge(goal, *state.map, clock_now());
-  if (sync.lost != 0) sync.obstacle = describe_loss(state.catalog, sync.lost);
-  if (only != 0 && sync.is_done()) state.catalog.end_sync(only, edit);
-  return pack(sync);
 }
 
 bool comes_back_from_disk(const RegionInfo& region, const std::vector<RegionId>& missing) {

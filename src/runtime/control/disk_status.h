@@ -9,10 +9,6 @@ namespace ff {
 // All that the catalog has, or with an edit that has been applied, those in it.
 std::vector<Seal> seals_in(const Ledger::State& state, const Edit* edit = nullptr);
 
-// The request may name a "tenant", one "region", and the "up_to" of an earlier answer. With
-// "despite_losses" it waits only for what some server may have.
-Json sync_state(const Json& request, const Ledger::State& state, Edit& edit);
-
 // Whether a shard's loss has cost the region nothing. `missing` is as in DiskBook.
 bool comes_back_from_disk(const RegionInfo& region, const std::vector<RegionId>& missing);
 

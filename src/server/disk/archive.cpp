@@ -38,7 +38,7 @@ Reason Archive::why_missing(ShardId shard, BlockKey key, bool is_sealed, Nanos n
   if (const Block* block = replica_.store.find(place, key); block != nullptr && block->written()) {
     return Reason::kRetry;
   }
-  const bool is_lost = replica_.map().shards[shard].is_lost(key.region);
+  const bool is_lost = replica_.map().is_lost(shard, key);
   const Seal* seal = duties_.seal_of(key.region);
   if (seal == nullptr) {
     const bool awaits_seal = has_disk() && is_sealed && (is_lost || place != shard);
