@@ -36,6 +36,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "ownership", "permits"]
 FIXED += ["lock_free_reads", "disks", "appends", "file_appends"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
+FIXED += ["searches", "synced_names"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
     bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "

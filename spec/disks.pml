@@ -1,9 +1,11 @@
 /*
  * One segment on the disks of four servers. Each map makes three of them its keepers, servers learn of
- * maps late, messages are held up, and the power fails everywhere at any time.
+ * maps late, messages are held up, and the power fails everywhere at any time. The server that a map
+ * leaves out is draining, or has a failing disk and goes on trying to write.
  *
  * Checked: once `sync` has returned, three disks have a copy that a loss of power would leave whole.
  * Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ * searches.pml and synced_names.pml have the other rules.
  */
 #define EPOCHS 3
 #define ALL 15
@@ -35,7 +37,12 @@ byte asked_under[2], vouched[2];
 #else
 #define HAS_REPORTED(s) (reported[s] == epoch)
 #endif
+#define IS_FAILING(s) (s == 1)
+#ifdef WITHOUT_A_NEW_MAP_FOR_A_FAILING_DISK
+#define IS_DONE(s) (!HAS(KEEPERS(epoch), s) || HAS_REPORTED(s) || IS_FAILING(s))
+#else
 #define IS_DONE(s) (!HAS(KEEPERS(epoch), s) || HAS_REPORTED(s))
+#endif
 #define KEEPS(s) HAS(KEEPERS(map_of[s]), s)
 #ifdef WITHOUT_ANSWERS_UNDER_THE_SAME_MAP
 #define MAY_ANSWER(s, asker) (asked_under[asker] != 0)
@@ -55,7 +62,7 @@ end:
   :: d_step { map_of[_pid] < epoch ->
        map_of[_pid]++;
        if :: _pid < 2 -> asked_under[_pid] = 0; vouched[_pid] = 0 :: else fi }
-  :: d_step { KEEPS(_pid) && !HAS(named, _pid) ->
+  :: d_step { (KEEPS(_pid) || IS_FAILING(_pid)) && !HAS(named, _pid) ->
 #ifndef WITHOUT_SYNCING_THE_FILE
        ADD(bytes_synced, _pid);
 #endif

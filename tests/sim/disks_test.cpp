@@ -86,6 +86,18 @@ TEST(Disks, ABlockIsNotCalledLostWhileAServerThatIsDownMayHaveIt) {
   EXPECT_EQ(site.read(region), all_right());
 }
 
+TEST(Disks, NorWhileADiskThatCannotBeReadMay) {
+  DiskSite site(2);
+  const RegionInfo region = store_and_sync(site);
+  site.cut_power();
+  site.servers[0].disk().replace();
+  site.servers[1].disk().is_failing = true;
+  site.start_all_but();
+  EXPECT_THAT(site.read(region), ElementsAre(FF_TIMEOUT));
+  site.servers[1].disk().is_failing = false;
+  EXPECT_EQ(site.read(region), all_right());
+}
+
 TEST(Disks, AFullFailingOrHungOneWithNoOtherToStandInHoldsUpSyncWithItsCauseAndCostsNoRead) {
   DiskSite site(2);
   Disk& disk = site.servers[1].disk();

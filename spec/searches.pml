@@ -1,0 +1,74 @@
+/*
+ * A server searches two others for the one sound copy of a segment. Their disks become unreadable,
+ * they go down and are drained, the file moves between them, and heartbeats are held up.
+ *
+ * Checked: a copy is sound, absent or unknown, and the segment is never called lost while one is
+ * unknown. Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ */
+#define EPOCHS 9
+
+/* The map. Only server 0 is drained. */
+byte epoch = 1;
+bool is_up[2] = true, is_draining, is_emptied;
+byte holder;
+bool is_readable[2] = true;
+byte empty_under; /* The map of server 0's heartbeat that says so, which is on its way. */
+
+inline ask(s) {
+  if
+  :: !is_up[s]
+  :: is_up[s] && is_readable[s] -> may_exist = may_exist || holder == s
+  :: is_up[s] && !is_readable[s] ->
+#ifndef WITHOUT_DOUBT_OF_AN_UNREADABLE_DISK
+     may_exist = true
+#else
+     skip
+#endif
+  fi
+}
+
+#ifdef WITHOUT_WAITING_FOR_A_SERVER_THAT_IS_DOWN
+#define IS_STRANDED false
+#else
+#define IS_STRANDED (!is_up[0] && !is_emptied || !is_up[1])
+#endif
+#ifdef WITHOUT_A_SEARCH_UNDER_ONE_MAP
+#define IS_OUTDATED false
+#else
+#define IS_OUTDATED (began_under != epoch)
+#endif
+#ifdef WITHOUT_A_HEARTBEAT_UNDER_THE_CURRENT_MAP
+#define HAS_SAID_EMPTY (empty_under != 0)
+#else
+#define HAS_SAID_EMPTY (empty_under == epoch)
+#endif
+
+active proctype searcher() {
+  byte began_under;
+  bool may_exist;
+  began_under = epoch;
+  atomic { ask(0) };
+  atomic { ask(1) };
+  assert(may_exist || IS_OUTDATED || IS_STRANDED)
+}
+
+active proctype world() {
+end:
+  do
+  :: is_readable[0] = !is_readable[0]
+  :: is_readable[1] = !is_readable[1]
+  :: d_step { is_up[0] && is_readable[0] && is_draining && holder != 0 -> empty_under = epoch }
+  :: atomic { epoch < EPOCHS ->
+       if
+       :: is_up[0] = !is_up[0]
+       :: is_up[1] = !is_up[1]
+       :: is_up[0] && is_up[1] && (holder == 0 || !is_draining) -> holder = 1 - holder
+       :: is_draining && HAS_SAID_EMPTY -> is_emptied = true
+       :: is_draining = !is_draining;
+#ifndef WITHOUT_ENDING_EMPTINESS_WITH_THE_DRAIN
+          is_emptied = false
+#endif
+       fi;
+       epoch++ }
+  od
+}
