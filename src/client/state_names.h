@@ -7,8 +7,12 @@ namespace ff {
 
 inline constexpr std::string_view kStateFolder = ".state/";
 
+inline std::string state_prefix(FullRegionId table) {
+  return fmt::format("{}{}.", kStateFolder, table);
+}
+
 inline std::string state_prefix(const ff_region& table) {
-  return fmt::format("{}{}.", kStateFolder, table.handle->full_id);
+  return state_prefix(table.handle->full_id);
 }
 
 }  // namespace ff

@@ -7,17 +7,18 @@ namespace ff {
 struct Entry {
   std::string path;
   std::uint64_t size_bytes = 0;
+  std::uint64_t id = 0;
 
   [[nodiscard]] bool is_folder() const { return path.ends_with('/'); }
 };
 
 enum class Listed : std::uint8_t { kAllBelow, kByFolder, kFirstPage };
 
-using Page = std::unique_ptr<ff_page, void (*)(ff_page*)>;
+using NamesPage = std::unique_ptr<ff_page, void (*)(ff_page*)>;
 
 // See ff_list_page.
-inline Page list_page(const fairfetch::Job& job, const std::string& prefix, const char* after,
-                      bool by_folder) {
+inline NamesPage list_page(const fairfetch::Job& job, const std::string& prefix, const char* after,
+                           bool by_folder) {
   ff_page* page = nullptr;
   fairfetch::check(ff_list_page(job.get(), prefix.c_str(), after, by_folder ? 1 : 0, &page));
   return {page, ff_free_page};
@@ -28,9 +29,9 @@ inline std::vector<Entry> list_names(const fairfetch::Job& job, const std::strin
   std::vector<Entry> entries;
   for (bool has_more = true; has_more;) {
     const char* after = entries.empty() ? nullptr : entries.back().path.c_str();
-    const Page page = list_page(job, prefix, after, listed == Listed::kByFolder);
+    const NamesPage page = list_page(job, prefix, after, listed == Listed::kByFolder);
     for (const ff_entry& entry : std::span(page->entries, page->count)) {
-      entries.push_back({entry.name, entry.size_bytes});
+      entries.push_back({entry.name, entry.size_bytes, entry.id});
     }
     has_more = page->has_more != 0 && listed != Listed::kFirstPage;
   }

@@ -51,6 +51,16 @@ bool is_given_up(fuse_req_t request, Nanos began_at) {
   return is_over;
 }
 
+// For changes that the kernel hands over for no caller, and won't hand over again.
+Patience patience_of_kernel(fuse_req_t request) {
+  return Patience([request] {
+    const bool is_ending = served(request).is_ending || is_unmounted(request);
+    if (!is_ending || !Patience::has_met_outage()) return false;
+    report("a file's last changes may be lost, since the mount ends in an outage");
+    return true;
+  });
+}
+
 // Each handler either replies or throws.
 template <auto kHandler, typename... Arguments>
 void guarded(fuse_req_t request, Arguments... arguments) {
@@ -220,6 +230,7 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
   const OpenFile& file = file_of(info);
   std::size_t written = size;
   if (info->writepage != 0) {
+    const Patience patience = patience_of_kernel(request);
     file.draft->write_mapped({&file}, offset, all);
   } else {
     std::optional<std::uint64_t> place;  // The end that the kernel knows may be old.
@@ -280,12 +291,7 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
   };
   const auto& draft = file->draft;
   if (draft && draft->has_changes() && draft->share_of({file.get()}) != Draft::Share::kNothing) {
-    const Patience patience([request] {
-      const bool is_ending = served(request).is_ending || is_unmounted(request);
-      if (!is_ending || !Patience::has_met_outage()) return false;
-      report("a file's last changes may be lost, since the mount ends in an outage");
-      return true;
-    });
+    const Patience patience = patience_of_kernel(request);
     draft->publish_remains();
   }
   std::move(finish).Invoke();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "client/c_api_versions.h"
+#include "client/state_names.h"
 
 namespace ff::mount {
 namespace {
@@ -84,7 +85,7 @@ std::optional<Found> Store::find(const std::string& path) const {
     if (!version) return std::nullopt;
     return Found{version->id(), version->info().size_bytes, is_sealed(version), version};
   }
-  const Page page = patiently([&] { return list_page(reads_, path, nullptr, true); });
+  const NamesPage page = patiently([&] { return list_page(reads_, path, nullptr, true); });
   if (page->count == 0 || page->entries->name != path) return std::nullopt;
   const ff_entry& entry = *page->entries;
   return Found{entry.id, entry.size_bytes, entry.kind == FF_REGION_SEALED};
@@ -97,6 +98,19 @@ std::string Store::any_within(const std::string& folder) const {
 
 std::vector<Entry> Store::list(const std::string& folder) const {
   return patiently([&] { return list_names(reads_, folder, Listed::kByFolder); });
+}
+
+bool Store::has_trained_table(const std::string& folder) const {
+  const auto all_below = [&](const std::string& prefix) {
+    return patiently([&] { return list_names(reads_, prefix, Listed::kAllBelow); });
+  };
+  const std::vector<Entry> states = all_below(std::string(kStateFolder));
+  const auto has_state = [&](const Entry& table) {
+    const std::string prefix = state_prefix(table.id);
+    const auto found = std::ranges::lower_bound(states, prefix, {}, &Entry::path);
+    return found != states.end() && found->path.starts_with(prefix);
+  };
+  return !states.empty() && std::ranges::any_of(all_below(folder), has_state);
 }
 
 void Store::sync(const std::string& folder) const {

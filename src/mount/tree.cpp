@@ -408,6 +408,14 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   identities_.erase(path);
 }
 
+// After EXDEV, programs copy its files and remove them.
+void Tree::refuse_to_rename_folder(const std::string& path) {
+  if (!is_folder(path)) refuse(ENOENT);
+  if (!store_.has_trained_table(path)) refuse(EXDEV);
+  report("a copy of '" + path + "' would lack an optimizer's state, so move its files one by one");
+  refuse(EPERM);
+}
+
 void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
                   const std::string& new_name, bool replaces) {
   const std::string folder = find(parent).path;
@@ -415,7 +423,7 @@ void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_p
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
   if (const auto draft = draft_of(from); draft && draft->has_changes()) draft->publish();
-  if (!store_.find(from)) refuse(is_folder(from + '/') ? EXDEV : ENOENT);
+  if (!store_.find(from)) refuse_to_rename_folder(from + '/');
   if (replaces) refuse_to_end_open_region(to);
   if (parent != new_parent) keep_folder(folder);
   const std::scoped_lock naming(naming_);

@@ -105,6 +105,7 @@ class Tree {
   void share_pages(InodeNumber number, OpenFile& file);
   // A region that is not sealed goes with its name, though a program has it open.
   void refuse_to_end_open_region(const std::string& path);
+  [[noreturn]] void refuse_to_rename_folder(const std::string& path);
   Content content_to_read(const Inode& inode, pid_t caller);
   FileIdentity identity_of(const std::string& path);
   void finish_opening(const std::string& path, int flags, OpenFile& file);

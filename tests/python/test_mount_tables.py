@@ -41,6 +41,13 @@ def test_one_that_is_deleted_while_it_is_open_does_not_seem_missing(here, job):
         assert error_of(file.read, 9) == errno.ESTALE
 
 
+def test_a_folder_is_not_left_to_be_copied_without_an_optimizers_state(here, job):
+    table = job.create(f"{here.name}/epoch/model/items", 9, "shared")
+    assert error_of(os.rename, here / "epoch", here / "best") == errno.EXDEV
+    job.create(f".state/{table._id}.adam", 9, "shared")
+    assert error_of(os.rename, here / "epoch", here / "best") == errno.EPERM
+
+
 @pytest.mark.parametrize("way", ["get", "mount", "file"])
 def test_a_copy_of_a_growing_table_has_the_rows_that_it_counts(here, job, tmp_path, way):
     def copy():
