@@ -44,11 +44,12 @@ class _GraphFeatures:
         graph = self._graphs[None]
         nodes, edges = graph.vertex_count, graph.edge_count
         count, is_named = self.store._count(key), names_edges(key)
+        # The last nodes may have no edges, and so be missing from the graph.
         if not is_named and key[1] in N_KEYS and count >= nodes:
-            # The last nodes may have no edges, and so be missing from the graph.
             if count == nodes or count != edges or key[1] == "x" or names_nodes(key):
                 return False
-            nodes = self.store._node_count(None) or nodes
+        if nodes < count == self.store._node_count(None):
+            nodes = count
         if count == nodes == edges and not is_named and not names_nodes(key):
             raise ValueError(
                 f"the graph has as many edges as nodes, so {label(key)} could be of either: begin "
@@ -56,7 +57,7 @@ class _GraphFeatures:
             )
         if count == nodes and not is_named:
             return False
-        if count == edges:
+        if count == edges and (is_named or not names_nodes((None, key[1]))):
             return True
         wanted = f"{edges} edges" if is_named else f"{nodes} nodes and {edges} edges"
         raise ValueError(f"{label(key)} has {count} rows, but the graph has {wanted}")

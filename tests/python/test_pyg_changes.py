@@ -247,3 +247,10 @@ def test_negative_samples_reach_the_nodes_with_no_edges(stores_with_lonely_films
 def test_pygs_sampler_gets_a_list_for_each_of_them(stores_with_lonely_films):
     (starts,) = pygs.NeighborSampler(stores_with_lonely_films, [1]).colptr_dict.values()
     assert starts.tolist() == [0, 1, 2, 2, 2, 2]
+
+
+@pytest.mark.parametrize("name", ["y", "node_rank"])
+def test_a_feature_that_names_nodes_is_never_read_by_edge(name):
+    graph = Graph(np.array([0, 2, 3]), np.array([0, 1, 0]))  # The third node is not in it.
+    (batch,) = NeighborLoader(FeatureStore({"x": np.eye(3), name: np.arange(3)}), graph, [-1], [1])
+    assert batch[name].tolist() == [1, 0]
