@@ -33,7 +33,6 @@ _PIECE_BYTES = 4 << 20  # What is written in one term.
 _MS = 1_000_000  # In nanoseconds.
 _CLOCK_MARGIN = 1.05  # Each of two clocks may be 1% off.
 _START = bytes(8)
-_LENGTH_DIGITS = 19
 # Growing takes a controller's commit, so a region takes an eighth more, and at least this much.
 _LEAST_SPARE_BYTES = 256 << 10
 
@@ -145,7 +144,7 @@ class _Append:
             claim = Claim(start, start + count, self._terms_ms[0])
             wanted = self._header._replace(claims=claims | {self._mark: claim})
             if not claims and not _fits(wanted):
-                wanted = wanted._replace(ousted_marks=())
+                wanted = wanted.shortened()
             if _fits(wanted):
                 self._term_began_ns = _now_ns()
                 self._swap(wanted)
@@ -250,5 +249,5 @@ class _Append:
 
 
 def _fits(header: Header) -> bool:
-    """The length may gain digits while these claims last."""
-    return len(header.text()) + _LENGTH_DIGITS <= TEXT_BYTES
+    """The length gains digits only as a claim goes, which has more."""
+    return len(header.text()) <= TEXT_BYTES

@@ -16,8 +16,9 @@ _MAX_TEXT_BYTES = 1 << 20  # Python's parser takes a hundred times that in memor
 _MOST_PARSES = 100
 # The width of the text's length, and its encoding, by version.
 _VERSIONS = {b"\1\0": (2, "latin1"), b"\2\0": (4, "latin1"), b"\3\0": (4, "utf8")}
+STRING = r"""('(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*")"""  # The pattern of one in a header.
 # A string, which is kept, or the L that Python 2 wrote after an integer.
-_LONG_SUFFIX = re.compile(r"""('(?:\\.|[^'\\])*'|"(?:\\.|[^"\\])*")|(?<=\d)L""")
+_LONG_SUFFIX = re.compile(STRING + r"|(?<=\d)L")
 
 _format: Any = np.lib.format
 

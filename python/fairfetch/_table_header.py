@@ -12,9 +12,11 @@ import re
 from typing import NamedTuple, Optional
 
 from ._abi import BLOCK_SIZE
+from ._npy import STRING
 
 TEXT_BYTES = BLOCK_SIZE // 2  # The most that one swap covers.
 _TEXT = re.compile(rb"(?s)(\x93NUMPY.*'shape': \()(\d+)(,[\d, ]*\)\})(?: #((?: \d+(?::\d+)+)+))?")
+_STRING_OR_SPACE = re.compile(STRING.encode() + rb"|(?<=,) ")
 _MOST_OUSTED_MARKS = 24
 
 
@@ -47,6 +49,12 @@ class Header(NamedTuple):
             return self.without(mark)
         marks = (*self.ousted_marks, mark)[-_MOST_OUSTED_MARKS:]
         return self.without(mark)._replace(ousted=self.ousted + 1, ousted_marks=marks)
+
+    def shortened(self) -> "Header":
+        """Without the ousted marks, and the spaces after the dtype's commas."""
+        start, brace, fields = self.before.partition(b"{")
+        before = start + brace + _STRING_OR_SPACE.sub(rb"\1", fields)
+        return self._replace(before=before, ousted_marks=())
 
     def in_line(self) -> list[int]:
         """The marks of the claims that follow the table's rows with no gap."""

@@ -169,3 +169,11 @@ def test_a_killed_append_makes_no_other_wait(job, monkeypatch):
     kill_an_append(table, -ROWS)
     monkeypatch.setattr(_appends._Append, "_wait", lambda _: time_out())
     assert table.append(ROWS[1:]) == range(1, 2000)
+
+
+def test_a_dtype_that_nearly_fills_the_header_leaves_room_for_a_claim(job):
+    rows = np.ones(15, [(f"column, number{at}", "u1") for at in range(67)])
+    job.store("wide", rows, writable=True)
+    for _ in range(7):
+        job.table("wide").append(rows)
+    assert_array_equal(job.table("wide")[:], np.tile(rows, 8))
