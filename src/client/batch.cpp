@@ -93,11 +93,9 @@ void read_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Num
 void write_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                  const std::byte* data) {
   region->check(blocks);
-  // A few are quicker one by one, on the demand lane. The program's own tickets may hold all slots.
+  // A few are quicker one by one, on the demand lane.
   constexpr std::size_t kFewBlocks = 4;
-  if (blocks.size() > kFewBlocks && cursor.has_free_slot()) {
-    return scatter_blocks(cursor, region, blocks, data);
-  }
+  if (blocks.size() > kFewBlocks) return scatter_blocks(cursor, region, blocks, data);
   write_together(cursor, {&region, 1}, [&](Window& window) {
     for (const std::uint64_t& block : blocks) {
       const BlockKey key = region->key(block);

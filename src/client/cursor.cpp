@@ -147,8 +147,8 @@ ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_bloc
   absl::Cleanup unsent = [&] { release(ticket); };
   // The agent puts the id of a region that fails there.
   if (regions.size() > 1) std::memset(channel_->blocks[ticket].data(), 0, sizeof(RegionId));
-  PatchRequest request{.is_blocks = is_blocks};
-  request.bytes = pack(std::span(slot(ticket).bytes).first(kMaxWriteBytes));
+  PatchRequest request{.slot = tickets_[ticket].slot, .is_blocks = is_blocks};
+  request.bytes = pack(channel_->slots[request.slot].bytes);
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
   const Nanos now = clock_now();
   set_deadlines(ticket, now);

@@ -138,12 +138,7 @@ class Cursor {
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
   [[nodiscard]] Density& density();
-  [[nodiscard]] bool has_free_slot() {
-    return has_free_ticket() && free_tickets_ >> kFirstSlotTicket != 0;
-  }
-  [[nodiscard]] PieceSlot& slot(ff_ticket ticket) const {
-    return channel_->slots[ticket - kFirstSlotTicket];
-  }
+  [[nodiscard]] bool has_free_slot() { return has_free_ticket() && free_slot() < kSlots; }
   // A read of a piece is either shown to the predictors and the trace, or only counted.
   void observe(EventKind kind, const RegionHandle& region, BlockKey key) {
     note(region, {kind, key, 1}, clock_now());
@@ -177,6 +172,7 @@ class Cursor {
     Nanos next_check = 0;
     Nanos harmless_at = 0;  // Of a write that is given up: no server applies it after that.
     std::uint32_t crc = 0;
+    std::uint32_t slot = 0;
     std::uint32_t position = 0;  // Of its request.
     bool was_stranded = false;   // Its agent went without doing it.
     bool was_extended = false;
@@ -193,6 +189,8 @@ class Cursor {
   };
 
   ff_ticket take_ticket(Ticket details);
+  // kSlots if there is none.
+  [[nodiscard]] std::uint32_t free_slot() const;
   ff_ticket start_end_of_call();
   // It is free again once no agent may write to its block.
   Ticket release(ff_ticket ticket);
@@ -264,7 +262,9 @@ class Cursor {
   std::uint32_t events_taken_ = 0;  // As last seen.
   std::uint64_t free_tickets_ = ~std::uint64_t{0};
   std::uint64_t abandoned_tickets_ = 0;  // The agent may still write to their blocks.
-  Nanos thinking_since_ = kNever;        // Kept only while tracing.
+  // For each slot, the bit of the ticket that took it, until that ticket is taken again.
+  std::array<std::uint64_t, kSlots> slot_holders_{};
+  Nanos thinking_since_ = kNever;  // Kept only while tracing.
   Nanos last_glance_ = 0;
   Nanos checked_period_ = 0;
   std::unique_ptr<RowReads> rows_;

@@ -39,8 +39,8 @@ void Cursor::change_channel(Channel& next) {
     if (next.tickets[ticket] == FF_WRITE_UNKNOWN) give_up_write(ticket);
     tickets_[ticket].was_stranded = next.tickets[ticket] == FF_UNAVAILABLE;
     next.blocks[ticket] = channel_->blocks[ticket];
-    if (tickets_[ticket].kind != RequestKind::kPatch) continue;
-    next.slots[ticket - kFirstSlotTicket].bytes = slot(ticket).bytes;
+    if (!tickets_[ticket].needs_slot()) continue;
+    next.slots[tickets_[ticket].slot] = channel_->slots[tickets_[ticket].slot];
   }
   channel_ = &next;
   requests_sent_ = next.requests_taken;

@@ -35,12 +35,19 @@ ff_ticket Cursor::take_ticket(Ticket details) {
     if (now > details.latest) fail(FF_TIMEOUT, "{}", explain(FF_TIMEOUT));
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
-  const ff_ticket ticket =
-      details.needs_slot() ? std::bit_width(free_tickets_) - 1 : std::countr_zero(free_tickets_);
-  free_tickets_ &= ~(std::uint64_t{1} << ticket);
+  const ff_ticket ticket = std::countr_zero(free_tickets_);
+  const std::uint64_t bit = std::uint64_t{1} << ticket;
+  std::ranges::replace(slot_holders_, bit, 0);
+  if (details.needs_slot()) slot_holders_[details.slot = free_slot()] = bit;
+  free_tickets_ &= ~bit;
   if (details.is_loading()) ++details.region->loading_writes;
   tickets_[ticket] = std::move(details);
   return ticket;
+}
+
+std::uint32_t Cursor::free_slot() const {
+  const auto is_free = [&](std::uint64_t holder) { return (holder & ~free_tickets_) == 0; };
+  return std::ranges::find_if(slot_holders_, is_free) - slot_holders_.begin();
 }
 
 void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {

@@ -31,13 +31,14 @@ constexpr bool is_pending(std::uint32_t state) {
 
 enum class RequestKind : std::uint32_t {
   kWrite,  // The block is in its ticket's block.
-  kPatch,  // The patches are in its ticket's slot. Its `crc` is a PatchRequest.
+  kPatch,  // Its `crc` is a PatchRequest.
   // For a call whose last request said that more might follow.
   kEndCall,
 };
 
 struct PatchRequest {
-  std::uint32_t bytes : 31;
+  std::uint32_t bytes : 24;
+  std::uint32_t slot : 7;       // Where the patches are.
   std::uint32_t is_blocks : 1;  // Whole ones, which the job caches, and counts by their events.
 };
 
@@ -52,9 +53,9 @@ struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> has_more;  // The channel's next request belongs to the same call.
 };
 
-// The last tickets each have a slot. Together they fill 25 Gb/s at a round trip of 2 ms.
+// Together they fill 25 Gb/s at a round trip of 2 ms.
 inline constexpr std::uint32_t kSlots = 24;
-inline constexpr std::uint32_t kFirstSlotTicket = kTickets - kSlots;
+static_assert(kMaxWriteBytes < 1 << 24);
 
 struct alignas(kBlockBytes) PieceSlot {
   std::array<std::byte, kMaxWriteBytes> bytes;

@@ -95,11 +95,10 @@ TEST(MemoryCharge, TakesRoomForBuffersThenWhatCachesLeaveAndGivesBackAll) {
   Allowance buffers(4 * kSlotBlocks, 0.75);
   Allowance caches(8 * kSlotBlocks, 0.75);
   const Allowance::Part cache = caches.take_part(1, 4 * kSlotBlocks, false);
-  const auto slot = std::make_unique<PieceSlot>();
   auto charge = std::make_unique<MemoryCharge>(buffers, caches, 1);
-  RingRequest request{.kind = RequestKind::kPatch, .slot = slot.get()};
-  while (charge->admit(request)) ++request.token;
-  EXPECT_EQ(request.token, MemoryCharge::kFreeBlocks / kSlotBlocks + 3 + 2);
+  RingRequest request{.kind = RequestKind::kPatch};
+  while (charge->admit(request)) request.token += kTickets;  // The next channel's.
+  EXPECT_EQ(request.token / kTickets, MemoryCharge::kFreeBlocks / kSlotBlocks + 3 + 2);
   EXPECT_GT(caches.held(1), 5 * kSlotBlocks);
   request.token = 0;
   EXPECT_TRUE(charge->admit(request)) << "it is paid for";

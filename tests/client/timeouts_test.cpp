@@ -190,8 +190,10 @@ TEST_F(TimeoutsTest, NoMoreRowsAreUnderWayThanTheirTimeoutsAllow) {
   EXPECT_THAT(posted_bytes(wide), takes_two_timeouts());
   EXPECT_EQ(ff_scatter(region.get(), offsets.data(), offsets.size(), kRowBytes, rows.data()),
             FF_WRITE_UNKNOWN);
-  const auto slots = std::span(channel().tickets).subspan(kFirstSlotTicket);
-  const std::ptrdiff_t with_rows = std::ranges::count_if(slots, is_pending);
+  const std::ptrdiff_t with_rows =
+      std::ranges::count_if(channel().requests, [&](const RequestRecord& request) {
+        return request.kind == RequestKind::kPatch && is_pending(channel().tickets[request.ticket]);
+      });
   EXPECT_EQ(with_rows * kMaxWriteBytes, 256 * kBlockBytes);
   EXPECT_EQ(pending(), with_rows + 1);  // The last one only says that the call has ended.
 }

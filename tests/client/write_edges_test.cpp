@@ -1,7 +1,6 @@
 // Writes at the edges of what a call may ask for.
 #include "cluster_fixture.h"
 #include "fairfetch/rows.h"
-#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -53,8 +52,33 @@ TEST_F(WriteEdgesTest, AFewPendingReadsLeaveRoomForAScatter) {
   };
   collect(std::span(tickets).first(40));
   const std::uint64_t zero = 0;
-  expect_known_issue([&] { EXPECT_EQ(ff_scatter(data.get(), &zero, 1, 8, &zero), FF_OK); });
+  EXPECT_EQ(ff_scatter(data.get(), &zero, 1, 8, &zero), FF_OK);
   collect(std::span(tickets).subspan(40));
+}
+
+TEST_F(WriteEdgesTest, AnyOneFreeTicketServesAScatterOfManyMessages) {
+  constexpr std::size_t kWords = 4 * kMaxWriteBytes / 8;
+  const auto words = create(job, "words", kWords * 8 / kBlockBytes);
+  const auto blocks = create(job, "blocks", FF_MAX_PENDING);
+  const Stamped block{};
+  std::array<ff_ticket, FF_MAX_PENDING> tickets{};
+  const auto start = [&](std::size_t at) {
+    ASSERT_EQ(ff_write_start(blocks.get(), at, &block, &tickets[at]), FF_PENDING);
+  };
+  for (std::size_t at = 0; at < tickets.size(); ++at) start(at);
+  std::vector<std::uint64_t> offsets(kWords);
+  std::ranges::generate(offsets, [next = std::uint64_t{0}]() mutable { return 8 * next++; });
+  for (const std::size_t at : {0, 39, 40, 63}) {
+    ASSERT_EQ(ff_wait(job.get(), tickets[at]), FF_OK);
+    std::vector<std::uint64_t> values(kWords);
+    std::iota(values.begin(), values.end(), at);
+    ASSERT_EQ(ff_scatter(words.get(), offsets.data(), kWords, 8, values.data()), FF_OK);
+    std::vector<std::uint64_t> read(kWords);
+    ASSERT_EQ(ff_gather(words.get(), offsets.data(), kWords, 8, read.data()), FF_OK);
+    EXPECT_EQ(read, values);
+    start(at);
+  }
+  for (const ff_ticket ticket : tickets) EXPECT_EQ(ff_wait(job.get(), ticket), FF_OK);
 }
 
 }  // namespace

@@ -57,15 +57,12 @@ class Program {
     return script_.ConsumeIntegral<T>();
   }
   bool rarely() { return any<std::uint8_t>() >= 248; }
-  // Mostly one with a slot, and perhaps one that is in use.
+  // Perhaps one that is in use.
   std::uint32_t ticket() { return (kTickets - 1 - any<std::uint8_t>() % 32); }
   std::uint32_t block() { return rarely() ? any<std::uint32_t>() : any<std::uint8_t>(); }
   RegionId region() { return rarely() ? any<RegionId>() : 1 + any<std::uint8_t>() % kLargest; }
   BlockKey key() { return {region(), block()}; }
   Channel& channel() { return channels_[0]; }
-  PieceSlot& slot(std::uint32_t number) {
-    return channel().slots[std::max(number, kFirstSlotTicket) - kFirstSlotTicket];
-  }
 
   void ask(RequestKind kind, std::uint32_t number, BlockKey what, std::uint32_t crc = 0) {
     RequestRecord& record = channel().requests[requests_ % kTickets];
@@ -117,10 +114,11 @@ class Program {
     }
     write.resize(std::min(write.size(), kMaxWriteBytes));
     if (rarely()) script_.ConsumeData(&write[any<std::uint16_t>() % (write.size() - 4)], 4);
-    std::ranges::copy(write, slot(number).bytes.begin());
+    const std::uint32_t slot = rarely() ? any<std::uint8_t>() / 2 : number % kSlots;
+    std::ranges::copy(write, channel().slots[slot % kSlots].bytes.begin());
     const auto size = static_cast<std::uint32_t>(rarely() ? any<std::uint32_t>() : write.size());
     ask(RequestKind::kPatch, number, first,
-        std::bit_cast<std::uint32_t>(PatchRequest{size & 0xffffff, script_.ConsumeBool()}));
+        std::bit_cast<std::uint32_t>(PatchRequest{size & 0xffffff, slot, script_.ConsumeBool()}));
   }
 
   // Events in a pattern, which is what the predictors act on.

@@ -88,10 +88,10 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     out_of_order_.erase(request.caller);
     agent.end_call(*state, operation, now);
   } else if (request.kind == RequestKind::kPatch) {
-    const auto [bytes, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
-    if (request.slot == nullptr || bytes > kMaxWriteBytes) return complete(token, FF_INVALID, {});
+    const auto [bytes, slot, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
+    if (slot >= kSlots || bytes > kMaxWriteBytes) return complete(token, FF_INVALID, {});
     if (is_blocks == 0) ++meter->writes;  // The planner counts the others, by their events.
-    agent.write_sections(*state, operation, Bytes(request.slot->bytes).first(bytes), now);
+    agent.write_sections(*state, operation, Bytes(request.slots[slot].bytes).first(bytes), now);
   } else {
     agent.write(*state, operation, request.data, request.crc, now);
   }

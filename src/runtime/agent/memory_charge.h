@@ -21,8 +21,10 @@ class MemoryCharge {
   [[nodiscard]] Charge& for_desks() { return desks_; }
   // False if its buffer is new, and the tenant has no room for it. From one thread at a time.
   bool admit(const RingRequest& request) {
-    const bool uses_slot = request.slot != nullptr && request.kind == RequestKind::kPatch;
-    auto is_paid = (uses_slot ? paid_slots_ : paid_blocks_)[request.token];
+    const bool uses_slot = request.kind == RequestKind::kPatch;
+    const std::uint32_t slot = std::bit_cast<PatchRequest>(request.crc).slot % kSlots;
+    auto is_paid = uses_slot ? paid_slots_[request.token / kTickets * kSlots + slot]
+                             : paid_blocks_[request.token];
     if (is_paid) return true;
     const std::uint64_t cost = uses_slot ? sizeof(PieceSlot) / kBlockBytes : 1;
     if (!rings_.resize(rings_.blocks() + cost)) return false;
@@ -33,7 +35,6 @@ class MemoryCharge {
  private:
   Charge rings_;
   Charge desks_;
-  // By token.
   std::bitset<std::size_t{kMaxChannels} * kTickets> paid_blocks_;
   std::bitset<std::size_t{kMaxChannels} * kTickets> paid_slots_;
 };

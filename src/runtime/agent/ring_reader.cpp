@@ -50,18 +50,17 @@ std::optional<RingRequest> RingReader::take_request() {
     return std::nullopt;
   }
   const std::uint32_t ticket = record.ticket.load(std::memory_order_relaxed) % kTickets;
-  return RingRequest{
-      .token = *number * kTickets + ticket,
-      .key = BlockKey::from_bits(record.key.load(std::memory_order_relaxed)),
-      .kind = kind,
-      .crc = record.crc.load(std::memory_order_relaxed),
-      .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
-      .end = channel.write_ends[ticket].load(std::memory_order_relaxed),
-      .fence = channel.write_fences[ticket].load(std::memory_order_relaxed),
-      .caller = std::uint64_t{vacancies_[*number]} * kMaxChannels + *number,
-      .has_more = record.has_more.load(std::memory_order_relaxed) != 0,
-      .data = channel.blocks[ticket],
-      .slot = ticket < kFirstSlotTicket ? nullptr : &channel.slots[ticket - kFirstSlotTicket]};
+  return RingRequest{.token = *number * kTickets + ticket,
+                     .key = BlockKey::from_bits(record.key.load(std::memory_order_relaxed)),
+                     .kind = kind,
+                     .crc = record.crc.load(std::memory_order_relaxed),
+                     .is_abandoned = is_abandoned_[*number].load(std::memory_order_relaxed),
+                     .end = channel.write_ends[ticket].load(std::memory_order_relaxed),
+                     .fence = channel.write_fences[ticket].load(std::memory_order_relaxed),
+                     .caller = std::uint64_t{vacancies_[*number]} * kMaxChannels + *number,
+                     .has_more = record.has_more.load(std::memory_order_relaxed) != 0,
+                     .data = channel.blocks[ticket],
+                     .slots = channel.slots};
 }
 
 void RingReader::complete(std::uint32_t token, ff_status status, Bytes data) {

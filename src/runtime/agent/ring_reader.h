@@ -22,7 +22,7 @@ struct RingRequest {
   bool has_more = false;
   // These two are still shared: copy from them once, and trust only the copy.
   Bytes data;
-  PieceSlot* slot = nullptr;  // Null if the ticket has none.
+  std::span<const PieceSlot> slots;
 };
 
 struct RingEvents {
