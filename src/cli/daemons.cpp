@@ -12,6 +12,7 @@
 #include "cli/operator_options.h"
 #include "runtime/control/crypto.h"
 #include "runtime/daemon_log.h"
+#include "runtime/http/admin_server.h"
 #include "runtime/local/own_addresses.h"
 #include "runtime/local/processes.h"
 #include "runtime/net/memory_reserve.h"
@@ -72,6 +73,10 @@ void add_daemons(CLI::App& app) {
   add_daemon(app, Role::kAgent, "Run a compute node's agent");
   add_daemon(app, Role::kController, "Run a controller");
   add_secret(app);
+  add_config_command(app, "metrics-token", "Print the token that shows tenants in /metrics",
+                     [](const std::filesystem::path& file) {
+                       fmt::print("{}\n", metrics_token(load_config(file).secret));
+                     });
 }
 
 const Command kDaemons(add_daemons);

@@ -167,7 +167,7 @@ class Machine:
                 "--cache-blocks=16", "--thread=lone:1000"]
         elif role == "meter":
             command = [sys.executable, str(Path(__file__).with_name("meter.py")), self.name,
-                       str(self.record / "relayed.txt")]
+                       str(self.record / "relayed.txt"), f"{self.data}/cluster.toml"]
         elif role == "pager":
             command = [sys.executable, str(Path(__file__).with_name("paging.py")), str(number),
                        str(self.record / f"{number}.paging")]

@@ -1,19 +1,12 @@
 #!/usr/bin/python3
-"""meter.py HOST FILE: keeps adding to FILE how many blocks the host's server has just relayed."""
+"""meter.py HOST FILE CLUSTER_FILE: keeps adding to FILE how many blocks HOST has just relayed."""
 import contextlib
 import http.client
 import sys
 import time
-import urllib.request
 
 from clock import now_ns
-
-
-def relayed(host: str) -> int:
-    with urllib.request.urlopen(f"http://{host}:7411/metrics", timeout=1) as reply:
-        series = [line.split() for line in reply.read().decode().splitlines()]
-    return sum(int(float(words[-1])) for words in series
-               if words and words[0].split("{")[0].endswith("_relay_answers_total"))
+from scrape import Scrape
 
 
 def main() -> None:
@@ -21,7 +14,8 @@ def main() -> None:
     while True:
         time.sleep(0.25)
         with contextlib.suppress(OSError, http.client.HTTPException):  # It is down or paused.
-            total = relayed(sys.argv[1])
+            page = Scrape(f"{sys.argv[1]}:7411", sys.argv[3], timeout_s=1)
+            total = int(page.total("_relay_answers_total"))
             with open(sys.argv[2], "a") as file:
                 print(now_ns(), total - last if total >= last else total, file=file)
             last = total

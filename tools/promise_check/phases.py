@@ -4,13 +4,13 @@ import os
 import signal
 import subprocess
 import time
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 import bare_tcp
 from machine import Machine
+from scrape import Scrape
 
 REGION_BLOCKS = 8192
 CREATE = f"--create-sealed={REGION_BLOCKS}"
@@ -174,13 +174,10 @@ def sample(machine: Machine, role: str, number: int) -> dict[str, float]:
              "resident_mib": int(stat[21]) * os.sysconf("SC_PAGESIZE") / 2**20} | host_counters()
     if role == "server":
         admin = machine.layout.server_address(number, admin=True)
-        with urllib.request.urlopen(f"http://{admin}/metrics", timeout=10) as reply:
-            series = [line.split() for line in reply.read().decode().splitlines()]
-        for key, names in (("blocks", ("_demand_blocks_total", "_prefetch_blocks_total")),
-                           ("prefetches", ("_prefetch_blocks_total",)),
-                           ("bytes", ("_wire_bytes_total",))):
-            found[key] = sum(float(words[-1]) for words in series
-                             if words and words[0].split("{")[0].endswith(names))
+        page = Scrape(admin, f"{machine.data}/cluster.toml", timeout_s=10)
+        found |= {"blocks": page.total("_demand_blocks_total", "_prefetch_blocks_total"),
+                  "prefetches": page.total("_prefetch_blocks_total"),
+                  "bytes": page.total("_wire_bytes_total")}
     return found
 
 

@@ -15,6 +15,7 @@ namespace ff {
 namespace {
 
 constexpr Nanos kChallengeLife = 10 * kSecond;
+constexpr const char* kText = "text/plain; version=0.0.4";
 
 // Hands out challenges, and accepts each nonce once, while its challenge is fresh.
 class Challenges {
@@ -55,6 +56,8 @@ Json run(const AdminServer::TimedHandler& handler, const std::string& body, Nano
 
 }  // namespace
 
+std::string metrics_token(std::string_view secret) { return sign(secret, "metrics token"); }
+
 class AdminServer::Impl {
  public:
   explicit Impl(const AdminOptions& options) : options_(options), server_(options.address) {}
@@ -88,11 +91,22 @@ class AdminServer::Impl {
     if (request.path == "/ready") {
       return {.task = {Kind::kProbe, [this] { return HttpReply{ready_() ? 200 : 503}; }}};
     }
-    if (request.path != "/metrics") return {{404}};
-    return {.task = {Kind::kPage, [this] {
-                       return HttpReply{200, render_metrics("fairfetch_" + options_.role, stats_()),
-                                        "text/plain; version=0.0.4"};
-                     }}};
+    return request.path == "/metrics" ? answer_scrape(request.authorization) : Answer{{404}};
+  }
+
+  Answer answer_scrape(const std::string& authorization) {
+    const bool is_stranger = authorization.empty();
+    // Hashes are compared, so that the time taken tells nothing of the token.
+    if (!is_stranger && hash_token(authorization.substr(authorization.rfind(' ') + 1)) !=
+                            hash_token(metrics_token(options_.secret))) {
+      return {{403, "that is not what `fairfetch metrics-token` gives for this cluster\n", kText}};
+    }
+    return {.task = {
+                Kind::kPage, [this, is_stranger] {
+                  Json stats = stats_();
+                  if (is_stranger) stats.erase("tenants");
+                  return HttpReply{200, render_metrics("fairfetch_" + options_.role, stats), kText};
+                }}};
   }
 
   Answer answer_post(const HttpRequest& request) {

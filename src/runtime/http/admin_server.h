@@ -1,7 +1,7 @@
 // The HTTP endpoint that each daemon embeds.
 //
 //   GET  /ready     200 once the daemon is ready, else 503.
-//   GET  /metrics   The stats, for Prometheus.
+//   GET  /metrics   The stats, for Prometheus. Those of tenants need the metrics token.
 //   POST /stats     The stats.
 //   POST /PATH      A registered handler.
 //
@@ -28,6 +28,9 @@ struct AdminOptions {
   std::string role;  // Metrics are named fairfetch_ROLE_KEY.
   std::size_t threads = 2;
 };
+
+// For scrapers, which can't make encrypted calls. The secret can't be worked out from it.
+std::string metrics_token(std::string_view secret);
 
 class AdminServer {
  public:

@@ -201,7 +201,8 @@ class HttpServer::Impl {
     link->wants_body = head.method() != http::verb::head;
     link->request = {.is_post = head.method() == http::verb::post,
                      .path = std::string(head.target().substr(0, head.target().find('?'))),
-                     .nonce = std::string(head[kNonceHeader])};
+                     .nonce = std::string(head[kNonceHeader]),
+                     .authorization = std::string(head[http::field::authorization])};
     if (link->wants_body && !link->request.is_post && head.method() != http::verb::get) {
       return send(link, refusal(http::status::not_implemented, "use GET, HEAD or POST"));
     }

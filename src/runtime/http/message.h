@@ -23,6 +23,7 @@ struct HttpRequest {
   std::string path;
   std::string nonce;
   std::string body;
+  std::string authorization;
 };
 
 struct HttpReply {

@@ -1,0 +1,43 @@
+"""What each daemon's /metrics shows to a scraper with the token, and to anyone else."""
+
+import os
+import tomllib
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import fairfetch
+from harness import FAIRFETCH, output, wait_for
+
+
+@pytest.fixture(params=["controller", "server", "node"])
+def scrape(request):
+    config = tomllib.loads(Path(os.environ["FAIRFETCH_DIR"], "cluster.toml").read_text())
+    url = f"http://{config[request.param][0]['admin']}/metrics"
+
+    def get(token=None):
+        headers = {"Authorization": f"Bearer {token}"} if token is not None else {}
+        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as reply:
+            return reply.read().decode()
+
+    with fairfetch.Job() as job:
+        job.store(request.node.name, np.ones((8192, 128), np.float32))[:]
+        yield get
+
+
+def test_only_the_token_shows_tenants(scrape):
+    token = output(FAIRFETCH, "metrics-token").strip()
+    wait_for(lambda: 'tenant="' in scrape(token))
+    series = [line for line in scrape().splitlines() if not line.startswith("#")]
+    assert any("_epoch" in line for line in series)
+    assert [line for line in series if "tenant" in line or "default" in line] == []
+
+
+def test_a_wrong_token_is_refused(scrape):
+    token = output(FAIRFETCH, "metrics-token").strip()
+    for wrong in ("", token[:-1], token + "0"):
+        with pytest.raises(urllib.error.HTTPError, match="403"):
+            scrape(wrong)
