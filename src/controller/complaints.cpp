@@ -43,12 +43,13 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates) 
 }
 
 ServerId Complaints::culprit(const ClusterMap& map,
-                             const std::function<bool(ServerId)>& is_candidate, Nanos now) {
+                             const std::function<bool(ServerId)>& is_candidate, ServerId otherwise,
+                             Nanos now) {
   std::erase_if(standing_, [&](const auto& entry) {
     return entry.second.until <= now || entry.second.complaint.unreachable.empty();
   });
   culprit_ = kNoServer;
-  if (standing_.empty()) return culprit_;
+  if (standing_.empty() && otherwise == kNoServer) return culprit_;
   std::vector<bool> candidates(map.servers.size());
   for (std::size_t id = 0; id < candidates.size(); ++id) {
     candidates[id] = is_candidate(static_cast<ServerId>(id));
@@ -56,7 +57,8 @@ ServerId Complaints::culprit(const ClusterMap& map,
   // Writes need two servers.
   if (std::ranges::count(candidates, true) <= 2) return culprit_;
 
-  const std::vector<std::size_t> points = blame(candidates);
+  std::vector<std::size_t> points = blame(candidates);
+  if (otherwise != kNoServer) ++points[otherwise];
   const auto rank = [&](std::size_t id) { return std::pair(points[id], !map.servers[id].up); };
   std::size_t worst = 0;
   for (std::size_t id = 1; id < points.size(); ++id) {

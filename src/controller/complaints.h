@@ -24,9 +24,9 @@ class Complaints {
   }
 
   // kNoServer if nobody should be kept out. `is_candidate` tells whether a server would be up, but
-  // for complaints.
+  // for complaints. It is `otherwise` if nobody has any.
   ServerId culprit(const ClusterMap& map, const std::function<bool(ServerId)>& is_candidate,
-                   Nanos now);
+                   ServerId otherwise, Nanos now);
 
  private:
   struct Standing {

@@ -7,6 +7,7 @@
 #include "controller/cooling.h"
 #include "controller/failure_detector.h"
 #include "controller/forgetting.h"
+#include "controller/stalls.h"
 #include "protocol/last_word.h"
 
 namespace ff {
@@ -28,6 +29,7 @@ class ControllerMachine final : public Controller {
         store_(store),
         detector_(options.timing),
         complaints_(options.timing),
+        stalls_(options.timing),
         enforcement_(options.timing),
         thermometer_(options.timing.suspect_ns) {}
 
@@ -134,7 +136,8 @@ class ControllerMachine final : public Controller {
             map_ && !is_named(last) && has_moved(*map_, server, {last.entry, last.resumes}),
             last.scrub_age_ns,
             last.deletions,
-            last.resumes != 0};
+            last.resumes != 0,
+            map_ && stalls_.stalls(*map_, server)};
   }
 
   [[nodiscard]] bool is_linked(NodeId node) const override {
@@ -323,6 +326,7 @@ class ControllerMachine final : public Controller {
     server.link = link;
     server.heard_at = now;
     if (map_ && !detector_.is_heard(id)) complaints_.woke(id, now);
+    stalls_.heard(id, detector_.silence_ns(id));
     detector_.heard(id);
     if (!named || !map_->servers[id].takes_copies() || !heartbeat.filled.empty() ||
         !heartbeat.rewrites.empty() || !heartbeat.recoveries.empty() ||
@@ -404,8 +408,9 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] News gather_news(Nanos now) {
     News news;
-    const ServerId culprit = complaints_.culprit(
-        *map_, [this](ServerId id) { return may_be_up(id); }, now);
+    const auto is_candidate = [this](ServerId id) { return may_be_up(id); };
+    const ServerId culprit =
+        complaints_.culprit(*map_, is_candidate, stalls_.culprit(*map_, is_candidate), now);
     for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
     for (ServerId id = 0; id < kMaxServers; ++id) {
       note_if_behind(id, news);
@@ -512,6 +517,7 @@ class ControllerMachine final : public Controller {
   MapStore& store_;
   FailureDetector detector_;
   Complaints complaints_;
+  Stalls stalls_;
   Enforcement enforcement_;
   Thermometer thermometer_;
   std::map<LinkId, Peer> peers_;

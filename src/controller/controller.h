@@ -63,6 +63,7 @@ struct ServerReport {
   std::optional<Nanos> scrub_age_ns;
   std::uint64_t deletions = 0;
   bool had_a_save = false;  // When it started.
+  bool stalls = false;      // See stalls.h.
 };
 
 // Servers send it Heartbeats and agents MapQuerys, on links that they open. It sends each new map

@@ -21,6 +21,10 @@ class FailureDetector {
   // The map has newly marked the server up.
   void vouched_for(ServerId server);
 
+  // Since it was last heard, without the time in which this controller did not run.
+  [[nodiscard]] Nanos silence_ns(ServerId server) const {
+    return awake_ns_ - watches_[server].since;
+  }
   [[nodiscard]] bool is_heard(ServerId server) const;
   // The servers that are up in the map, and should not be. Call it at least once a heartbeat.
   [[nodiscard]] std::vector<ServerId> suspects(const std::vector<ServerEntry>& servers);

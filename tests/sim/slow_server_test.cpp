@@ -1,4 +1,4 @@
-// A server that stalls again and again, each time too briefly to be suspected.
+// Servers that stall again and again, each time too briefly to be suspected.
 #include <gtest/gtest.h>
 
 #include "known_issue.h"
@@ -7,28 +7,78 @@
 namespace ff::sim {
 namespace {
 
-TEST(SlowServer, ThatRunsASixthOfTheTimeLosesItsShards) {
-  constexpr ServerId kSlow = 3;
-  constexpr std::uint32_t kBlocks = 16 * kExtentBlocks;
-  ScriptedCluster cluster({.servers = 4, .nodes = 1});
-  const auto shards_led = [&] {
-    return std::ranges::count(cluster.map().shards, kSlow, &ShardConfig::primary);
-  };
-  ASSERT_GT(shards_led(), 0);
+constexpr ServerId kSlow = 3;
 
-  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, kBlocks));
-  std::vector<std::uint32_t> blocks;
-  for (std::uint32_t block = 0; block < kBlocks; block += kExtentBlocks) blocks.push_back(block);
-  Host& host = cluster.servers[kSlow].host();
-  for (std::uint64_t stall = 0; stall < 100; ++stall) {
-    host.set_paused(true);
-    const ScriptedJob::Ticket write = job.start_write(blocks, {stall});
-    cluster.wait(200 * kMillisecond);
-    host.set_paused(false);
-    cluster.wait(40 * kMillisecond);
-    ASSERT_EQ(job.await(write).status, FF_OK);
+class Stalling {
+ public:
+  Stalling() {
+    for (std::uint32_t block = 0; block < kBlocks; block += kExtentBlocks) blocks_.push_back(block);
   }
-  expect_known_issue([&] { EXPECT_EQ(shards_led(), 0); });
+
+  // Each stall meets a write to all servers, which must succeed.
+  void stall(const std::vector<ServerId>& ids, int times, Nanos stopped_ms, Nanos running_ms) {
+    for (int stall = 0; stall < times; ++stall) {
+      for (const ServerId id : ids) cluster.servers[id].host().set_paused(true);
+      const ScriptedJob::Ticket write = job_.start_write(blocks_, {++writes_});
+      cluster.wait(stopped_ms * kMillisecond);
+      for (const ServerId id : ids) cluster.servers[id].host().set_paused(false);
+      cluster.wait(running_ms * kMillisecond);
+      ASSERT_EQ(job_.await(write).status, FF_OK);
+    }
+  }
+  std::ptrdiff_t shards_led() {
+    return std::ranges::count(cluster.map().shards, kSlow, &ShardConfig::primary);
+  }
+
+  ScriptedCluster cluster{{.servers = 4, .nodes = 1}};
+
+ private:
+  static constexpr std::uint32_t kBlocks = 16 * kExtentBlocks;
+
+  ScriptedJob job_{cluster, 0, ScriptedJob::shared_region(cluster, kBlocks)};
+  std::vector<std::uint32_t> blocks_;
+  std::uint64_t writes_ = 0;
+};
+
+TEST(SlowServer, ThatRunsASixthOfTheTimeLosesItsShardsUntilItRunsAgain) {
+  Stalling trial;
+  ASSERT_GT(trial.shards_led(), 0);
+  trial.stall({kSlow}, 50, 200, 40);
+  EXPECT_EQ(trial.shards_led(), 0);
+  const Epoch settled = trial.cluster.map().epoch;
+  trial.stall({kSlow}, 50, 200, 40);
+  EXPECT_EQ(trial.cluster.map().epoch, settled);
+  trial.cluster.wait(20 * kSecond);
+  EXPECT_GT(trial.shards_led(), 0);
+}
+
+TEST(SlowServer, ThatMostlyRunsKeepsThem) {
+  Stalling trial;
+  const Epoch before = trial.cluster.map().epoch;
+  trial.stall({kSlow}, 100, 200, 400);
+  EXPECT_EQ(trial.cluster.map().epoch, before);
+}
+
+TEST(SlowServer, StaysIfHalfAreAsSlow) {
+  Stalling trial;
+  const Epoch before = trial.cluster.map().epoch;
+  trial.stall({kSlow, 2}, 100, 200, 40);
+  EXPECT_EQ(trial.cluster.map().epoch, before);
+}
+
+TEST(SlowServer, ComesBackWhenAnotherFails) {
+  Stalling trial;
+  trial.stall({kSlow}, 50, 200, 40);
+  ASSERT_FALSE(trial.cluster.map().servers[kSlow].up);
+  trial.cluster.servers[2].host().set_paused(true);
+  trial.stall({kSlow}, 20, 200, 40);
+  EXPECT_TRUE(trial.cluster.map().servers[kSlow].up);
+}
+
+TEST(SlowServer, WhoseStallsMissNoHeartbeatLosesItsShardsToo) {
+  Stalling trial;
+  trial.stall({kSlow}, 400, 40, 8);
+  expect_known_issue([&] { EXPECT_EQ(trial.shards_led(), 0); });
 }
 
 }  // namespace

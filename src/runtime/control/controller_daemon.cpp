@@ -177,6 +177,10 @@ class ControllerDaemon {
     });
     if (const std::string wait = enforcer_.why_shards_wait(); !wait.empty())
       problems.push_back(wait);
+    for (std::size_t id = 0; id < heard.size(); ++id) {
+      if (heard[id].heard && heard[id].stalls)
+        problems.push_back(fmt::format("server {} stalls for most of the time", id));
+    }
     if (!problem.empty()) {
       problems.push_back(problem);
     } else if (!founded_) {
