@@ -132,9 +132,13 @@ int Pager::wait(std::span<const int> descriptors, Nanos timeout_ns) {
 }
 
 Space* Pager::find_space(Id id) {
+  Space* space = find_remains(id);
+  return space != nullptr && links_.at(id).socket.get() >= 0 ? space : nullptr;
+}
+
+Space* Pager::find_remains(Id id) {
   const auto found = links_.find(id);
-  return found == links_.end() || found->second.socket.get() < 0 ? nullptr
-                                                                 : found->second.space.get();
+  return found == links_.end() ? nullptr : found->second.space.get();
 }
 
 void Pager::receive(Id id, Link& link) {
@@ -167,7 +171,7 @@ void Pager::receive(Id id, Link& link) {
 
 // A child can't watch its pages while it is being given them as an heir.
 void Pager::welcome(Id id, Link& link) {
-  if (Space* parent = find_space(link.parent); parent != nullptr && !parent->heirs().empty())
+  if (Space* parent = find_remains(link.parent); parent != nullptr && !parent->heirs().empty())
     return;
   link.wants_welcome = false;
   send_note(link.socket, {.kind = Note::Kind::kWelcome, .space = id});
@@ -181,7 +185,7 @@ void Pager::hang_up(Link& link) {
 
 void Pager::thaw_parent(Link& child) {
   child.wants_answer = false;
-  if (Space* parent = find_space(std::exchange(child.frozen_parent, 0))) {
+  if (Space* parent = find_remains(std::exchange(child.frozen_parent, 0))) {
     parent->thaw(child.table ? &*child.table : nullptr);
   }
 }

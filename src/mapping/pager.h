@@ -66,7 +66,10 @@ class Pager {
   void keep_to_budget(Nanos now);
   Nanos pause();
   void halt_workers();
+  // Null once its process has hung up.
   Space* find_space(Id id);
+  // It stays until its reads and writes have ended, and may hold a child's userfaultfd until then.
+  Space* find_remains(Id id);
 
   Paging paging_;
   std::map<Id, Link> links_;

@@ -38,6 +38,13 @@ def test_the_loss_of_one_of_two_servers_only_delays_it() -> None:
 
 
 @needs_privilege
+def test_a_child_outlives_a_parent_that_ends_during_a_slow_read() -> None:
+    core = min(os.sched_getaffinity(0))
+    with local_cluster("--delay-us", 2000):
+        output("taskset", "-c", core, *RUN, "--", FAR_PROGRAM, "daemons_beside_reads")
+
+
+@needs_privilege
 def test_the_pager_does_not_wait_for_a_server_once_its_program_has_gone() -> None:
     with local_cluster(slowdown=1), start_waiting() as program:
         os.kill(first("server"), signal.SIGKILL)

@@ -248,6 +248,25 @@ void locks_at_eviction() {
   });
 }
 
+// Each parent ends as soon as it has forked, with a read under way. Its child has nothing to do but
+// start. This needs a slow link, and a pager that shares the program's core.
+void daemons_beside_reads() {
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  const Words memory = filled(1);
+  for (int round = 0; round < 60; ++round) {
+    join(in_child([&] {
+      std::thread([&] {
+        for (std::size_t at = 1;; at = at * 48271 % INT32_MAX)
+          expect(std::atomic_ref(memory[at % memory.size()]) != 0);
+      }).detach();
+      ::usleep(2000);
+      in_child([] {});
+    }));
+    int status = 1;
+    expect(::wait(&status) > 0 && status == 0);
+  }
+}
+
 }  // namespace
 
 Cases race_cases() {
@@ -258,5 +277,6 @@ Cases race_cases() {
           {"fork_waits_for_a_wipe", fork_waits_for_advice<MADV_WIPEONFORK>},
           {"forks_beside_replacements", forks_beside_replacements},
           {"many_fork_handlers", many_fork_handlers},
+          {"daemons_beside_reads", daemons_beside_reads},
           {"locks_at_eviction", locks_at_eviction}};
 }
