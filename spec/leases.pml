@@ -2,8 +2,9 @@
  * A sealed version is replaced, and its name then deleted, while a node opens and closes it, moves
  * its leases between two controllers, and hears news and maps late or never. Controllers restart.
  *
- * Checked: no opening that begins after the replacement has returned gets the old version. That is
- * not freed while the node has it open, and is not read once the deletion has returned.
+ * Checked: no opening gets the old version once the replacement has returned, or a controller has
+ * shown it to anybody. That version is not freed while the node has it open, and is not read once
+ * the deletion has returned.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
  *
  * permits.pml shows that a map comes into force. Here that is one step.
@@ -14,7 +15,7 @@
 
 /* The catalog: its last change, and whose token the node's record has. */
 byte sequence, lessor = NOBODY, returned;
-bool is_freed, is_recalled, recall_is_in_force;
+bool is_shown, is_freed, is_recalled, recall_is_in_force;
 
 /* Each controller's book. */
 bool has_token[2], is_collected[2], has_lease[2];
@@ -37,6 +38,12 @@ bool met_change, met_deletion, is_older;
 #define NAME_HAS_ENDED true
 #else
 #define NAME_HAS_ENDED !name_is_leased
+#endif
+#define NAME_IS_NEW(c) (!CONCERNS(c) || confirmed[c] >= REPLACED || NAME_HAS_ENDED)
+#ifdef WITHOUT_WAITING_TO_SHOW
+#define MAY_SHOW(c) true
+#else
+#define MAY_SHOW(c) NAME_IS_NEW(c)
 #endif
 #ifdef WITHOUT_WAITING_FOR_HOLDS
 #define IS_SETTLED(c) (confirmed[c] >= REPLACED)
@@ -111,8 +118,8 @@ inline end_collection(c) {
   :: d_step { confirmed[c] = heard; settled[c] = (is_unsettled -> settled[c] : heard) } \
   :: d_step { has_token[c] = false; is_collected[c] = false; has_lease[c] = false; \
        confirmed[c] = 0; settled[c] = 0 } \
-  :: d_step { sequence == REPLACED && \
-              (!CONCERNS(c) || confirmed[c] >= REPLACED || NAME_HAS_ENDED) -> returned = REPLACED } \
+  :: d_step { sequence == REPLACED && NAME_IS_NEW(c) -> returned = REPLACED } \
+  :: d_step { sequence >= REPLACED && MAY_SHOW(c) -> is_shown = true } \
   :: d_step { sequence == REPLACED && !hold_is_stored && (!CONCERNS(c) || IS_SETTLED(c)) -> \
        is_freed = true } \
   :: d_step { sequence == DELETED && \
@@ -125,7 +132,7 @@ end:
   :: d_step { sequence < DELETED -> sequence++ }
   :: d_step { handle == idle && knows_name && name_is_leased &&
               (has_recall || !recall_is_in_force) ->
-       assert(returned == 0);
+       assert(returned == 0 && !is_shown);
        handle = answered; met_change = false; met_deletion = false; is_older = false }
   :: d_step { handle == answered ->
        handle = open; is_cut_off = met_deletion;

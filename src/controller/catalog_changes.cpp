@@ -30,6 +30,7 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
     }
     const RegionRecord& old = found->second;
     const std::uint64_t name = hash_name(old.tenant, old.spec.name);
+    const TenantId owner = old.published && !old.replaced ? old.tenant : 0;
     if (!value) {
       // Whoever deletes a table waits for the changes to its name, so its states' are among them.
       const auto table = edit.find(region_key(old.info.state_of));
@@ -38,7 +39,8 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
       const RegionRecord& named = goes_along ? regions_.at(old.info.state_of) : old;
       changes.push_back({{0, id, ChangeKind::kDeleted},
                          hash_name(named.tenant, named.spec.name),
-                         old.info.blocks()});
+                         old.info.blocks(),
+                         owner});
       continue;
     }
     const auto next = unpack<RegionRecord>(*value);
@@ -46,10 +48,13 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
       const Growth growth = Growth::of(next.info, old.info.stretches.size());
       changes.push_back({{0, id, ChangeKind::kGrown, next.info.size_bytes, growth}, name});
     }
-    if (next.replaced != old.replaced) changes.push_back({{0, id, ChangeKind::kReplaced}, name});
-    if (next.renamed_by != old.renamed_by) changes.push_back({{0, id, ChangeKind::kRenamed}, name});
+    if (next.replaced != old.replaced)
+      changes.push_back({{0, id, ChangeKind::kReplaced}, name, 0, owner});
+    if (next.renamed_by != old.renamed_by)
+      changes.push_back({{0, id, ChangeKind::kRenamed}, name, 0, owner});
     if (hides_a_tenant(next))
-      changes.push_back({{0, next.tenant, ChangeKind::kNewFolder}, hash_name(next.tenant, "/")});
+      changes.push_back(
+          {{0, next.tenant, ChangeKind::kNewFolder}, hash_name(next.tenant, "/"), 0, next.tenant});
   }
   return changes;
 }

@@ -145,7 +145,8 @@ auto LeaseBook::owed(const Node& node, const Concerns& concerns) const -> std::v
   std::copy_if(log.after(node.confirmed), log.after(concerns.up_to), std::back_inserter(found),
                [&](const Log::Entry& entry) {
                  return concerns.is_everything || concerns.subjects.contains(entry.name) ||
-                        concerns.subjects.contains(entry.subject);
+                        concerns.subjects.contains(entry.subject) ||
+                        concerns.owners.contains(entry.owner);
                });
   return found;
 }

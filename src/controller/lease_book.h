@@ -22,6 +22,7 @@ namespace ff {
 struct CatalogChange : RegionChange {
   std::uint64_t name = 0;    // A hash of the owner, and of the name that the region had.
   std::uint64_t blocks = 0;  // That it has freed.
+  TenantId owner = 0;        // Of the names whose meaning it changes, if it changes any.
 };
 
 // What the catalog says of a node.
@@ -39,6 +40,7 @@ struct Concerns {
   std::set<std::uint64_t> subjects;  // Regions' ids, and names as in CatalogChange.
   bool is_everything = false;
   bool ends_handles = false;  // Otherwise it is enough that no node opens an outdated name.
+  std::set<TenantId> owners;  // For a call that has shown what some of their names mean.
 };
 
 // The nodes that have yet to confirm them.

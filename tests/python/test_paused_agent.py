@@ -28,6 +28,31 @@ def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
             region.read(0)
 
 
+@pytest.mark.parametrize("look", ["listing", "opening"])
+def test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old(look):
+    with fairfetch.Job(node=0) as silent, fairfetch.Job(node=1) as writer:
+        writer.store(f"old-{look}", np.zeros(9))
+        old = silent.open(f"old-{look}")._id
+        with fairfetch.Job(node=1) as reader:
+
+            def is_shown():
+                if look == "listing":
+                    return old not in [entry.version for entry in reader.entries("old-")]
+                with contextlib.suppress(fairfetch.Error):
+                    return reader.open(f"new-{look}")._id == old
+
+            renaming = threading.Thread(target=writer.rename, args=(f"old-{look}", f"new-{look}"))
+            agent, began = first("agent"), time.monotonic()
+            pause(agent)
+            try:
+                renaming.start()
+                wait_for(is_shown)
+                assert time.monotonic() - began > 1.9  # A node keeps names for 2 s.
+            finally:
+                os.kill(agent, signal.SIGCONT)
+                renaming.join()
+
+
 @pytest.mark.parametrize("writable", [False, True])
 def test_nor_anything_that_was_revoked(writable):
     name = f"revoked-{writable}"

@@ -15,8 +15,9 @@ constexpr std::size_t kControllers = 2;
 
 class History : JobPort {
  public:
-  History(std::uint64_t seed, std::map<std::string, int>& marks)
+  History(std::uint64_t seed, std::map<std::string, int>& marks, bool lists = false)
       : random_(seed),
+        lists_(lists),
         marks_(marks),
         cluster_({.world = {.seed = seed},
                   .controllers = kControllers,
@@ -142,7 +143,11 @@ class History : JobPort {
     if (deletes) deleted = std::exchange(replaced_, {});
     if (!deletes) changes.push_back({{0, latest_, ChangeKind::kReplaced}, kNameHash});
     for (const RegionId id : deleted) changes.push_back({{0, id, ChangeKind::kDeleted}, kNameHash});
+    for (CatalogChange& change : changes) change.owner = kTenant;
     cluster_.control.catalog.commit(changes);
+    if (lists_)
+      changes_.push_back(
+          {{cluster_.control, random_.below(kControllers), {.owners = {kTenant}}}, latest_});
     const Concerns concerns{.subjects = {kNameHash}, .ends_handles = deletes};
     changes_.push_back({{cluster_.control, one_in(random_, 4) ? 1U : 0U, concerns},
                         std::exchange(latest_, cluster_.create_region()),
@@ -190,6 +195,7 @@ class History : JobPort {
   void complete(std::uint64_t /*token*/, ff_status /*status*/, Bytes /*data*/) override {}
 
   Random random_;
+  bool lists_;  // After each change.
   std::map<std::string, int>& marks_;
   ScriptedCluster cluster_;
   std::deque<Program> programs_;
@@ -210,6 +216,15 @@ TEST(Leases, NoNodeOpensAnOutdatedNameOrLosesAnOpenVersionOrServesADeletedOne) {
   }
   EXPECT_EQ(marks.size(), 6);
   for (const auto& [mark, count] : marks) EXPECT_GT(count, 0) << mark;
+}
+
+TEST(Leases, NoNodeOpensAVersionThatAListingHasShownToBeOutdated) {
+  std::map<std::string, int> marks;
+  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed);
+    History(seed, marks, /*lists=*/true).run();
+  }
+  EXPECT_GT(marks["openings from memory"], 0);
 }
 
 TEST(Leases, ANodeThatNobodyCanTellWhatItHasMissedServesNothingUntilItHasAsked) {

@@ -398,6 +398,14 @@ struct Audience {
     concerns.ends_handles |= is_repeat || old->info.kind != RegionKind::kSealed;
     if (old != nullptr) concerns.subjects.insert(old->info.id);
   }
+  // Before the call, since a refusal shows what a name means too.
+  void add_look(Call call, const Json& request, const Catalog& catalog) {
+    if (call != open_region && call != page_of_regions) return;
+    const TenantId asker = request.at("tenant");
+    concerns.owners.insert(asker);
+    if (call == open_region)
+      concerns.owners.insert(catalog.locate(asker, request.at("name")).owner);
+  }
   void add_everyone() { needs_map = concerns.is_everything = concerns.ends_handles = true; }
   void add_publication(RegionId id, bool is_repeat, const Catalog& catalog) {
     const auto found = catalog.regions().find(id);
@@ -464,6 +472,7 @@ Json decide_once(Call call, const Json& request, std::size_t part, const State& 
   }
   if (change && request.contains("is_repeat") && !receipts.reach_back_to(*change))
     fail(FF_UNAVAILABLE, "too much has changed since the call's first try to tell what that did");
+  audience.add_look(call, request, state.catalog);
   Json reply = call(request, state, edit);
   audience.add(call, request, reply, state, /*is_repeat=*/edit.empty());
   if (change && !edit.empty()) edit.insert(receipts.add(*change, reply == true));
@@ -662,6 +671,12 @@ Json commit_growth(Json request, Nanos deadline, Ledger& ledger, MapKeeper& keep
   return reply;
 }
 
+// The caller waits for the rest of a silence.
+Json after(const std::optional<Silence>& silence, Json reply) {
+  if (!silence) return reply;
+  return {{"reply", reply}, {"node", silence->node}, {"wait_ns", silence->wait_ns}};
+}
+
 Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
            const Enforcer& enforcer) try {
   // A caller that waited for a failing etcd would give up first, and never learn the cause.
@@ -678,12 +693,13 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));
     keeper.reflect_catalog();
   }
+  if (!audience.concerns.owners.empty())
+    return after(enforcer.await_names(std::move(audience.concerns.owners)), std::move(reply));
   if (!audience.has_nodes()) return reply;
   keeper.reflect_catalog();
   const auto silence = enforcer.await_nodes(std::move(audience.concerns), audience.needs_map);
   keeper.reflect_catalog();  // The nodes have said by now whether they hold what was replaced.
-  if (!silence) return reply;
-  return {{"reply", reply}, {"node", silence->node}, {"wait_ns", silence->wait_ns}};
+  return after(silence, std::move(reply));
 } catch (const Error&) {
   if (!ledger.problem().empty()) keeper.check_etcd();
   throw;

@@ -35,6 +35,13 @@ std::optional<Silence> Enforcer::await_nodes(Concerns concerns, bool needs_map) 
   return Silence{reach.silent_nodes.at(0), reach.in_force_at - clock_now()};
 }
 
+std::optional<Silence> Enforcer::await_names(std::set<TenantId> owners) const {
+  LeaseBook& leases = ledger_.feed()->leases;
+  Concerns concerns{.up_to = leases.sequence(), .owners = std::move(owners)};
+  if (leases.pursue(concerns, clock_now()).names.empty()) return std::nullopt;
+  return await_nodes(std::move(concerns), /*needs_map=*/false);
+}
+
 void Enforcer::recall(Pursuit& pursuit) const {
   Epoch epoch = 0;
   ledger_.update([&](const Ledger::State& state, Edit& edit) {

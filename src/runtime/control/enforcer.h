@@ -23,6 +23,9 @@ class Enforcer {
   // once the nodes act on them, or have had time enough to. Throws FF_UNAVAILABLE if some node may
   // be able to go on without them for any time.
   [[nodiscard]] std::optional<Silence> await_nodes(Concerns concerns, bool needs_map) const;
+  // For a call that has shown what names of these tenants mean: until no node opens one by an
+  // earlier meaning. It never throws, since nodes forget names by themselves.
+  [[nodiscard]] std::optional<Silence> await_names(std::set<TenantId> owners) const;
   // Until the servers have made the room of deleted regions, which a new one may need.
   void await_room() const;
   // Until the map has no server up that this controller has stopped hearing, since a region that

@@ -154,7 +154,7 @@ Json ControllerClient::call(const std::string& path, const Json& request) const 
 
 Json ControllerClient::call(const std::string& path, const Json& request, Nanos patience_ns) const {
   Attempts attempts;
-  return go_round(path, request, patience_ns, std::nullopt, attempts);
+  return outwait_silent_nodes(go_round(path, request, patience_ns, std::nullopt, attempts), kNever);
 }
 
 Json ControllerClient::change(const std::string& path, const Json& request, Nanos deadline,
