@@ -7,7 +7,9 @@ from typing import Any, Iterator, Literal, Optional, Union, get_args
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._abi import BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned
+from ._abi import (
+    BLOCK_SIZE, Error, Handle, RegionInfo, RegionOptions, Status, check, lib, text, unsigned,
+)
 from ._membership import Membership
 from ._values import bytes_of, pieces
 
@@ -247,6 +249,16 @@ class Region:
         if size_bytes > self.size_bytes:
             self.refresh()
         return size_bytes <= self.size_bytes
+
+    def _reaches(self, size_bytes: int) -> bool:
+        """Like `holds`, but a growth counts though its call has yet to return."""
+        try:
+            if size_bytes > self.size_bytes:
+                self.gather(size_bytes - 1, 1)
+        except Error as error:
+            if error.status != Status.OUT_OF_RANGE:
+                raise
+        return self.holds(size_bytes)
 
     def seal(self) -> None:
         """Ends the loading of a sealed region, and lets others open it."""

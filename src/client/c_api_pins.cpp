@@ -73,7 +73,7 @@ ff_status ff_pin(ff_region* region) {
   ff_status status = ff::guarded([&] {
     ff::require(region);
     const ff::RegionHandle& handle = *region->handle;
-    handle.refresh_size();
+    handle.refresh_size(0);
     region->job->client.link().declare(
         {.verb = ff::JobVerb::kPin, .handle = handle.number, .size_bytes = handle.size_bytes});
     is_new = !set_pinned(*region, true);

@@ -16,10 +16,11 @@ using ff::require;
 
 namespace {
 
-void refresh_size(const ff_region& region) {
+void refresh_size(const ff_region& region, std::uint64_t needed_bytes = 0) {
   ff::RegionHandle& handle = *region.handle;
   if (handle.info().sealed_epoch != 0) return;
-  region.job->client.link().resize(handle, {.verb = JobVerb::kRefresh, .handle = handle.number});
+  region.job->client.link().resize(
+      handle, {.verb = JobVerb::kRefresh, .handle = handle.number, .size_bytes = needed_bytes});
 }
 
 // Nothing may fail once the region has been made, so it takes the first of the `spares`.
@@ -28,7 +29,9 @@ ff_region* enlist(std::list<ff_region>& spares, std::shared_ptr<ff::RegionHandle
   region->handle = std::move(handle);
   const ff::ForkGuard guard;
   if (region->handle->info().sealed_epoch == 0) {  // Any other may have several users.
-    region->handle->refresh_size = [region] { refresh_size(*region); };
+    region->handle->refresh_size = [region](std::uint64_t needed) {
+      refresh_size(*region, needed);
+    };
   }
   region->job->regions.splice(region->job->regions.end(), spares, spares.begin());
   return region;

@@ -36,7 +36,7 @@ void check_range(const ff_rows& rows) {
     return (size - std::min(size, rows.first_byte)) / rows.row_bytes;
   };
   if (needed <= rows_there()) return;
-  region.refresh_size();
+  region.refresh_size(rows.first_byte + needed * rows.row_bytes);
   if (needed <= rows_there()) return;
   fail(FF_OUT_OF_RANGE, "row {} is out of range: region '{}' has {} rows",
        rows.stops == nullptr ? std::ranges::max(ff::Numbers(rows.ids, rows.count)) : needed - 1,

@@ -23,7 +23,8 @@ struct RegionHandle {
   // As last heard. They only grow, and `blocks` does first.
   std::atomic<std::uint64_t> size_bytes = 0;
   std::atomic<std::uint64_t> blocks = 0;
-  std::function<void()> refresh_size = [] {};  // Asks the agent.
+  // Asks the agent, which makes sure if it knows of less than the size that is needed.
+  std::function<void(std::uint64_t needed_bytes)> refresh_size = [](std::uint64_t) {};
   ByteLayout layout;
   RegionKind kind = RegionKind::kShared;
   std::atomic<bool> writable = false;
@@ -73,7 +74,7 @@ struct RegionHandle {
     const std::uint64_t last = offsets.empty() ? 0 : std::ranges::max(offsets);
     const auto fits = [&] { return length <= size_bytes && last <= size_bytes - length; };
     if (offsets.empty() || fits()) return;
-    refresh_size();
+    refresh_size(last + length);
     if (!fits()) {
       fail(FF_OUT_OF_RANGE, "{} bytes at offset {} are out of range: region '{}' has {} bytes",
            length, last, name, size_bytes);
@@ -85,7 +86,7 @@ struct RegionHandle {
          kind == RegionKind::kSealed ? "sealed" : "granted for reading only");
   }
   [[gnu::cold]] void require_growth(std::uint64_t block) const {
-    refresh_size();
+    refresh_size(layout.start_of(block) + 1);
     if (block < blocks) return;
     fail(FF_OUT_OF_RANGE, "block {} is out of range: region '{}' has {} blocks", block, name,
          blocks);

@@ -86,7 +86,7 @@ enum class JobVerb : std::uint8_t {
   kGrow,
   kSnapshot,
   kSync,     // Only asks: see await_sync. With no handle, about all the tenant's sealed regions.
-  kRefresh,  // Gives the region's present size.
+  kRefresh,  // Gives the region's present size. `size_bytes` is what the caller needs.
   kEach,     // Its parts all create, open, reopen, publish, delete or sync. Each has its own reply.
   // The snapshot's targets, at one moment. The reply's region has only their sealed_epoch.
   kPublishAll

@@ -23,5 +23,15 @@ TEST_F(WithoutControllersTest, WhatAnotherNodeAddedToARegionCanBeUsed) {
   EXPECT_EQ(read(own, 398), 8);
 }
 
+// Another node may be using a growth that this one has yet to hear of.
+TEST_F(WithoutControllersTest, ASharedRegionIsNotSaidToBeTooSmall) {
+  const auto job = attach(0);
+  const auto region = create(job, "log", 2);
+  Stamped block;
+  EXPECT_EQ(ff_read(region.get(), 2, &block), FF_OUT_OF_RANGE);
+  cluster.kill(Role::kController, 0);
+  EXPECT_EQ(ff_read(region.get(), 2, &block), FF_UNAVAILABLE);
+}
+
 }  // namespace
 }  // namespace ff

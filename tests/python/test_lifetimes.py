@@ -8,10 +8,11 @@ import pickle
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import attempt, output
+from harness import FAIRFETCH, attempt, first, output, wait_for
 
 import fairfetch
 
@@ -190,3 +191,19 @@ def test_a_lookup_works_in_a_finalizer_that_runs_after_modules_are_emptied():
     output(sys.executable, "-c", program)
     with fairfetch.Job() as job:
         assert job.table("total")[0] == 5
+
+
+def test_an_agent_keeps_nothing_of_removed_tenants():
+    folder, descriptors = Path(os.environ["FAIRFETCH_DIR"]), Path(f"/proc/{first('agent')}/fd")
+
+    def kept():
+        fairfetch.Job().close()
+        held = attempt("ls", "-l", descriptors).stdout.count("/heirs/")
+        return held, sorted([*folder.rglob("agent-0.roll-*"), *folder.rglob("heirs/agent-0.*")])
+
+    before = kept()
+    assert all(before)
+    for name in ("first", "second"):
+        fairfetch.Job(credential=output(FAIRFETCH, "tenant", "add", name).split()[-1]).close()
+        output(FAIRFETCH, "tenant", "remove", name)
+    wait_for(lambda: kept() == before)

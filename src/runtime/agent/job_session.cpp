@@ -54,6 +54,7 @@ class JobSession {
       agent.note_credential(state_, tenant_.lost_credentials, now);
     });
     signature_.join(name_);
+    node.roll.forget_removed_tenants(*node.runtime.map());
   }
   JobSession(const JobSession&) = delete;
   JobSession& operator=(const JobSession&) = delete;
@@ -133,7 +134,7 @@ class JobSession {
       case JobVerb::kGrow:
         return grow(call);
       case JobVerb::kRefresh:
-        return refresh(handle(call.handle));
+        return refresh(handle(call.handle), call.size_bytes);
       case JobVerb::kList:
         return {.listed = node_.catalog.list(tenant_.id, call.query)};
       case JobVerb::kDeclareIndex:
@@ -547,19 +548,33 @@ class JobSession {
   }
 
   // Growth is enforced as a deletion is, so a node with a permit has heard of it.
-  JobReply refresh(Handle& own) {
-    const auto known = job_.threads->locked([&](Agent& agent, Nanos now) {
+  std::optional<RegionInfo> known_size(const Handle& own) {
+    return job_.threads->locked([&](Agent& agent, Nanos now) {
       const OpenRegion& open = state_.regions.at(own.region);
       const bool is_sure = agent.has_permit(now) || open.info.kind == RegionKind::kPrivate;
       return is_sure && open.is_in_use() && open.grown_to <= open.info.size_bytes
                  ? std::optional(open.info)
                  : std::nullopt;
     });
-    if (known && !own.may_have_grown) return describe(*known);
-    const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);
-    found.check();
-    own.may_have_grown = false;
-    return update(found.region);
+  }
+
+  // Other nodes may use a growth while it is still being enforced. So only a controller can say
+  // that a shared region is too small.
+  JobReply refresh(Handle& own, std::uint64_t needed_bytes) {
+    const auto suffices = [&](const std::optional<RegionInfo>& known) {
+      return known && !own.may_have_grown &&
+             (known->size_bytes >= needed_bytes || known->kind != RegionKind::kShared);
+    };
+    if (const auto known = known_size(own); suffices(known)) return describe(*known);
+    try {
+      const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);
+      found.check();
+      own.may_have_grown = false;
+      return update(found.region);
+    } catch (const Error&) {
+      if (const auto known = known_size(own); suffices(known)) return describe(*known);
+      throw;
+    }
   }
 
   JobReply snapshot(const SnapshotCall& call) {

@@ -143,11 +143,11 @@ std::filesystem::path Roll::heirs_path_of(TenantId tenant) const {
 
 Signature Roll::sign(TenantId tenant, pid_t pid, std::uint32_t booking, std::uint64_t link) {
   const std::filesystem::path path = path_of(tenant);
+  const std::lock_guard lock(mutex_);
   FileDescriptor file = open_file(path, O_CREAT);
   check_system(file.get(), "can't open the agent's roll");
   lock_byte(file, kBookings + booking);
   Owner owner{id_of(file), boot_, pid_space_, pid, link};
-  const std::lock_guard lock(mutex_);
   paths_[owner.roll] = path;
   return {std::move(file), std::move(owner)};
 }
@@ -164,6 +164,25 @@ int Roll::heirs_file(TenantId tenant) {
   return heirs_files_[tenant].try_emplace(id, std::move(file)).first->second.get();
 }
 
+TenantId Roll::tenant_of(const std::filesystem::path& file) const {
+  const auto& stem = file.native().starts_with(stem_.native()) ? stem_ : heirs_stem_;
+  return static_cast<TenantId>(std::strtoul(file.c_str() + stem.native().size(), nullptr, 10));
+}
+
+void Roll::forget_removed_tenants(const ClusterMap& map) {
+  const std::lock_guard lock(mutex_);
+  std::map<TenantId, bool> is_vacant;
+  for (const auto& [id, path] : paths_) {
+    if (map.losses_of(tenant_of(path)).credentials != UINT64_MAX) continue;
+    is_vacant.try_emplace(tenant_of(path), true).first->second &= !may_be_locked(path, kAnyByte);
+  }
+  std::erase_if(heirs_files_, [&](const auto& files) { return is_vacant[files.first]; });
+  std::erase_if(paths_, [&](const auto& file) {
+    return is_vacant[tenant_of(file.second)] &&
+           (unlink(file.second.c_str()) == 0 || errno == ENOENT);
+  });
+}
+
 FileDescriptor Roll::file_of(const Owner& owner) const {
   const auto path = paths_.find(owner.roll);
   if (path == paths_.end()) return {};
@@ -173,9 +192,6 @@ FileDescriptor Roll::file_of(const Owner& owner) const {
 
 // A roll may have been moved aside, and another signed since. Other tenants' locks mean nothing.
 bool Roll::is_on_roll(const std::filesystem::path& roll, off_t byte) const {
-  const auto tenant_of = [&](const std::string& name) {
-    return name.substr(0, name.find_first_not_of("0123456789", stem_.string().size()));
-  };
   return may_be_locked(roll, byte) || std::ranges::any_of(paths_, [&](const auto& other) {
            return other.second != roll && tenant_of(other.second) == tenant_of(roll) &&
                   may_be_locked(other.second, byte);
@@ -226,11 +242,8 @@ std::set<std::pair<RegionId, TenantId>> Roll::locked_regions() const {
   std::set<std::pair<RegionId, TenantId>> all;
   const std::lock_guard lock(mutex_);
   for (const auto& [id, path] : paths_) {
-    const std::string& stem =
-        (path.native().starts_with(stem_.native()) ? stem_ : heirs_stem_).native();
-    const auto tenant =
-        static_cast<TenantId>(std::strtoul(path.c_str() + stem.size(), nullptr, 10));
-    for (const RegionId region : regions_locked_in(open_file(path))) all.emplace(region, tenant);
+    for (const RegionId region : regions_locked_in(open_file(path)))
+      all.emplace(region, tenant_of(path));
   }
   return all;
 }

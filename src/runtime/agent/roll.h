@@ -12,6 +12,7 @@
 
 #include "base/file_descriptor.h"
 #include "controller/catalog.h"
+#include "protocol/cluster_map.h"
 
 namespace ff {
 
@@ -48,8 +49,10 @@ class Roll {
   // `pid` is 0 if the agent can't see the process. `booking` is its number in Bookings.
   [[nodiscard]] Signature sign(TenantId tenant, pid_t pid, std::uint32_t booking,
                                std::uint64_t link = 0);
-  // It stays open for as long as the roll lasts.
+  // It stays open for as long as the tenant has a signature.
   [[nodiscard]] int heirs_file(TenantId tenant);
+  // Closes and deletes the files of the tenants that were removed, once no process is on them.
+  void forget_removed_tenants(const ClusterMap& map);
   // Whether it is certain that the process has ended, or has let go of the region.
   [[nodiscard]] bool has_ended(const Owner& owner, FullRegionId region) const;
   // The same, of all those whom its lifetime makes it wait for.
@@ -65,6 +68,7 @@ class Roll {
  private:
   [[nodiscard]] std::filesystem::path path_of(TenantId tenant) const;
   [[nodiscard]] std::filesystem::path heirs_path_of(TenantId tenant) const;
+  [[nodiscard]] TenantId tenant_of(const std::filesystem::path& file) const;
   [[nodiscard]] bool is_gone(const Owner& owner) const;
   // These three need the lock. The first gives no file if the one that it signed is lost.
   [[nodiscard]] FileDescriptor file_of(const Owner& owner) const;
