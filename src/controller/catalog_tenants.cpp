@@ -47,6 +47,7 @@ void Catalog::add_tenant(TenantRecord tenant, Edit& edit) const {
   if (credentials_.contains(tenant.credential_hash)) return;
   if (tenant_names_.contains(tenant.name)) fail(FF_EXISTS, "tenant '{}' exists", tenant.name);
   check_new_name("tenant", tenant.name);
+  check_parts("tenant", tenant.name, /*may_be_a_folder=*/false);
   require_hiding_nothing(tenant);
   if (tenants_.size() >= kMaxTenants)
     fail(FF_LIMIT, "a cluster has {} tenants at most", kMaxTenants);

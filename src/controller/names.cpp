@@ -30,10 +30,14 @@ void check_region_name(const std::string& name) {
   check_name("region", name, kMaxPathBytes);
   if (name == kEveryRegion) fail(FF_INVALID, "'*' can't name a region: in a grant it means all");
   if (name.find('/') == std::string::npos) return;
-  const std::string enclosed = '/' + name + (name.ends_with('/') ? "" : "/");
+  check_parts("region", name, /*may_be_a_folder=*/true);
+}
+
+void check_parts(std::string_view what, const std::string& name, bool may_be_a_folder) {
+  const std::string enclosed = '/' + name + (may_be_a_folder && name.ends_with('/') ? "" : "/");
   for (const char* part : {"//", "/./", "/../"}) {
     if (enclosed.find(part) == std::string::npos) continue;
-    fail(FF_INVALID, "'{}' can't name a region: no part of a path is empty, '.' or '..'", name);
+    fail(FF_INVALID, "'{}' can't name a {}: no part of a path is empty, '.' or '..'", name, what);
   }
 }
 

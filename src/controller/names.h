@@ -11,6 +11,7 @@ namespace ff {
 // long. A region's name is not "*". It is a path, which may end with '/' to stand for a folder.
 void check_tenant_name(const std::string& name);
 void check_region_name(const std::string& name);
+void check_parts(std::string_view what, const std::string& name, bool may_be_a_folder);
 // A new name has no other control character either. Release 0.1 took those, and its names still
 // work.
 void check_new_name(std::string_view what, const std::string& name);

@@ -31,6 +31,11 @@ def test_a_full_name_is_the_one_that_the_list_prints(monkeypatch):
     assert "default/sales/q1" in listed()
 
 
+def test_no_new_tenants_regions_are_listed_as_if_they_were_anothers():
+    for name in "/research", "a//b", "a/", "..":
+        assert "no part of a path" in attempt(FAIRFETCH, "tenant", "add", name).stderr
+
+
 def test_put_hides_no_file():
     put("t")
     for name in "t/part", "d/":

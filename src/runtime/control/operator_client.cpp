@@ -99,7 +99,13 @@ Json OperatorClient::regions_after(RegionId id) const {
 }
 
 std::pair<std::string, std::string> OperatorClient::locate(const std::string& name) const {
-  if (name.starts_with('/')) return {kDefaultTenant, name.substr(1)};
+  if (name.starts_with('/')) {
+    for (const Json& tenant : tenants()) {  // Before release 0.4, one could have such a name.
+      if (name.starts_with(tenant.at("name").get<std::string>() + "/"))
+        fail(FF_INVALID, "'{}' may be of two tenants: give its id, or begin with default/", name);
+    }
+    return {kDefaultTenant, name.substr(1)};
+  }
   if (name.find('/') == std::string::npos) return {kDefaultTenant, name};
   const Json path = controllers_.call("/region/locate", {{"name", name}});
   return {path.at("owner"), path.at("name")};
