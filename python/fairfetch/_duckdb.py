@@ -6,7 +6,7 @@ import threading
 import weakref
 from typing import Callable, Optional
 
-from ._calls import Call, call_in, frames, is_called_by_library
+from ._calls import Call, arguments_of, call_in, frames, is_called_by_library
 from ._stream_ends import follower_of
 
 _SCRIPTS_OF_EXPORT = "/schema.sql", "/load.sql"
@@ -77,7 +77,8 @@ class Footers:
             if thread in stacks and call in map(call_in, frames(stacks[thread]))
         }
         stacks.clear()  # It has this frame, and such a cycle would keep files open.
-        return [running.get(own, 0)] if own in self._queries else [*running.values()]
+        is_programs = own in self._queries or arguments_of(threading.Thread.run) is not None
+        return [running.get(own, 0)] if is_programs else [*running.values()]
 
     def _last_reads(self, name: str, version: int) -> tuple[int, int]:
         known, last, earlier = self._reads.get(name, (version, 0, 0))

@@ -137,10 +137,11 @@ class NewFile(_Closing, io.RawIOBase):
             self.commit()
 
     def __del__(self) -> None:
-        if os.getpid() != self._process or self._is_finished or self._spool.closed:
+        if os.getpid() != self._process or self._spool.closed:
             return
         self.discard()
-        warnings.warn(f"'{self.name}' was never closed, so it is not stored", RuntimeWarning)
+        if not self._is_finished:
+            warnings.warn(f"'{self.name}' was never closed, so it is not stored", RuntimeWarning)
 
 
 class NewFiles(Transaction):  # type: ignore[misc]

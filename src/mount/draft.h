@@ -44,6 +44,11 @@ class Draft {
     const State state = state_;
     return state == State::kCreated || state == State::kChanged;
   }
+  // Whether its publication would make the file, if the name had none.
+  [[nodiscard]] bool makes_file() const {
+    const State state = state_;
+    return state == State::kChanged || (state == State::kCreated && claim_id_ == 0);
+  }
   // Whether that is the empty version which holds the name for O_EXCL until the first publication.
   [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
     return has_changes() && claim_id_ == version_id;

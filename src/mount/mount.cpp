@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/fuse.h>
+#include <malloc.h>
 #include <spawn.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -29,6 +30,8 @@ constexpr Nanos kKeepingNs = 500 * kMillisecond;
 constexpr unsigned kMostThreads = 4096;
 // Each keeps buffers for the longest read and write that it has served, of up to 2 MiB.
 constexpr unsigned kMostIdleThreads = 32;
+// Those of this size go back to the system when their thread ends. The heap would keep them.
+constexpr int kLeastBufferBytes = 256 << 10;
 // For the kernel's queue of requests to be empty for a moment.
 constexpr Nanos kMostDrainingNs = 10 * kSecond;
 
@@ -118,6 +121,7 @@ void serve(const Options& options) {
   const StopSignal ending;
   const FileDescriptor life = watch_for_death(options.folder);
   prepare_signals();
+  mallopt(M_MMAP_THRESHOLD, kLeastBufferBytes);
   const std::uint64_t mapped_bytes = options.local_bytes / kMappedShare;
   Tree tree({.node = options.node,
              .name = "mount",

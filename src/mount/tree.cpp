@@ -23,7 +23,7 @@ void move_key(std::map<std::string, Value>& values, const std::string& from,
 
 // Readers follow the writers of a file that has no version before.
 bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest) {
-  return draft && (latest ? draft->is_claimed_by(latest->id) : draft->has_changes());
+  return draft && (latest ? draft->is_claimed_by(latest->id) : draft->makes_file());
 }
 
 }  // namespace
@@ -217,7 +217,7 @@ std::vector<std::string> Tree::drafts_within(const std::string& folder) {
   for (auto at = drafts_.lower_bound(folder); at != drafts_.end(); ++at) {
     if (!at->first.starts_with(folder)) break;
     const auto& draft = seen.emplace_back(at->second.lock());
-    if (draft && draft->has_changes()) paths.push_back(at->first);
+    if (draft && draft->makes_file()) paths.push_back(at->first);
   }
   return paths;
 }
@@ -255,22 +255,22 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
   if (inode.facts.kind == Facts::kShared) refuse(EACCES);
   auto draft = inode.draft.lock();
   const bool needs_twin = takes_twin(inode, flags, caller);
-  if (!draft && needs_twin && inode.is_twin) {
+  const Chance chance = needs_twin ? Chance::kNone : coming_writers_.remove(caller, inode.path);
+  // A busy mount may have let go of the draft that the caller's lookup made.
+  const bool has_lost_draft = inode.facts.kind == Facts::kDraft && chance != Chance::kNone;
+  if (!draft && (needs_twin ? inode.is_twin : has_lost_draft)) {
     draft = draft_for(inode.path);
     const std::scoped_lock lock(mutex_);
-    Inode& twin = inodes_.at(inode.facts.number).second;
-    twin.facts.kind = Facts::kDraft;
-    twin.version.reset();
-    twin.draft = draft;
-    return draft;
+    Inode& taken = inodes_.at(inode.facts.number).second;
+    taken.facts.kind = Facts::kDraft;
+    taken.version.reset();
+    taken.draft = draft;
   }
-  const bool is_last_try =
-      !needs_twin && coming_writers_.remove(caller, inode.path) == Chance::kSure;
   if (draft) return draft;
   const std::scoped_lock lock(mutex_);
   if (needs_twin) {
     rewritten_[inode.path] = {clock_now(), inode.version_id, inode.facts};
-  } else if (!is_last_try) {
+  } else if (chance != Chance::kSure) {
     coming_writers_.add(caller, inode.path);
     for (const std::string& path : inode.other_paths) {
       if (caller != kUnknownCaller) coming_writers_.add(caller, path);

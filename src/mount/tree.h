@@ -111,7 +111,7 @@ class Tree {
   void finish_opening(const std::string& path, int flags, OpenFile& file);
   // Calls `change` while no draft of the path is being published, and gives them all the new one.
   void move_drafts(const std::string& from, const std::string& to, std::function<void()> change);
-  // The paths of drafts with changes, in this folder or below it.
+  // The paths of drafts that make files, in this folder or below it.
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;

@@ -1,9 +1,11 @@
 """A query or a dataset reads one version of a region."""
 
+import _thread
 import contextlib
 import errno
 import io
 import pickle
+import queue
 import threading
 
 import duckdb
@@ -207,6 +209,41 @@ def test_an_unfinished_query_applies_no_old_footer_to_a_new_version(job, query, 
             assert getattr(other.execute(f"from {second}"), later_query)()[-1] in [1, (1,)]
         with pytest.raises(duckdb.Error, match="it was replaced"):
             database.fetchall()
+
+
+@pytest.mark.parametrize("start", [
+    lambda fetch: threading.Thread(target=fetch).start(),
+    pytest.param(  # A bare thread stands for one of DuckDB's own.
+        lambda fetch: _thread.start_new_thread(fetch, ()),
+        marks=pytest.mark.xfail(strict=True, reason="DuckDB's threads don't say whom they serve"),
+    ),
+])
+def test_nor_while_another_thread_is_making_a_new_query(job, start):
+    class Pausing(FileSystem):
+        def glob(self, path):
+            if path.endswith("pause.parquet"):
+                start(fetch)
+                outcomes.append(ended.get())
+            return super().glob(path)
+
+    def fetch():
+        try:
+            ended.put(len(database.fetchall()))
+        except duckdb.Error as error:
+            ended.put(error)
+
+    files, ended, outcomes = Pausing(job=job), queue.Queue(), []
+    query = "from 'fairfetch://{}.parquet' union all from 'fairfetch://{}.parquet'".format
+    publish_parquet(job, [0] * 500_000)
+    for name in "first", "pause":
+        files.cp("rows.parquet", f"{name}.parquet")
+    with duckdb.connect(config={"threads": 1}) as database, database.cursor() as other:
+        database.register_filesystem(files)
+        database.execute(query("first", "rows")).fetchone()
+        publish_parquet(job, [1] * 1_000_000)
+        files.invalidate_cache()
+        other.execute(query("rows", "pause"))
+    assert "it was replaced" in str(outcomes[0])
 
 
 def test_an_unfinished_query_holds_up_no_other_reader_of_the_new_version(job):

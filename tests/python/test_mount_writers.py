@@ -214,3 +214,9 @@ def test_the_writer_of_an_unlinked_version_replaces_no_later_file(here, there):
         (here / "file").rename(here / "moved")
         file.write(b"F")
     assert (here / "moved").read_bytes() == b"another"
+
+
+def test_an_open_lock_file_that_is_removed_elsewhere_is_gone(here, there):
+    with open(here / "lock", "xb"):
+        (there / "lock").unlink()
+        assert os.listdir(here) == [] and not (here / "lock").exists()
