@@ -18,6 +18,22 @@ std::vector<ShardId> spell_out(std::span<const ShardId> shards, const ClusterMap
   return all;
 }
 
+// Returns whether the list is then whole.
+bool add_page(DiskReport& list, const DiskReport& next) {
+  if (next.page == 0) {
+    list = {.kept_below = next.kept_below, .list = next.list};
+  } else if (next.list != list.list || next.page != list.page + 1) {
+    return false;
+  }
+  list.page = next.page;
+  for (const auto regions : {&DiskReport::lost, &DiskReport::stranded}) {
+    for (const RegionId id : next.*regions) {
+      if ((list.*regions).empty() || (list.*regions).back() < id) (list.*regions).push_back(id);
+    }
+  }
+  return next.page + 1 == next.pages;
+}
+
 }  // namespace
 
 std::string want_of_keepers(const ClusterMap& map, std::span<const ShardId> shards) {
@@ -38,8 +54,16 @@ bool has_loaded_all(const DiskReport& report, SealNumber up_to) {
 
 void DiskBook::heard(const Heartbeat& heartbeat, Nanos expires_at) {
   const std::lock_guard lock(mutex_);
-  entries_[heartbeat.server] = {heartbeat.entry.incarnation, heartbeat.map_epoch, expires_at,
-                                heartbeat.disk};
+  Entry& entry = entries_[heartbeat.server];
+  if (entry.incarnation != heartbeat.entry.incarnation) entry = {heartbeat.entry.incarnation};
+  if (entry.map_epoch != heartbeat.map_epoch) entry.report.kept_below = 0;
+  entry.map_epoch = heartbeat.map_epoch;
+  entry.expires_at = expires_at;
+  DiskReport whole = std::exchange(entry.report, heartbeat.disk);
+  if (add_page(entry.arriving, heartbeat.disk)) whole = std::exchange(entry.arriving, {});
+  entry.report.kept_below = std::min(entry.report.kept_below, whole.kept_below);
+  entry.report.lost = std::move(whole.lost);
+  entry.report.stranded = std::move(whole.stranded);
 }
 
 void DiskBook::forget(ServerId server) {

@@ -48,7 +48,8 @@ class DiskBook {
     std::uint64_t incarnation = 0;
     Epoch map_epoch = 0;
     Nanos expires_at = 0;
-    DiskReport report;
+    DiskReport report;    // With the last list that came whole.
+    DiskReport arriving;  // The pages of the next so far.
   };
 
   // Null unless it counts, and is from the process that the map names. Under the lock.

@@ -82,10 +82,15 @@ struct DiskReport {
   std::vector<ShardId> lacking;
   DiskState state;
   bool has_needed_save = false;  // One in its folder may have blocks that a lost shard still lacks.
+  // Long lists of `stranded` and `lost` are spread over several heartbeats under one map.
+  // `kept_below` holds only for all pages of one list together.
+  std::uint32_t list = 0;
+  std::uint32_t page = 0;
+  std::uint32_t pages = 1;
 
   FF_FIELDS(has_disk, bands, heard, kept_below, stranded, lost, kept_bytes, unsaved_bytes,
             unloaded_bytes, written_bytes, failures, damaged_files, problem, crashed, is_listed,
-            checked_bytes, lacking, state, has_needed_save)
+            checked_bytes, lacking, state, has_needed_save, list, page, pages)
 };
 
 // Asks another server for a segment, from its memory or its disk. Bulk lane, as are the rest.

@@ -135,10 +135,14 @@ Reach ControlPlane::reach(Epoch epoch) const {
   return first.controller().reach(epoch, nodes_, first.host().clock());
 }
 
-SyncState ControlPlane::sync_state() {
+const CatalogFeed& ControlPlane::feed() {
   take_call(0);
-  const CatalogFeed& feed = daemons_.front()->feed();
-  return feed.disks.judge({feed.seals.latest(~SealNumber{0})}, *map_, host(0).clock());
+  return daemons_.front()->feed();
+}
+
+SyncState ControlPlane::sync_state() {
+  const CatalogFeed& known = feed();
+  return known.disks.judge({known.seals.latest(~SealNumber{0})}, *map_, host(0).clock());
 }
 
 void ControlPlane::cut_from_store(std::size_t controller, bool is_cut) {

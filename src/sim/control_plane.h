@@ -30,6 +30,8 @@ class ControlPlane {
   [[nodiscard]] Reach reach(Epoch epoch) const;
   // What the first controller would tell a `sync` that began now.
   SyncState sync_state();
+  // What it knows as it takes such a call.
+  const CatalogFeed& feed();
   // Commits a change as the catalog or an operator would.
   void edit(const std::function<void(ClusterMap&)>& change);
   // Puts the store back to this map, while the controllers are stopped.

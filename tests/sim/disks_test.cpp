@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/invariant.h"
+#include "known_issue.h"
 #include "sim/chance.h"
 #include "sim/disk_site.h"
 #include "sim/faults/trial.h"
@@ -47,6 +48,76 @@ TEST(Disks, WhatWasNotOnThemReadsAsLostAndFailsSyncUntilItIsDeleted) {
   site.remove(late);
   site.wait(kSecond);
   EXPECT_EQ(site.sync().obstacle, "");
+}
+
+TEST(Disks, AnyNumberOfLostRegionsIsListedAndHoldsUpNoOtherSync) {
+  constexpr std::size_t kCount = 5000;
+  DiskSite site(1);
+  for (std::size_t count = 0; count < kCount; ++count) {
+    site.seal_region({site.create_region(), kBlockBytes, RegionKind::kSealed, false, 1});
+  }
+  site.cut_power();
+  site.start_all_but();
+  const DiskBook& book = site.control.feed().disks;
+  const auto now = [&] { return site.control.host(0).clock(); };
+  site.await([&] { return book.missing(now()).size() == kCount; }, "some are not listed");
+  const RegionInfo later = site.store(1);
+  const DiskBook::Goal goal{site.control.feed().seals.latest(~SealNumber{0}),
+                            [&](RegionId id) { return id == later.id; }};
+  site.await([&] { return book.judge(goal, site.map(), now()).is_done(); }, "it is not synced");
+}
+
+TEST(Disks, ASegmentThatIsSoughtAgainCountsAsLostOrAsLoading) {
+  DiskSite site(2);
+  const RegionInfo region = store_and_sync(site);
+  Disk& disk = site.servers[1].disk();
+  std::map<std::string, std::vector<std::byte>> files;
+  for (const std::string& name : disk.names()) files[name] = disk.bytes_of(name);
+  const std::uint64_t blocks = site.servers[0].server()->store().size();
+  site.cut_power();
+  for (ServerHost& server : site.servers) server.disk().replace();
+  site.start_all_but();
+  ASSERT_THAT(site.read(region), ElementsAre(FF_DATA_LOST));
+  site.wait(3 * kSecond);
+  for (ServerHost& server : site.servers) server.disk().replace();
+  for (const auto& [name, bytes] : files) disk.bytes_of(name) = bytes;
+  disk.step_ns = 400 * kMillisecond;
+  const auto seems_sound = [&] {
+    const CatalogFeed& feed = site.control.feed();
+    const Nanos now = site.control.host(0).clock();
+    const auto loading = feed.disks.loading(site.map(), feed.seals.latest(~SealNumber{0}), now);
+    return feed.disks.missing(now).empty() && std::ranges::count(loading, true) == 0;
+  };
+  site.await(seems_sound, "it stays degraded");
+  EXPECT_TRUE(site.servers[0].server()->store().size() == blocks ||
+              site.servers[0].disk().names().size() == files.size());
+}
+
+TEST(Disks, AreServedAfterAPowerCutByTheOneServerOfTwoThatStarts) {
+  DiskSite site(2);
+  const RegionInfo region = store_and_sync(site);
+  site.cut_power();
+  site.start(0);
+  site.control.start(0);
+  site.wait(10 * kSecond);
+  expect_known_issue([&] { EXPECT_TRUE(site.servers[0].server()->is_member()); });
+  site.start(1);
+  site.await([&] { return site.servers[0].server()->store().last_region() == region.id; },
+             "no load");
+}
+
+TEST(Disks, ASegmentThatCannotBeLoadedKeepsNoWritableBlockAtOneCopy) {
+  DiskSite site(3);
+  site.store(kBlocks, RegionKind::kShared);
+  store_and_sync(site);
+  site.stop_cleanly();
+  site.servers[0].disk().replace();
+  site.servers[1].disk().is_failing = true;
+  site.start_all_but();
+  site.wait(3 * kSecond);
+  site.servers[1].stop(false);
+  site.wait(10 * kSecond);
+  expect_known_issue([&] { EXPECT_TRUE(site.is_whole()); });
 }
 
 TEST(Disks, ServeWithoutAnOperatorAfterAnyTwoServersAreDestroyed) {

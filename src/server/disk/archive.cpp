@@ -24,8 +24,7 @@ Archive::Archive(Replica& replica) : replica_(replica) {
       duties_.review(*segment);
     } else {  // What was lost may have turned up.
       duties_.review_all();
-      duties_.unsaved.retry_all();
-      duties_.unloaded.retry_all();
+      duties_.retry_all();
       loader_.forget_losses();
     }
     has_news_ = has_news_ || duties_.unsaved.bytes() == 0;

@@ -34,15 +34,15 @@ void Backlog::note(const Seal& seal, const Segment& segment, Finding finding) {
 }
 
 bool Backlog::is_lost(const Seal& seal, const Segment& segment) const {
-  const Key key{seal.number, segment};
-  const auto& items = aside_.contains(key) ? aside_ : due_;
-  const auto found = items.find(key);
-  return found != items.end() && found->second.finding == Finding::kLost;
+  const auto found = aside_.find({seal.number, segment});
+  return found != aside_.end() && found->second.finding == Finding::kLost;
 }
 
-void Backlog::retry_all() {
+bool Backlog::retry_all() {
+  if (aside_.empty()) return false;
   for (const auto& [key, item] : aside_) bytes_ += item.bytes;
   due_.merge(aside_);
+  return true;
 }
 
 std::optional<Segment> Backlog::next(Nanos now) {
@@ -63,13 +63,8 @@ std::optional<Segment> Backlog::next(Nanos now) {
 }
 
 void Backlog::add_exceptions(DiskReport& report) const {
-  constexpr std::size_t kMostExceptions = 4096;
   for (auto each = aside_.begin(); each != aside_.end();) {
     const SealNumber number = each->first.first;
-    if (report.lost.size() + report.stranded.size() == kMostExceptions) {
-      report.kept_below = std::min(report.kept_below, number);
-      break;
-    }
     const bool is_lost = each->second.finding == Finding::kLost;
     (is_lost ? report.lost : report.stranded).push_back(region_of(number));
     each = aside_.lower_bound({number + 1, {}});

@@ -30,7 +30,8 @@ class Backlog {
   // One that is stranded or lost is set aside, and holds up no other.
   void note(const Seal& seal, const Segment& segment, Finding finding);
   [[nodiscard]] bool is_lost(const Seal& seal, const Segment& segment) const;
-  void retry_all();
+  // False if none was set aside.
+  bool retry_all();
 
   std::optional<Segment> next(Nanos now);
   [[nodiscard]] Nanos next_due() const {
@@ -43,7 +44,7 @@ class Backlog {
   [[nodiscard]] SealNumber oldest() const {
     return due_.empty() ? ~SealNumber{0} : due_.begin()->first.first;
   }
-  // Adds the regions of those that are, or else lowers `kept_below`.
+  // Adds the regions of those that are.
   void add_exceptions(DiskReport& report) const;
 
  private:

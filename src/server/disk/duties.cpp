@@ -1,6 +1,17 @@
 #include "server/disk/duties.h"
 
 namespace ff {
+namespace {
+
+constexpr std::size_t kRegionsPerPage = 4096;
+
+std::vector<RegionId> page_of(const std::vector<RegionId>& regions, std::size_t page) {
+  const auto rest = std::span(regions).subspan(std::min(page * kRegionsPerPage, regions.size()));
+  const auto part = rest.first(std::min(kRegionsPerPage, rest.size()));
+  return {part.begin(), part.end()};
+}
+
+}  // namespace
 
 const Seal* Duties::seal_of(RegionId region) const {
   const auto found = seals_.find(region);
@@ -45,9 +56,12 @@ void Duties::on_map(const ClusterMap& old, const Keepers& keepers) {
       unreviewed_.insert(shard);
     }
   }
-  if (old.servers == map.servers) return;
+  if (old.servers != map.servers) retry_all();
+}
+
+void Duties::retry_all() {
   unsaved.retry_all();
-  unloaded.retry_all();
+  if (unloaded.retry_all()) review_all();
 }
 
 void Duties::remove_regions(RegionId first, RegionId below) {
@@ -127,15 +141,30 @@ std::vector<ShardId> Duties::lacking_shards() const {
   return {shards.begin(), shards.end()};
 }
 
-void Duties::add_to(DiskReport& report) const {
+void Duties::begin_list() {
+  listed_under_ = replica_.maps.epoch();
+  list_ = {.kept_below = unreviewed_.empty() ? std::min(heard_ + 1, unsaved.oldest()) : 0,
+           .list = list_.list + 1};
+  unsaved.add_exceptions(list_);
+  unloaded.add_exceptions(list_);
+  list_.pages += std::max(list_.lost.size(), list_.stranded.size()) / kRegionsPerPage;
+}
+
+void Duties::add_to(DiskReport& report) {
   report.bands.assign(bands_.begin(), bands_.end());
   report.heard = heard_;
-  report.kept_below = unreviewed_.empty() ? std::min(heard_ + 1, unsaved.oldest()) : 0;
   report.unsaved_bytes = unsaved.bytes();
   report.unloaded_bytes = unloaded.bytes();
   report.lacking = lacking_shards();
-  unsaved.add_exceptions(report);
-  unloaded.add_exceptions(report);
+  if (++list_.page == list_.pages || listed_under_ != replica_.maps.epoch()) begin_list();
+  report.kept_below = list_.kept_below;
+  report.list = list_.list;
+  report.page = list_.page;
+  report.pages = list_.pages;
+  report.lost = page_of(list_.lost, list_.page);
+  report.stranded = page_of(list_.stranded, list_.page);
+  // Each page shows whether there is any.
+  if (report.stranded.empty() && !list_.stranded.empty()) report.stranded = {list_.stranded.back()};
 }
 
 }  // namespace ff

@@ -29,12 +29,14 @@ class Duties {
   // Whoever changes what the disk or the memory has calls one of these.
   void review(const Segment& segment);
   void review_all();
+  // What was lost or stranded is unknown again, until a new search has ended.
+  void retry_all();
   void note_load(const Seal& seal, const Segment& segment, Finding finding);
 
   // Reviews one of the shards that have changed.
   void advance();
   [[nodiscard]] bool has_work() const { return !unreviewed_.empty(); }
-  void add_to(DiskReport& report) const;
+  void add_to(DiskReport& report);
 
   Backlog unsaved;
   Backlog unloaded;
@@ -42,6 +44,7 @@ class Duties {
  private:
   void review(const Seal& seal, const Segment& segment);
   void review(const Seal& seal, ShardId shard);
+  void begin_list();
   // As in DiskReport.
   [[nodiscard]] std::vector<ShardId> lacking_shards() const;
 
@@ -55,6 +58,8 @@ class Duties {
   absl::flat_hash_set<ShardId> kept_;
   absl::btree_set<ShardId> unreviewed_;
   absl::btree_set<std::pair<ShardId, Segment>> lacking_;
+  DiskReport list_;  // All its pages, of which `page` is the last that was sent.
+  Epoch listed_under_ = 0;
 };
 
 }  // namespace ff
