@@ -52,6 +52,9 @@ void Disk::take(const DiskStep& step, DiskResult& result) {
       if (bytes.size() < step.bytes.size()) result.error = "No space left on device";
       return;
     }
+    case Kind::kMakeBlank:
+      bytes_of(step.name);
+      return;
     case Kind::kSync:
       folder_[step.name]->is_synced = true;
       return;

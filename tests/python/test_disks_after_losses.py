@@ -122,3 +122,18 @@ def test_a_full_server_stands_in_for_two_that_are_down():
             kill_server(server)
         with fairfetch.Job(node=1, timeout_ms=30_000) as reader:
             assert np.array_equal(reader.table("table")[:], rows)
+
+
+def test_what_was_never_written_takes_no_room_and_comes_back_as_zeros():
+    with local_cluster(), fairfetch.Job(timeout_ms=60_000) as job:
+        store_sparse("table", 64 * MIB)
+        assert len(files()) > 50
+        assert sum(each.stat().st_size for each in files()) == 2 * 8192
+        assert len({each.stat().st_ino for each in files()}) < len(files()) / 2
+        crash_servers()
+        shutil.rmtree(folder(0))
+        output(FAIRFETCH, "cluster", "up")
+        with job.open("table") as region:
+            assert not region.gather([0], 64 * MIB).any()
+        job.delete("table")
+        wait_for(lambda: not files())

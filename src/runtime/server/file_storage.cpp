@@ -52,15 +52,29 @@ std::size_t transfer(const FileDescriptor& file, std::span<std::byte> bytes, Cal
   return done;
 }
 
-void write_file(const fs::path& path, const FileBytes& bytes) {
+void require_room(const fs::path& path, std::size_t bytes) {
   struct statvfs disk {};
   checked(statvfs(path.parent_path().c_str(), &disk));
-  if (!has_room_for_file(disk, bytes.size())) raise(ENOSPC);
+  if (!has_room_for_file(disk, bytes)) raise(ENOSPC);
+}
+
+void write_file(const fs::path& path, const FileBytes& bytes) {
+  require_room(path, bytes.size());
   const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
   if (transfer(file, bytes.span(), write) != bytes.size()) raise(ENOSPC);
 }
 
 void sync_path(const fs::path& path) { checked(fsync(open_file(path, O_RDONLY).get())); }
+
+// They share an inode for as long as that is there and takes more links.
+void make_blank(const fs::path& path, fs::path& last) {
+  require_room(path, 0);
+  if (link(last.c_str(), path.c_str()) != 0) {
+    write_file(path, {});
+    sync_path(path);
+  }
+  last = path;
+}
 
 // A new folder may get the number of one that was deleted.
 std::uint64_t identity_of(const fs::path& folder) {
@@ -117,6 +131,7 @@ std::vector<DiskResult> FileStorage::take_results() {
 
 void FileStorage::work(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ff-disk");
+  fs::path last_blank;
   std::unique_lock lock(mutex_);
   while (has_jobs_.wait(lock, stop, [this] { return !jobs_.empty(); }) && !stop.stop_requested()) {
     auto [job, steps] = std::move(jobs_.front());
@@ -124,7 +139,7 @@ void FileStorage::work(const std::stop_token& stop) {
     lock.unlock();
     DiskResult result{job};
     try {
-      for (const DiskStep& step : std::exchange(steps, {})) take(step, result);
+      for (const DiskStep& step : std::exchange(steps, {})) take(step, result, last_blank);
     } catch (const std::system_error& error) {
       result.error = fmt::format("{}: {}", folder_.string(), error.code().message());
       result.is_missing = error.code() == std::errc::no_such_file_or_directory;
@@ -137,11 +152,13 @@ void FileStorage::work(const std::stop_token& stop) {
   }
 }
 
-void FileStorage::take(const DiskStep& step, DiskResult& result) const {
+void FileStorage::take(const DiskStep& step, DiskResult& result, fs::path& last_blank) const {
   const fs::path path = folder_ / step.name;
   switch (step.kind) {
     case DiskStep::Kind::kWrite:
       return write_file(path, step.bytes);
+    case DiskStep::Kind::kMakeBlank:
+      return make_blank(path, last_blank);
     case DiskStep::Kind::kSync:
       return sync_path(path);
     case DiskStep::Kind::kRename:

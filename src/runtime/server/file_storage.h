@@ -28,7 +28,7 @@ class FileStorage final : public Storage {
  private:
   void work(const std::stop_token& stop);
   // Throws std::system_error.
-  void take(const DiskStep& step, DiskResult& result) const;
+  void take(const DiskStep& step, DiskResult& result, std::filesystem::path& last_blank) const;
 
   const std::filesystem::path folder_;
   std::mutex mutex_;

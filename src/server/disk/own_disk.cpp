@@ -16,11 +16,20 @@ constexpr Nanos kSlowLeases = 10;
 constexpr Nanos kListingRestLeases = 4;
 constexpr Nanos kListingRestNsPerFile = 2 * kMillisecond;
 constexpr std::string_view kDraftEnding = ".partial";
+constexpr std::string_view kBlankEnding = ".blank";
+constexpr std::uint64_t kBlankBytes = 64;  // About what a name takes in a folder.
+
+FileBytes file_with_no_blocks(const Segment& segment, std::size_t block_bytes) {
+  std::optional file = SegmentFile::begin(segment, block_bytes, 0);
+  if (!file) return {};
+  file->finish();
+  return file->bytes();
+}
 
 }  // namespace
 
-std::string OwnDisk::name(const Segment& segment) const {
-  return name_of(replica_.map().cluster_id, segment);
+std::string OwnDisk::name(const Segment& segment, bool is_blank) const {
+  return name_of(replica_.map().cluster_id, segment).append(is_blank ? kBlankEnding : "");
 }
 
 // A process that has been replaced may not know it yet, and may have the same folder.
@@ -42,7 +51,9 @@ std::optional<Segment> OwnDisk::after(const Segment& segment) const {
   return next == files_.end() ? std::nullopt : std::optional(next->first);
 }
 
-void OwnDisk::write(const SegmentFile& file) { writes_[file.segment()] = file.bytes(); }
+void OwnDisk::write(const SegmentFile& file) {
+  writes_[file.segment()] = file.blocks() == 0 ? FileBytes() : file.bytes();
+}
 
 bool OwnDisk::takes_writes() const {
   std::size_t bytes = 0;
@@ -53,10 +64,16 @@ bool OwnDisk::takes_writes() const {
 
 void OwnDisk::read(const Segment& segment, Nanos now,
                    std::function<void(DiskResult&, Nanos)> then) {
-  submit({{Kind::kRead, name(segment)}},
-         {now, [this, segment, then = std::move(then)](DiskResult& result, Nanos later) {
+  const bool is_blank = has(segment) && files_.at(segment).is_blank;
+  submit({{Kind::kRead, name(segment, is_blank)}},
+         {now, [this, segment, is_blank, then = std::move(then)](DiskResult& result, Nanos later) {
             if (!result.is_missing) read_problem_ = result.error;
             if (!result.error.empty()) set(segment, Health::kBad);
+            if (is_blank) {
+              result.bytes =
+                  file_with_no_blocks(segment, replica_.options.block_bytes_of(segment.region));
+              if (result.bytes.size() == 0) result.error = "out of memory";
+            }
             then(result, later);
           }});
 }
@@ -88,8 +105,8 @@ void OwnDisk::recount(const Segment& segment, const File& before, const File& af
 
 void OwnDisk::add(const Segment& segment, File file) {
   recount(segment, std::exchange(files_[segment], file), file);
-  removals_.erase(name(segment));
-  failed_removals_.erase(name(segment));
+  removals_.erase(name(segment, file.is_blank));
+  failed_removals_.erase(name(segment, file.is_blank));
   if (replica_.map().is_deleted(segment.region)) remove(segment);
 }
 
@@ -97,7 +114,7 @@ void OwnDisk::remove(const Segment& segment) {
   const auto file = files_.extract(segment);
   if (!file) return;
   recount(segment, file.mapped(), {});
-  removals_.insert(name(segment));
+  removals_.insert(name(segment, file.mapped().is_blank));
 }
 
 void OwnDisk::remove_regions(RegionId first, RegionId below) {
@@ -187,10 +204,15 @@ void OwnDisk::take_listed() {
 // Files of another cluster are left alone, as are the drafts of a process that has started since.
 void OwnDisk::take_name(const std::string& found, std::uint64_t bytes) {
   const std::uint64_t cluster_id = replica_.map().cluster_id;
-  if (const auto segment = segment_named(cluster_id, found)) {
+  const bool is_blank = found.ends_with(kBlankEnding);
+  const std::string stem = found.substr(0, found.size() - (is_blank ? kBlankEnding.size() : 0));
+  if (const auto segment = segment_named(cluster_id, stem)) {
     const bool is_unwanted = removals_.contains(found) || failed_removals_.contains(found);
-    if (has(*segment) || (is_listed_ && is_unwanted)) return;
-    add(*segment, {.bytes = bytes, .listing = fruitful_listing_ = listing_});
+    const bool is_known = has(*segment) && (!is_blank || files_.at(*segment).is_blank);
+    if (is_known || (is_listed_ && is_unwanted)) return;
+    add(*segment, {.bytes = is_blank ? kBlankBytes : bytes,
+                   .listing = fruitful_listing_ = listing_,
+                   .is_blank = is_blank});
   } else if (!is_listed_ && found.ends_with(kDraftEnding) &&
              segment_named(cluster_id, found.substr(0, found.find('.')))) {
     removals_.insert(found);
@@ -222,36 +244,45 @@ void OwnDisk::retry_removal(Nanos now) {
   });
 }
 
+// A blank file can't be torn, and so needs no draft.
 void OwnDisk::begin_writes(Nanos now) {
-  std::vector<std::pair<Segment, std::size_t>> batch;
+  std::vector<std::pair<Segment, File>> batch;
+  std::vector<Segment> drafts;
   std::vector<DiskStep> steps;
   if (folder_ == 0) steps.push_back({Kind::kMakeFolder});
   for (std::size_t total = 0; const auto& [segment, bytes] : writes_) {
-    batch.emplace_back(segment, bytes.size());
-    steps.push_back({.kind = Kind::kWrite, .name = draft_name(segment), .bytes = bytes});
+    if (bytes.size() == 0) {
+      batch.emplace_back(segment, File{kBlankBytes, Health::kSound, 0, true});
+      steps.push_back({Kind::kMakeBlank, name(segment, true)});
+    } else {
+      batch.emplace_back(drafts.emplace_back(segment), File{bytes.size(), Health::kSound});
+      steps.push_back({.kind = Kind::kWrite, .name = draft_name(segment), .bytes = bytes});
+    }
     total += bytes.size();
     if (total >= kBatchBytes || batch.size() == kBatchFiles) break;
   }
-  for (const auto& [segment, bytes] : batch) steps.push_back({Kind::kSync, draft_name(segment)});
-  for (const auto& [segment, bytes] : batch) {
+  for (const Segment& segment : drafts) steps.push_back({Kind::kSync, draft_name(segment)});
+  for (const Segment& segment : drafts) {
     steps.push_back({Kind::kRename, draft_name(segment), name(segment)});
   }
   steps.push_back({Kind::kSyncFolder});
   change(std::move(steps), now, [this, batch](const DiskResult& result, Nanos later) {
     const bool has_failed = note_outcome(result, later);
-    for (const auto& [segment, bytes] : batch) {
-      if (has_failed) {
-        removals_.insert(draft_name(segment));
-        if (!has(segment)) removals_.insert(name(segment));
-        continue;
-      }
-      if (has(segment)) read_problem_.clear();
-      writes_.erase(segment);
-      written_bytes_ += bytes;
-      add(segment, {bytes, Health::kSound});
-      on_change(&segment);
-    }
+    for (const auto& [segment, file] : batch) end_write(segment, file, has_failed);
   });
+}
+
+void OwnDisk::end_write(const Segment& segment, const File& file, bool has_failed) {
+  if (has_failed) {
+    removals_.insert(draft_name(segment));
+    if (!has(segment)) removals_.insert(name(segment, file.is_blank));
+    return;
+  }
+  if (has(segment)) read_problem_.clear();
+  writes_.erase(segment);
+  written_bytes_ += file.bytes;
+  add(segment, file);
+  on_change(&segment);
 }
 
 void OwnDisk::advance(Nanos now) {

@@ -62,13 +62,14 @@ class OwnDisk {
     std::uint64_t bytes = 0;
     Health health = Health::kUnchecked;
     std::uint32_t listing = 0;  // The one that found it. 0 if this process wrote it.
+    bool is_blank = false;      // Its name alone says that the segment has no block.
   };
   struct Job {
     Nanos began_at = 0;
     std::function<void(DiskResult&, Nanos)> then;
   };
 
-  [[nodiscard]] std::string name(const Segment& segment) const;
+  [[nodiscard]] std::string name(const Segment& segment, bool is_blank = false) const;
   [[nodiscard]] std::string draft_name(const Segment& segment) const;
   // For the oldest job that has not ended.
   [[nodiscard]] Nanos waited_ns(Nanos now) const;
@@ -88,6 +89,7 @@ class OwnDisk {
   void begin_removals(Nanos now);
   void retry_removal(Nanos now);
   void begin_writes(Nanos now);
+  void end_write(const Segment& segment, const File& file, bool has_failed);
   void add(const Segment& segment, File file);
   // Brings the totals up to date.
   void recount(const Segment& segment, const File& before, const File& after);
@@ -107,7 +109,7 @@ class OwnDisk {
   std::uint32_t synced_listing_ = 0;
   std::uint32_t finds_ = 0;                                    // As in DiskState.
   std::vector<std::pair<std::string, std::uint64_t>> listed_;  // Still to be looked at.
-  absl::btree_map<Segment, FileBytes> writes_;
+  absl::btree_map<Segment, FileBytes> writes_;                 // A blank one has no bytes.
   absl::btree_set<std::string> removals_;
   absl::btree_set<std::string> failed_removals_;  // They are tried one by one, and hold up nothing.
   std::string last_retried_;

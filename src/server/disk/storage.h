@@ -34,6 +34,7 @@ class FileBytes {
 struct DiskStep {
   enum class Kind : std::uint8_t {
     kWrite,
+    kMakeBlank,  // A file with no bytes, unless there is one. Only its name needs a sync.
     kSync,
     kRename,
     kRemove,      // It succeeds if there is no such file.
