@@ -6,7 +6,8 @@ namespace ff {
 
 DemandReads::DemandReads(ReadAccess& access, Network& network, SharedWire& wire,
                          TrafficCounts& counts, bool is_apart)
-    : network_(network),
+    : access_(access),
+      network_(network),
       scheduler_(make_link_scheduler(access.options.link,
                                      {&wire, SharedWire::Side::kDemandReads,
                                       [this](LinkId /*link*/) { return last_single_; }})),
@@ -29,7 +30,17 @@ void DemandReads::on_gather(Asker asker, const Gather& gather, Nanos now) {
                          Gap{gather.id, whole_range(gather), 0, Reason::kInvalid});
   }
   if (asker.lane == Lane::kDemand) last_single_ = asker.link;
+  follow_weights();
   queue_.take(asker, gather, /*is_machines=*/false, now);
+}
+
+// Maps come to the server's machine, which has another lock.
+void DemandReads::follow_weights() {
+  const Grace::Visit visit = access_.store.grace().visit();
+  const ClusterMap& map = *access_.view().map;
+  if (std::exchange(seen_epoch_, map.epoch) == map.epoch || map.weights == weights_) return;
+  weights_ = map.weights;
+  scheduler_->set_weights(weights_);
 }
 
 void DemandReads::on_closed(LinkId link, Nanos /*now*/) {

@@ -31,14 +31,18 @@ class DemandReads final : public Machine {
 
  private:
   void on_gather(Asker asker, const Gather& gather, Nanos now);
+  void follow_weights();
 
   Mailbox<Reply> replies_;
   Mailbox<OrderPtr> relayed_;
+  ReadAccess& access_;
   Network& network_;
   const std::unique_ptr<LinkScheduler> scheduler_;
   ReadQueue queue_;
   std::vector<Transfer> picked_;
-  LinkId last_single_ = kNoLink;  // Where a single read last came from.
+  Epoch seen_epoch_ = 0;
+  std::vector<TenantWeight> weights_;  // That the scheduler has.
+  LinkId last_single_ = kNoLink;       // Where a single read last came from.
   const bool is_apart_;
 };
 
