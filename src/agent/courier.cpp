@@ -93,7 +93,7 @@ void Courier::apply(const notice::Session& notice, Nanos now) {
 }
 
 void Courier::apply(const notice::Attached& notice, Nanos /*now*/) {
-  jobs_[notice.job] = {notice.job, notice.tenant, notice.desks, &tenant_loads_[notice.tenant]};
+  jobs_[notice.job] = {notice.job, notice.tenant, notice.desks, &tenants_[notice.tenant]};
   admission_->add_job(notice.job, notice.tenant);
 }
 
@@ -106,6 +106,7 @@ void Courier::forget_leavers(Nanos now) {
   for (Job* job : std::exchange(leavers_, {})) {
     land_if([&](Flight& flight) { return flight.job == job; }, FF_UNAVAILABLE, now);
     settle(*job, kNever);
+    std::erase_if(job->owner->passed, [&](const auto& passed) { return passed.job == job; });
     std::erase(polled_, job);
     std::erase(with_ledgers_, job);
     admission_->remove_job(job->id);

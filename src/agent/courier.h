@@ -83,12 +83,24 @@ class Courier {
     std::uint32_t parcels = 0;
     std::uint64_t bytes = 0;
   };
+  struct Job;
+  struct Tenant {
+    Load load;  // In flight.
+    // Its latest single reads that went on as a batch, oldest first. Some may have ended.
+    struct Passed {
+      const Job* job = nullptr;
+      const Parcel* parcel = nullptr;
+      std::uint32_t order = 0;
+      std::uint32_t bytes = 0;
+    };
+    std::vector<Passed> passed;
+  };
   struct Job {
     JobId id = 0;
     TenantId tenant = 0;
     std::shared_ptr<JobDesks> shared;
-    Load* tenant_load = nullptr;  // In flight, as is the next.
-    Load load;
+    Tenant* owner = nullptr;
+    Load load;  // In flight.
     absl::flat_hash_map<RegionId, notice::Right> rights;
     std::vector<std::uint16_t> unseen_desks;  // Taken from the pigeonhole.
     std::deque<Waiting> waiting;
@@ -159,6 +171,7 @@ class Courier {
   // Sends or ends the job's first waiting parcel, and returns what it will take of the link.
   std::uint32_t take_next(Job& job, Nanos now);
   static bool has_room(Job& job, std::size_t bytes);
+  static Load singles_under_way(Tenant& tenant);
   bool pass_on_as_batch(const Job& job, const Waiting& waiting, const ParcelHead& head);
   // Fills in the message's parts.
   ParcelEnd vouch_for(Flight& flight, Gather& gather, Nanos now) const;
@@ -190,7 +203,7 @@ class Courier {
   std::vector<Peer> peers_;  // By server.
   absl::flat_hash_map<LinkId, ServerId> servers_;
   absl::node_hash_map<JobId, Job> jobs_;
-  absl::node_hash_map<TenantId, Load> tenant_loads_;
+  absl::node_hash_map<TenantId, Tenant> tenants_;
   std::vector<Job*> polled_;
   std::vector<Job*> with_ledgers_;
   std::vector<Job*> leavers_;

@@ -171,7 +171,7 @@ std::uint32_t Courier::take_next(Job& job, Nanos now) {
   }
   if (urgency_ == Urgency::kPrefetch) job.prefetches[&parcel] = last_id_;
   const std::uint32_t bytes = job.shared->wire_bytes(head.answer_bytes);
-  for (Load* load : {&job.load, job.tenant_load}) *load = {load->parcels + 1, load->bytes + bytes};
+  for (Load* load : {&job.load, &job.owner->load}) *load = {load->parcels + 1, load->bytes + bytes};
   return bytes;
 }
 
@@ -183,11 +183,26 @@ bool Courier::has_room(Job& job, std::size_t bytes) {
   return job.unaudited_bytes < kBytesPerAudit;
 }
 
+// Those that went on as a batch count too. Otherwise each single read that ended would make room
+// for another, and a flood would keep the threads for single reads as busy as they can be.
+Courier::Load Courier::singles_under_way(Tenant& tenant) {
+  const auto is_under_way = [](const Tenant::Passed& each) {
+    return !each.parcel->has_ended() && each.parcel->order == each.order;
+  };
+  tenant.passed.erase(tenant.passed.begin(), std::ranges::find_if(tenant.passed, is_under_way));
+  Load load = tenant.load;
+  for (const auto& each : tenant.passed) load = {load.parcels + 1, load.bytes + each.bytes};
+  return load;
+}
+
 bool Courier::pass_on_as_batch(const Job& job, const Waiting& waiting, const ParcelHead& head) {
-  const Load& load = *job.tenant_load;
-  if (load.parcels < kMostSingles && load.bytes < kMostSingleBytes &&
-      head.pieces <= kMostSinglePieces) {
-    return false;
+  if (head.pieces <= kMostSinglePieces) {
+    const Load load = singles_under_way(*job.owner);
+    if (load.parcels < kMostSingles && load.bytes < kMostSingleBytes) return false;
+    auto& passed = job.owner->passed;
+    if (passed.size() == kMostSingles) passed.erase(passed.begin());
+    passed.push_back({&job, &job.shared->desks[waiting.desk].parcels[waiting.parcel], waiting.order,
+                      job.shared->wire_bytes(head.answer_bytes)});
   }
   job.shared->desks.hand_to(couriers_.staff().courier_for(Urgency::kBatch, head.server),
                             waiting.desk, waiting.parcel);

@@ -172,7 +172,7 @@ Courier::Flights::iterator Courier::land(Flights::iterator entry, ff_status stat
 
   Job& job = *flight.job;
   const std::uint32_t bytes = job.shared->wire_bytes(flight.head.answer_bytes);
-  for (Load* load : {&job.load, job.tenant_load}) *load = {load->parcels - 1, load->bytes - bytes};
+  for (Load* load : {&job.load, &job.owner->load}) *load = {load->parcels - 1, load->bytes - bytes};
   // Demand that ends in gaps must not keep other tenants' prefetches from a link that is free.
   const std::uint32_t arrived = job.shared->wire_bytes(flight.arrived_bytes);
   if (urgency_ == Urgency::kBatch && flight.left_bytes == 0 && arrived != bytes) {

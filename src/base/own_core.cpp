@@ -8,6 +8,9 @@
 namespace ff {
 namespace {
 
+constexpr Nanos kLookAgainNs = 20 * kMillisecond;  // A look takes a system call for each core.
+constexpr int kCoresPerSpare = 8;
+
 FileDescriptor make_socket() {
   return FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
 }
@@ -20,17 +23,32 @@ bool use_name(int (*call)(int, const sockaddr*, socklen_t), const FileDescriptor
   return call(holder.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
 }
 
+cpu_set_t unclaimed_among(cpu_set_t cores) {
+  const FileDescriptor asker = make_socket();
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && use_name(connect, asker, core)) CPU_CLR(core, &cores);
+  }
+  return cores;
+}
+
 }  // namespace
 
 void avoid_claimed_cores() {
   cpu_set_t allowed{};
   if (sched_getaffinity(getpid(), sizeof allowed, &allowed) != 0) return;
-  const FileDescriptor asker = make_socket();
-  cpu_set_t unclaimed = allowed;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed) && use_name(connect, asker, core)) CPU_CLR(core, &unclaimed);
-  }
+  const cpu_set_t unclaimed = unclaimed_among(allowed);
   sched_setaffinity(0, sizeof allowed, CPU_COUNT(&unclaimed) != 0 ? &unclaimed : &allowed);
+}
+
+void OwnCore::want_if_spare(bool wanted, Nanos now) {
+  if (!wanted) return want(false);
+  if (std::exchange(is_wanted_, true) && now < look_again_at_) return;
+  look_again_at_ = now + kLookAgainNs;
+  release();
+  if (sched_getaffinity(0, sizeof allowed_, &allowed_) != 0) return;
+  const cpu_set_t unclaimed = unclaimed_among(allowed_);
+  if (kCoresPerSpare * CPU_COUNT(&unclaimed) > CPU_COUNT(&allowed_)) return claim(sched_getcpu());
+  if (sched_setaffinity(0, sizeof unclaimed, &unclaimed) == 0) only_ = unclaimed;
 }
 
 void OwnCore::move_on() {
@@ -57,10 +75,10 @@ void OwnCore::claim(int first) {
 
 void OwnCore::release() {
   // An operator's taskset in the meantime stands.
-  if (cpu_set_t now{};
-      is_held() && sched_getaffinity(0, sizeof now, &now) == 0 && CPU_EQUAL(&now, &only_)) {
+  if (cpu_set_t now{}; sched_getaffinity(0, sizeof now, &now) == 0 && CPU_EQUAL(&now, &only_)) {
     sched_setaffinity(0, sizeof allowed_, &allowed_);
   }
+  only_ = {};
   claim_ = {};
   claimed_core = kNoCore;
 }

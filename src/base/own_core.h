@@ -7,6 +7,7 @@
 #include <sched.h>
 
 #include "base/file_descriptor.h"
+#include "base/types.h"
 
 namespace ff {
 
@@ -32,6 +33,9 @@ class OwnCore {
   void want(bool wanted) {
     if (std::exchange(is_wanted_, wanted) != wanted) wanted ? claim(sched_getcpu()) : release();
   }
+  // In place of that, for a thread that must leave the last cores to those for single reads. If few
+  // are free it shares them, and so is still never woken onto a polling thread.
+  void want_if_spare(bool wanted, Nanos now);
   // Exchanges the core that it holds for the next that is free, if there is one. Programs claim no
   // cores, and the kernel may leave one beside this thread for good. See journal/leaving-a-core.md.
   void move_on();
@@ -42,9 +46,10 @@ class OwnCore {
   void release();
 
   bool is_wanted_ = false;
+  Nanos look_again_at_ = 0;
   FileDescriptor claim_;  // Bound to the core's name, which the kernel frees if the process dies.
   cpu_set_t allowed_{};
-  cpu_set_t only_{};
+  cpu_set_t only_{};  // To which it has confined the thread. Empty if it has not.
 };
 
 }  // namespace ff

@@ -4,6 +4,8 @@
 namespace ff {
 namespace {
 
+// Beyond so many at once, the courier of single reads would only pass them on as a batch.
+constexpr std::uint32_t kFewParcels = 16;
 // Before the answers, each piece has room for its entry, its gap's mark, and a part of its own.
 constexpr std::uint32_t kRequestBytes = 20;
 static_assert(kRequestBytes >= sizeof(RoutedPiece) + 1 + sizeof(ParcelPart) &&
@@ -198,8 +200,9 @@ Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
     reinterpret_cast<ParcelPart*>(room(parts_at))[part] = {
         regions_[starts[part].region]->id, starts[part + 1].piece - starts[part].piece};
   }
+  const bool is_one_of_many = urgency_ == Urgency::kSingle && desk_->parcel_count_ > kFewParcels;
   desk_->desk_->parcels[parcel].head = {.server = entries.front().server,
-                                        .urgency = urgency_,
+                                        .urgency = is_one_of_many ? Urgency::kBatch : urgency_,
                                         .reroutes = span.troubles.reroutes,
                                         .checks = span.troubles.damaged_answers != 0,
                                         .takes_relay = entries.front().takes_relay,

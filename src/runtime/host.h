@@ -52,6 +52,7 @@ struct HostOptions {
   bool bulk_threads_only_carry = false;
   // Another of this process, which gets the lines of demand that peers open. It must start first.
   Host* demand_lines_to = nullptr;
+  bool only_serves_reads = false;                                   // It is that other host.
   std::array<std::string, 2> thread_names{"ff-demand", "ff-bulk"};  // By lane.
   Nanos lease_ns = 0;  // The cluster's, which sets how long a peer may be silent.
 };

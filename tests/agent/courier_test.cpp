@@ -146,6 +146,20 @@ TEST_F(CourierTest, ATenantsManySingleReadsGoAsABatchAndLeaveOthersTheirLine) {
   EXPECT_TRUE(std::ranges::all_of(sibling.desks[0].parcels, &Parcel::has_ended));
 }
 
+TEST_F(CourierTest, AFloodOfSingleReadsStaysABatchUntilItHasEbbed) {
+  constexpr std::uint32_t kFlood = 40;
+  for (std::uint32_t parcel = 0; parcel < kFlood; ++parcel) post(job_, parcel, kSealed);
+  while (sent.front().gather.urgency == Urgency::kSingle) {
+    const Sent single = take_sent();
+    answer(single, single.whole(), 1);
+  }
+  post(job_, kFlood, kSealed);
+  EXPECT_EQ(sent.back().gather.urgency, Urgency::kBatch);
+  answer_all();
+  post(job_, kFlood + 1, kSealed);
+  EXPECT_EQ(sent.back().gather.urgency, Urgency::kSingle);
+}
+
 TEST_F(CourierTest, TenantsShareTheNodesLinkByWeight) {
   JobDesks& other = attach(6);
   change_map([](ClusterMap& map) { map.weights = {{6, 3}}; });

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <set>
 #include <thread>
 
@@ -45,6 +46,27 @@ TEST(OwnCore, MovesOnToACoreThatIsNotClaimed) {
     EXPECT_EQ(visited.size(), cores);
     core.want(false);
     EXPECT_EQ(usable_cores(), cores);
+  }).join();
+}
+
+TEST(OwnCore, ThreadsForBatchesLeaveTheLastCoresFreeAndKeepOffTheOthers) {
+  std::jthread([] {
+    const std::size_t cores = usable_cores();
+    if (cores < 8 || unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs eight cores, and root";
+    cpu_set_t all{};
+    sched_getaffinity(0, sizeof all, &all);
+    std::deque<OwnCore> threads;
+    while (threads.empty() || threads.back().is_held()) {
+      sched_setaffinity(0, sizeof all, &all);
+      threads.emplace_back().want_if_spare(true, kSecond);
+    }
+    EXPECT_EQ(threads.size() - 1, cores - cores / 8);
+    EXPECT_EQ(usable_cores(), cores / 8);
+    threads.back().want_if_spare(false, kSecond);
+    EXPECT_EQ(usable_cores(), cores);
+    OwnCore for_single_reads;
+    for_single_reads.want(true);
+    EXPECT_TRUE(for_single_reads.is_held());
   }).join();
 }
 

@@ -19,6 +19,7 @@ constexpr std::size_t kPrefetchQueueBytes = 32768UL * kWireBlockBytes;
 constexpr double kDemandCreditBytes = 64 * kWireBlockBytes;
 constexpr std::size_t kLightQueueBlocks = 4;
 constexpr std::uint32_t kDemandBatchBlocks = 8;
+constexpr std::uint32_t kDemandBatchBytes = kDemandBatchBlocks * kWireBlockBytes;
 // Single reads that fill the link let a batch of kDemandBatchBlocks pass after this many.
 constexpr std::uint32_t kSinglesPerBatch = 32;
 // Batches keep this part of the configured rate whatever the path seems to carry, since a wrong
@@ -214,9 +215,9 @@ class FairScheduler final : public LinkScheduler {
                                 std::min(all_demand_, kDemandBatchBlocks) * kWireBlockBytes;
     while (!demand_.order.empty() && pacer_.demand_room() > 0 &&
            (fits_batch || light_demand_ > 0)) {
-      light_demand_ -= std::min(light_demand_, 1U);
       const Flow flow = demand_.order.front();
       TransferQueue& queue = demand_.waiting[flow];
+      light_demand_ -= std::min(light_demand_, 1U);
       const std::uint32_t bytes = send_front(queue, send, Lane::kDemand);
       --all_demand_;
       ++picked_.singles;
@@ -232,7 +233,7 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] bool is_demand_in_line() const { return all_demand_ > 1; }
 
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
-    if (is_batch_overdue()) batch_turn(kDemandBatchBlocks * kWireBlockBytes, now, send);
+    if (is_batch_overdue()) batch_turn(kDemandBatchBytes, now, send);
     if (!is_demand_in_line()) fill_room(now, send, dropped);
     keep_rebuild_floor(now, send);
   }
@@ -290,7 +291,10 @@ class FairScheduler final : public LinkScheduler {
     const Flow flow = batch_.order.front();
     TransferQueue& queue = batch_.waiting[flow];
     std::uint32_t sent = 0;
-    while (sent < room && !queue.empty()) sent += send_front(queue, send);
+    while (sent < room && !queue.empty()) {
+      if (sent == 0 || queue.front().link != send.back().link) queue.gather_for_front(room - sent);
+      sent += send_front(queue, send);
+    }
     picked_.demand_bytes_per_weight += sent / batch_.order.waiting_weight();
     batch_.order.served(flow, sent, !queue.empty());
     singles_since_batch_ = 0;

@@ -29,9 +29,9 @@ class Neighbour {
   [[nodiscard]] Nanos demand_waits_until(Lane lane) const {
     return demand_waits_until_[static_cast<std::size_t>(lane)];
   }
+  [[nodiscard]] bool is_reads() const { return side_ == SharedWire::Side::kDemandReads; }
 
  private:
-  [[nodiscard]] bool is_reads() const { return side_ == SharedWire::Side::kDemandReads; }
   [[nodiscard]] double lead_sign() const { return is_reads() ? 1 : -1; }
   void count_strays(const Pacer& pacer, WireLoad load, Nanos now);
 

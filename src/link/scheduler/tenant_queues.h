@@ -30,6 +30,24 @@ class TransferQueue {
   }
   // Moves a transfer to the front. The others keep their order.
   void advance(const Iterator& at) { std::rotate(begin(), at, std::next(at)); }
+  // Moves reads for the first one's link up behind it, until they make up so many bytes. A send
+  // costs as much as five blocks, so short reads that took turns among their nodes could not fill a
+  // link.
+  void gather_for_front(std::uint32_t bytes) {
+    const auto shares_send = [link = front().link](const Transfer& each) {
+      return each.link == link;
+    };
+    const auto last = begin() + static_cast<std::ptrdiff_t>(std::min(size(), kSearchedTransfers));
+    auto found = begin();
+    std::uint32_t gathered = 0;
+    for (auto place = begin(); gathered < bytes; gathered += place++->bytes) {
+      found = std::find_if(found, last, shares_send);
+      if (found == last || found->kind != TransferKind::kDemandSlice) return;
+      const Transfer read = *found;
+      std::shift_right(place, ++found, 1);
+      *place = read;
+    }
+  }
   void erase(const Iterator& at) {
     bytes_ -= at->bytes;
     transfers_.erase(at);
@@ -43,6 +61,7 @@ class TransferQueue {
 
  private:
   static constexpr std::size_t kMostTransfers = 65536;  // However small they are.
+  static constexpr std::size_t kSearchedTransfers = 64;
 
   std::deque<Transfer> transfers_;
   std::size_t bytes_ = 0;

@@ -139,7 +139,12 @@ void CourierThread::run() {
   while (!is_stopping_) {
     const Nanos now = do_due_work();
     const bool is_crowded = crowding_.is_crowded(now);
-    core.want(window_.needs_core(now) && (!is_crowded || stands_ground()));
+    const bool needs_core = window_.needs_core(now) && (!is_crowded || stands_ground());
+    if (courier_.urgency() == Urgency::kBatch) {
+      core.want_if_spare(needs_core, now);
+    } else {
+      core.want(needs_core);
+    }
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground());
     should_poll(now) ? spin(now) : sleep(now);

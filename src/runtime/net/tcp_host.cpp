@@ -31,6 +31,7 @@ class TcpHost final : public Host {
     demand.name = options.thread_names[0];
     demand.lanes = {Lane::kDemand};
     demand.is_urgent = true;
+    demand.takes_in_first = false;
     demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
     demand.hands_over_bulk = cpu.bulk_threads > 0;
     if (!bulk_threads_work && cpu.planner_threads == 0) demand.lanes.push_back(Lane::kBulk);
@@ -41,7 +42,9 @@ class TcpHost final : public Host {
     bulk.naps = bulk_threads_work && cpu.spin;
     // Where one thread can't fill a link with prefetches, several do so only on a core each.
     const bool share_prefetches = demand_lines_to_ != nullptr && cpu.bulk_threads > 1;
-    bulk.roams = bulk.naps && !share_prefetches;
+    if (bulk.naps && !share_prefetches) bulk.place = Worker::Place::kAnywhere;
+    // One that loses its core while it has the lock stops the threads for single reads.
+    if (options.only_serves_reads) bulk.place = Worker::Place::kSpareCore;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 

@@ -148,7 +148,9 @@ void Worker::run() {
     take_flushes();
     Nanos now = clock_now();
     const bool is_crowded = crowding_.is_crowded(now);
-    core.want(!options_.roams && window_.needs_core(now) && (!is_crowded || stands_ground_));
+    const bool needs_core = window_.needs_core(now) && (!is_crowded || stands_ground_);
+    if (options_.place == Place::kOwnCore) core.want(needs_core);
+    if (options_.place == Place::kSpareCore) core.want_if_spare(needs_core, now);
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
@@ -293,7 +295,6 @@ void Worker::release_held(Nanos now) {
 // many sends as there are prefetch requests in front of it, though the scheduler would put it
 // first.
 void Worker::deliver(Connection& connection, std::size_t frames, bool more_follow) {
-  const bool may_put_off = !options_.is_urgent;
   while (frames > 0 && !connection.has_ended) {
     messages_.clear();
     try {
@@ -315,7 +316,7 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
         enter();
       }
     }
-    if (may_put_off && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
+    if (options_.takes_in_first && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
       board_.unlock(errands_);
     } else {
       advance_and_leave();

@@ -13,6 +13,9 @@ namespace ff::net {
 
 class Worker {
  public:
+  // Where it runs while it is busy, if it may spin. See OwnCore.
+  enum class Place : std::uint8_t { kOwnCore, kSpareCore, kAnywhere };
+
   struct Options {
     std::string name;
     std::vector<Lane> lanes;       // Whose due work it does.
@@ -25,7 +28,10 @@ class Worker {
     bool naps = false;
     // No read waits for it, so it claims no core, and polls only while that usually finds work.
     bool only_writes = false;
-    bool roams = false;  // It claims no core.
+    // It takes in the requests that are at hand before it answers any, so that they go in the
+    // scheduler's order and not in that of their sockets.
+    bool takes_in_first = true;
+    Place place = Place::kOwnCore;
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
   };

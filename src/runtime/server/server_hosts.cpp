@@ -3,11 +3,13 @@
 namespace ff {
 namespace {
 
-// Batches may use all the cores that the server is given. Their threads cost nothing while idle.
+// Batches take the link from prefetches, and so get as many threads. More would share cores, and
+// stop single reads whenever one lost its core with their lock.
 HostOptions for_demand(HostOptions options) {
   options.listen.clear();
+  options.only_serves_reads = true;
   options.thread_names = {"ff-demand", "ff-batch"};
-  if (options.cpu.bulk_threads > 0) options.cpu.bulk_threads += options.cpu.demand_threads;
+  if (options.cpu.bulk_threads == 1) options.cpu.bulk_threads = 2;
   return options;
 }
 
