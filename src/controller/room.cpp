@@ -1,6 +1,7 @@
 #include "controller/room.h"
 
 #include "controller/capacity.h"
+#include "protocol/keepers.h"
 
 namespace ff {
 namespace {
@@ -11,6 +12,15 @@ bool is_in_one(std::string ServerEntry::*place, const ClusterMap& map, const Sha
     return other != kNoServer && !name.empty() && map.servers[other].*place == name;
   };
   return is_beside_primary(shard.backup) || std::ranges::any_of(shard.bases, is_beside_primary);
+}
+
+// The next death may leave shards with no copy that is up. Small servers give only a part.
+std::uint64_t room_to_stand_in(const std::vector<ServerEntry>& servers) {
+  std::uint64_t blocks = Keepers::kStandInBlocks;
+  for (const ServerEntry& server : servers) {
+    if (server.up) blocks = std::min(blocks, server.capacity_blocks / 16);
+  }
+  return blocks;
 }
 
 }  // namespace
@@ -69,11 +79,12 @@ void Room::keep_for_loads(const std::vector<ShardConfig>& shards, std::uint64_t 
       loading.push_back(static_cast<ShardId>(id));
   }
   const std::size_t takers = std::ranges::count_if(servers_, stays);
+  kept_ = static_cast<std::int64_t>(std::min(sealed_blocks, room_to_stand_in(servers_)));
   if (loading.empty() || takers == 0) return;
   const std::size_t shards_each = (loading.size() + takers - 1) / takers;
   const std::uint64_t share = sealed_blocks * shards_each / shards.size();
   const std::uint64_t blocks = (share + unevenness(share, sealed_blocks)) / shards_each;
-  kept_ = static_cast<std::int64_t>((stranded + takers - 1) / takers * blocks);
+  kept_ = std::max(kept_, static_cast<std::int64_t>((stranded + takers - 1) / takers * blocks));
   for (const ShardId id : loading) {
     count(id, shards[id], -1);
     shards_[id].blocks = std::max(shards_[id].blocks, static_cast<std::int64_t>(blocks));

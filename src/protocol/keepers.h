@@ -8,6 +8,9 @@ namespace ff {
 
 class Keepers {
  public:
+  // Even a server that is nearly full may take so much room to stand in: a few segments.
+  static constexpr std::uint64_t kStandInBlocks = 4096;
+
   // The map must outlive it. The disk of `mended` counts as sound, whatever the map says.
   explicit Keepers(const ClusterMap& map, ServerId mended = kNoServer);
 

@@ -15,7 +15,7 @@ constexpr SectorSums::Sectors kAllSectors = ~SectorSums::Sectors{0};
 
 BlockStore::BlockStore(std::uint64_t capacity, std::size_t block_bytes,
                        std::function<void()> recall, Inherit inherit)
-    : frames_(capacity + 1, block_bytes, std::move(recall), kStandInBlocks),
+    : frames_(capacity + 1, block_bytes, std::move(recall)),
       sums_(frames_.capacity(), block_bytes),
       inherit_(std::move(inherit)),
       capacity_(capacity) {}
@@ -111,10 +111,7 @@ std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const
 template <typename Write>
 bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
                         std::optional<SectorSums::Sectors> touched, const Write& write) {
-  const bool is_beyond = shard == kStandInShard && !block.written() && has_stand_in_reserve();
-  if (is_beyond) {
-    frames_.add_from_reserve(kStandInBlocks - beyond_ - 1);
-  } else if (!block.written() && room() == 0) {
+  if (!block.written() && room() == 0) {
     if (!is_sweeping()) short_.insert(shard);
     return false;
   }
@@ -122,7 +119,7 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   const auto frame = block.written() && !block.is_lent ? old : frames_.take();
   if (!frame) return false;
   if (!block.written()) {
-    ++(is_beyond ? beyond_ : size_);
+    ++size_;
     ++shards_[shard].blocks;
   }
   BlockState state = block.state;
@@ -301,11 +298,10 @@ std::unique_ptr<Extent> BlockStore::take_extent(Shard& shard, RegionId first, Re
 }
 
 void BlockStore::free_frames(const Extent& extent) {
-  const std::uint64_t stand_ins = has_blocks(kStandInShard) ? shards_[kStandInShard].blocks : 0;
   for (const Block& block : extent) {
     if (!block.written()) continue;
     frames_.release(block.frame);
-    --(beyond_ > stand_ins ? beyond_ : size_);
+    --size_;
     short_.clear();
   }
 }

@@ -12,20 +12,13 @@
 
 namespace ff {
 
-// It has the sealed blocks of all the shards that the server stands in for: see Keepers::stand_in.
-inline constexpr ShardId kStandInShard = ClusterMap::kMaxShards;
-
 // Only the calls that say so may be made without the machine's lock.
 class BlockStore {
  public:
   // Given a new extent, and those who may have read it as zeros.
   using Inherit = std::function<void(Sharers, RegionId, Extent&)>;
 
-  // It never holds more than `capacity` blocks, but for these of kStandInShard, so that a full
-  // server can stand in too. They are a few segments.
-  static constexpr std::uint64_t kStandInBlocks = 8192;
-
-  // `recall` is as in FramePool.
+  // It never holds more than `capacity` blocks. `recall` is as in FramePool.
   BlockStore(std::uint64_t capacity, std::size_t block_bytes, std::function<void()> recall,
              Inherit inherit = {});
 
@@ -87,11 +80,6 @@ class BlockStore {
   // Written blocks, with those that wait for `sweep`.
   [[nodiscard]] std::uint64_t size() const { return size_; }
   [[nodiscard]] std::uint64_t room() const { return capacity_ - size_; }
-  // Whether a new block of kStandInShard would take none of that room, and whether any has.
-  [[nodiscard]] bool has_stand_in_reserve() const { return beyond_ < kStandInBlocks; }
-  [[nodiscard]] bool do_stand_ins_take_room() const {
-    return has_blocks(kStandInShard) && shards_[kStandInShard].blocks > beyond_;
-  }
   [[nodiscard]] bool has_blocks(ShardId shard) const {
     return shard < shards_.size() && shards_[shard].blocks != 0;
   }
@@ -144,7 +132,6 @@ class BlockStore {
   RegionMarks marks_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
-  std::uint64_t beyond_ = 0;        // Blocks of kStandInShard that `size_` leaves out.
   absl::btree_set<ShardId> short_;  // As in Holding.
   std::vector<Shard> shards_;       // By id.
   std::vector<Shard> dropped_;

@@ -17,16 +17,13 @@ constexpr std::size_t kKeptSpareFrames = 4 * kRecallBatch;
 
 }  // namespace
 
-FramePool::FramePool(std::uint64_t frames, std::size_t frame_bytes, std::function<void()> recall,
-                     std::uint64_t reserve)
+FramePool::FramePool(std::uint64_t frames, std::size_t frame_bytes, std::function<void()> recall)
     : frame_bytes_(frame_bytes),
-      frames_(std::min<std::uint64_t>(frames + reserve + kRecallBatch + 1,
-                                      std::numeric_limits<Id>::max())),
+      frames_(std::min<std::uint64_t>(frames + kRecallBatch + 1, std::numeric_limits<Id>::max())),
       is_paged_(frame_bytes % MemoryMap::page_bytes() == 0),
       memory_(frames_ * frame_bytes),
       frozen_(frames_),
-      recall_(std::move(recall)),
-      end_(frames_ - reserve) {
+      recall_(std::move(recall)) {
   if (frame_bytes == kBlockBytes) memory_.advise(MADV_HUGEPAGE);
   // Untouched, this costs no memory. Growing them would stall a large server.
   free_.reserve(frames_);
@@ -44,7 +41,7 @@ Bytes FramePool::zeros() const {
 
 std::optional<FramePool::Id> FramePool::take() {
   if (free_.empty() &&
-      (released_.size() >= kRecallBatch || (next_ == end_ && given_back_.empty()))) {
+      (released_.size() >= kRecallBatch || (next_ == frames_ && given_back_.empty()))) {
     recall_();
     free_.swap(released_);
   }
@@ -52,7 +49,7 @@ std::optional<FramePool::Id> FramePool::take() {
     free_.push_back(given_back_.back());
     given_back_.pop_back();
   } else if (free_.empty()) {
-    if (next_ == end_) return std::nullopt;
+    if (next_ == frames_) return std::nullopt;
     free_.push_back(next_++);
   }
   if (is_frozen(free_.back())) discard_last_free();

@@ -18,13 +18,8 @@ class FramePool {
   using Id = std::uint32_t;
   static constexpr Id kZeros = 0;  // Always there, and never released.
 
-  // `recall` returns once nothing reads a released frame any more. The `reserve` of further frames
-  // is not touched, and so costs no memory, until `add_from_reserve` asks for them.
-  FramePool(std::uint64_t frames, std::size_t frame_bytes, std::function<void()> recall,
-            std::uint64_t reserve = 0);
-
-  // It leaves so many there, unless it has added more before.
-  void add_from_reserve(std::uint64_t left) { end_ = std::max(end_, frames_ - left); }
+  // `recall` returns once nothing reads a released frame any more.
+  FramePool(std::uint64_t frames, std::size_t frame_bytes, std::function<void()> recall);
 
   // The frame kZeros. No writer's checksum guards it, so any damage is undone first.
   [[nodiscard]] Bytes zeros() const;
@@ -53,7 +48,7 @@ class FramePool {
     return memory_.bytes().subspan(frame * frame_bytes_, frame_bytes_);
   }
   [[nodiscard]] std::span<std::byte> never_used() const {
-    return memory_.bytes().first(end_ * frame_bytes_).subspan(next_ * frame_bytes_);
+    return memory_.bytes().subspan(next_ * frame_bytes_);
   }
   // Every id is below this.
   [[nodiscard]] std::uint64_t capacity() const { return frames_; }
@@ -81,7 +76,6 @@ class FramePool {
   // Readers use only the members above, which seldom change.
   alignas(64) std::function<void()> recall_;
   Id next_ = kZeros + 1;
-  std::uint64_t end_;  // Of the frames that may be taken.
   std::vector<Id> free_;
   std::vector<Id> released_;
   std::vector<Id> given_back_;

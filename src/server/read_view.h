@@ -5,6 +5,9 @@
 
 namespace ff {
 
+// No map has this shard. It holds the sealed blocks of all those for which a server stands in.
+inline constexpr ShardId kStandInShard = ClusterMap::kMaxShards;
+
 // It never changes. A reader keeps what it has read only if its view is still the current one.
 struct ReadView {
   struct Shard {

@@ -43,12 +43,10 @@ class Replica {
   // Takes a block from another copy. False if it has the wrong size or finds no room.
   bool receive(ShardId shard, const BlockCopy& copy);
   // What is left is for the writes that the primaries have taken before they hear of it.
-  [[nodiscard]] std::uint64_t spare_blocks() const {
-    constexpr std::uint64_t kMostSpareBlocks = 1 << 14;
-    return std::min(options.entry.capacity_blocks / 32, kMostSpareBlocks);
-  }
   [[nodiscard]] bool is_nearly_full() const {
-    return store.room() <= spare_blocks() && !store.is_sweeping();
+    constexpr std::uint64_t kMostSpareBlocks = 1 << 14;
+    const auto spare = std::min(options.entry.capacity_blocks / 32, kMostSpareBlocks);
+    return store.room() <= spare && !store.is_sweeping();
   }
   // Empty if both copies have room for a block that has never been written.
   [[nodiscard]] std::optional<Reason> refusal_of_new_block(ShardId shard) const;

@@ -35,20 +35,21 @@ void SegmentLoader::on_map(const ClusterMap& old, const Keepers& keepers) {
 }
 
 void SegmentLoader::drop_stand_in_blocks() {
+  stand_in_blocks_ = 0;
   if (!replica_.store.has_blocks(kStandInShard)) return;
   replica_.store.drop_shard(kStandInShard);
   replica_.is_view_outdated = true;
 }
 
 bool SegmentLoader::lacks_room_to_stand_in() const {
-  return !replica_.store.has_stand_in_reserve() &&
-         replica_.store.room() <= replica_.spare_blocks() + 1;
+  return replica_.store.room() == 0 ||
+         (replica_.is_nearly_full() && stand_in_blocks_ >= Keepers::kStandInBlocks);
 }
 
 // Readers must have had time to come back for the last segment.
 void SegmentLoader::make_room_to_stand_in(Nanos now) {
   const bool is_read = now >= stood_in_at_ + replica_.options.timing.heartbeat_ns;
-  if ((replica_.is_nearly_full() && replica_.store.do_stand_ins_take_room()) ||
+  if ((replica_.is_nearly_full() && stand_in_blocks_ > Keepers::kStandInBlocks) ||
       (lacks_room_to_stand_in() && is_read && !replica_.store.is_sweeping())) {
     drop_stand_in_blocks();
   }
@@ -80,8 +81,8 @@ bool SegmentLoader::store(ShardId shard, BlockCopy copy) {
     store.mend(place, copy);
     return true;
   }
-  // Beyond their reserve, the blocks that it stands in with give way to all else.
   if (place == kStandInShard ? lacks_room_to_stand_in() : store.room() == 0) return false;
+  stand_in_blocks_ += place == kStandInShard ? 1 : 0;
   // The shard may cease to count as lost before its other copy has loaded the block too. A save
   // that is given back brings that about, and first has each doubtful block replicated.
   copy.doubtful = replica_.map().shards[shard].is_lost(copy.key.region);

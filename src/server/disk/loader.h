@@ -54,7 +54,8 @@ class SegmentLoader {
   std::size_t loading_bytes_ = 0;
   std::deque<Found> found_;
   absl::btree_map<Segment, Nanos> lost_;  // Until when no read has it looked for again.
-  Nanos stood_in_at_ = 0;                 // When it last loaded a segment for that.
+  std::uint64_t stand_in_blocks_ = 0;     // Stored since they were last dropped.
+  Nanos stood_in_at_ = 0;                 // When it last loaded a segment of those.
   bool is_paused_ = false;
 };
 
