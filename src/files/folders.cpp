@@ -38,8 +38,11 @@ std::string prefix_of(std::string name) {
   return name.substr(name.starts_with('/') ? 1 : 0);
 }
 
+// "A/A" names none, or its first file would make the folder A, and so change what the rest mean.
 bool may_name_a_tenant(const std::string& name) {
-  return !name.starts_with('/') && std::ranges::count(prefix_of(name), '/') > 1;
+  const std::string prefix = prefix_of(name);
+  const std::string first = prefix.substr(0, prefix.find('/') + 1);
+  return !name.starts_with('/') && prefix != first && !prefix.starts_with(first + first);
 }
 
 // As listings spell it. Only the catalog knows whether the name begins with the job's own tenant.
