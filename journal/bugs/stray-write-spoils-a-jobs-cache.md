@@ -6,7 +6,16 @@
 
 **Cause.** Each process fetches its own misses and stores them in pages that the job shares, so those are writable in all of them.
 
-**Options.** These were weighed, and none was tried. A checksum at each hit would find the damage, but must cover a whole block for a pinned row of 8 bytes. `mprotect` around each store takes two system calls and stops the process's other threads, and leaves the page open meanwhile. Protection keys cost little, but only some processors have them. Storing through the file's descriptor, with a read-only mapping, would take a system call for each batch of rows, and the index would still be writable.
+**Options.** Each was timed alone, outside the library, at random places in 256 MiB of shared memory. The figures are ns of a thread's CPU time, the least and most of three runs on a very busy AMD EPYC VM.
+
+| | 128 bytes | 4 KB | why not |
+|---|---|---|---|
+| A store, as now | 91 to 223 | 596 to 735 | |
+| `pwrite`, with the pages mapped read-only | 1,913 to 2,375 | 1,741 to 2,360 | The tables that say where a row or a pinned block lies need atomic changes, so they stay writable. A program that closed the descriptor would have rows written into its next file. |
+| `mprotect` around each store | 7,266 to 8,406 | 5,941 to 8,776 | The page is open to the process's other threads meanwhile. |
+| A hit, as now | 116 to 239 | 622 to 776 | |
+| A checksum at each hit | 209 to 438 | 738 to 994 | It is the one that could work, for rows and whole blocks. But a pinned row of 8 bytes would need its whole block checked, and a row's header has no room for it. Not built. |
+| Protection keys | | | This machine has none, so they could not be tested. |
 
 **Fix.** None yet. Other jobs are not harmed, since the agent sends nothing from those pages.
 

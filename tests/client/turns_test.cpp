@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cluster_fixture.h"
+#include "known_issue.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -43,6 +44,17 @@ TEST_F(TurnsTest, AThreadThatWaitsIsNotOvertaken) {
     });
     in_a_turn([&] { EXPECT_TRUE(has_had_its_turn); });
   }
+}
+
+TEST_F(TurnsTest, APinDoesNotWaitForASlowCall) {
+  const auto scratch = create(job, "scratch", 1, FF_REGION_PRIVATE);
+  std::atomic<bool> is_pinned = false;
+  std::jthread pinner;
+  in_a_turn([&] {
+    pinner = std::jthread([&] { is_pinned = ff_pin(scratch.get()) == FF_OK; });
+    expect_known_issue(
+        [&] { EXPECT_TRUE(wait_until(2 * kSecond, [&] { return is_pinned.load(); })); });
+  });
 }
 
 TEST_F(TurnsTest, ACloseDoesNotWaitForASlowCallAndFollowsIt) {

@@ -57,7 +57,8 @@ class MockCatalog : public CatalogClient {
               (override));
   MOCK_METHOD(RegionInfo, grow, (TenantId, const JobRef&, FullRegionId, std::uint64_t, Nanos),
               (override));
-  MOCK_METHOD(SyncState, sync, (TenantId, RegionId, std::uint64_t), (override));
+  MOCK_METHOD(std::vector<SyncAnswer>, sync,
+              (TenantId, const std::vector<RegionId>&, std::uint64_t), (override));
   MOCK_METHOD(void, discard, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(HiddenRegion, prolong, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));

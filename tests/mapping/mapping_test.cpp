@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <latch>
@@ -12,6 +13,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "known_issue.h"
 #include "mapping/pager.h"
 #include "protocol/agent_pulse.h"
 #include "runtime/local/local_cluster.h"
@@ -230,6 +232,18 @@ TEST_F(MappingTest, WaitsInFullForAnAgentThatWentWhileItWasIdle) {
     cluster_.start(Role::kAgent, 0);
   });
   EXPECT_TRUE(counts_up(mapping.as<const std::uint64_t>(), 0));
+}
+
+TEST_F(MappingTest, AForkedChildInheritsIt) {
+  create("words", FF_REGION_SEALED);
+  const auto mapping = fairfetch::map_sealed("words", options_);
+  const pid_t child = ::fork();
+  // A read would end the child, and the sanitizers would report that.
+  if (child == 0)
+    ::_exit(::madvise(const_cast<std::byte*>(mapping.data()), kBlockBytes, MADV_NORMAL));
+  int status = 0;
+  ASSERT_EQ(::waitpid(child, &status, 0), child);
+  expect_known_issue([&] { EXPECT_EQ(status, 0) << "nothing is mapped there in the child"; });
 }
 
 TEST_F(MappingTest, EndsTheProgramWithASignalOnceTheAgentIsDead) {
