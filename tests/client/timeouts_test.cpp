@@ -49,7 +49,6 @@ class TimeoutsTest : public ClusterTest {
     EXPECT_EQ(read(region, blocks), 0);
     return region;
   }
-  // Tickets with slots are taken from the last one down.
   void await_request(ff_ticket ticket) {
     const auto is_sent = [&](const RequestRecord& request) {
       return request.position != 0 && request.ticket == ticket;
@@ -82,9 +81,9 @@ TEST_P(RefusedPart, KeepsABatchFromSayingThatNothingWasWritten) {
   const std::vector<Stamped> rows(offsets.size(), Stamped(1));
   pause_agent();
   const std::jthread agent([&] {
-    await_request(kTickets - 2);
-    channel().tickets[kTickets - 2] = GetParam();
-    channel().tickets[kTickets - 1] = FF_TIMEOUT;
+    await_request(1);
+    channel().tickets[1] = GetParam();
+    channel().tickets[0] = FF_TIMEOUT;
   });
   EXPECT_EQ(
       ff_scatter_add(region.get(), offsets.data(), rows.size(), kBlockBytes, rows.data(), FF_INT64),

@@ -64,6 +64,8 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_servers_capacity_bytes", "The server's memory for blocks."},
     {"controller_servers_deletions_known", "Deleted regions that the server has been told of."},
     {"controller_servers_draining", "1 if the server is being emptied."},
+    {"controller_servers_emptied", "1 if the server has been drained to the end."},
+    {"controller_servers_has_needed_save", "1 if a save of its has lost blocks to give back."},
     {"controller_servers_forgotten", "1 if an operator has given the server up for good."},
     {"controller_servers_group", "The number of the server's group."},
     {"controller_servers_heard", "1 if this controller hears the server."},
