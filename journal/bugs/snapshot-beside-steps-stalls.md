@@ -20,3 +20,6 @@
 **Cost.** A message of over 512 blocks, which has rows of under about 230 bytes, goes to its backup as several. That has not been timed.
 
 **Wrong guesses.** Snapshots' marks and withheld debts were suspected of waiting for each other, and don't. With only the arrears mended, the test still failed 3 times of 3 at a load of 100 on 32 cores. Lots of 256 blocks sent too many messages for `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite`.
+
+**Left.** With the fix, the test passed 8 times of 8 at a load of about 100 on 32 cores. Six runs had no suspicion, and two had over 60 and took 210 s. With lots of 256 it passed 12 of 12 with none, but three runs that shared their cores with builds were ended unfinished.
+In those a server's threads got under a fifth of a core. So a server that is starved for longer than `suspect_ms` still begins [such a storm](overload-turns-a-fault-into-timeouts.md).
