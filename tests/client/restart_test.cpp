@@ -8,6 +8,7 @@
 #include "client/absences.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "control/etcd_relay.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -241,18 +242,21 @@ TEST_F(RestartTest, ASealThatMayHaveTakenEffectIsNotReportedAsRefused) {
   const auto region = create(attach(0, {.timeout_ms = 60'000}), "data", 1, FF_REGION_SEALED);
   write(region, 0, 7);
   const auto other = attach(1);
-  cluster.signal(Role::kEtcd, 0, SIGSTOP);
+  std::atomic<bool> is_killed = false;
+  EtcdRelay relay(cluster);
+  relay.follow([&](const Json& request, const auto& pass_on) {
+    pass_on();
+    if (is_killed || !EtcdRelay::writes(request, "regions/0")) return;
+    cluster.kill(Role::kAgent, 0);  // Before the controller hears of its commit.
+    is_killed = true;
+  });
   auto sealed = std::async(std::launch::async, [&] { return ff_seal(region.get()); });
-  std::this_thread::sleep_for(std::chrono::milliseconds(300));  // For it to reach the controller.
-  cluster.kill(Role::kAgent, 0);
-  cluster.signal(Role::kEtcd, 0, SIGCONT);
-  bool took_effect = false;
-  for (int tries = 0; !took_effect && tries < 50; ++tries) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    took_effect = ff_delete(other.get(), "data") == FF_OK;
-  }
+  ASSERT_TRUE(wait_until(kPatience, [&] { return is_killed.load(); }));
+  EXPECT_TRUE(
+      wait_until(kPatience, [&] { return ff_delete(other.get(), "data") == FF_NOT_FOUND; }));
   cluster.start(Role::kAgent, 0);
-  EXPECT_EQ(sealed.get(), took_effect ? FF_UNAVAILABLE : FF_OK) << ff_last_error();
+  EXPECT_EQ(sealed.get(), FF_UNAVAILABLE);
+  cluster.kill(Role::kController, 0);
 }
 
 TEST_F(RestartTest, RightsAreCheckedAgain) {

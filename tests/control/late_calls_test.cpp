@@ -7,6 +7,7 @@
 
 #include "base/local_socket.h"
 #include "control/deployment_fixture.h"
+#include "control/etcd_relay.h"
 #include "known_issue.h"
 #include "protocol/job_control.h"
 #include "runtime/address.h"
@@ -70,35 +71,18 @@ class LateCallTest : public DeploymentTest {
   }
   // The path to etcd fails with the change's commit on it. Leaves the controller dead.
   void hold_up(const std::function<void()>& change) {
-    patient = cluster->config();
-    patient.timing = patient.timing.slowed(20);
-    EtcdClient store(patient);
-    std::mutex mutex;
-    httplib::Server path;
-    path.Post("/v3/(.*)", [&](const httplib::Request& request, httplib::Response& reply) {
-      const std::lock_guard lock(mutex);
-      const bool is_change =
-          request.body.find(absl::Base64Escape("/fairfetch/receipts/0")) != std::string::npos;
-      if (held.is_null() && is_change) held = Json::parse(request.body);
-      if (held.is_null())
-        reply.set_content(store.call(request.matches[1], Json::parse(request.body)).dump(),
-                          "application/json");
-      if (!held.is_null()) reply.status = 503;
+    patient = EtcdRelay::patient(cluster->config());
+    std::atomic<bool> is_held = false;
+    EtcdRelay path(*cluster);
+    path.follow([&](const Json& request, const auto& pass_on) {
+      if (is_held) return;
+      if (!EtcdRelay::writes(request, "receipts/0")) return pass_on();
+      held = request;
+      is_held = true;
     });
-    const int port = path.bind_to_any_port("127.0.0.1");
-    const std::jthread listener([&](const std::stop_token& stop) {
-      const std::stop_callback on_stop(stop, [&] { path.stop(); });
-      path.listen_after_bind();
-    });
-    ASSERT_TRUE(wait_until(kPatience, [&] { return path.is_running(); }));
-    cluster->stop(Role::kController, 0);
-    change_config(
-        [&](ClusterConfig& config) { config.etcd = {fmt::format("http://127.0.0.1:{}", port)}; });
-    restart(Role::kController, 0);
     EXPECT_TRUE(wait_until(kPatience, [&] {
       change();
-      const std::lock_guard lock(mutex);
-      return !held.is_null();
+      return is_held.load();
     }));
     cluster->kill(Role::kController, 0);
   }
@@ -201,9 +185,7 @@ TEST_F(LateCallTest, AnAgentOfAnotherClusterIsRefused) {
 // Every commit is on condition that the head is unchanged.
 TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   up();
-  patient = cluster->config();
-  patient.timing = patient.timing.slowed(20);
-  EtcdClient etcd(patient);
+  EtcdClient etcd(EtcdRelay::patient(cluster->config()));
   const std::string head = etcd.read({{"head"}}).at("head");
   cluster->call(Role::kController, 0, "/settle", {});
   EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));
@@ -223,7 +205,6 @@ TEST_F(LateCallTest, NoWriteIsAcknowledgedWhileItsNodesDeletionMayYetLand) {
   hold_up([&] { EXPECT_EQ(ff_delete(job.get(), "data"), FF_UNAVAILABLE); });
   resume_agent(job);
   EXPECT_THROW(write(region, 0, 1), Error);
-  change_config([&](ClusterConfig& config) { config.etcd = patient.etcd; });
   restart(Role::kController, 0);
   EXPECT_TRUE(succeeds_in_time([&] { write(region, 0, 2); }));
   EXPECT_FALSE(lands());
@@ -248,7 +229,6 @@ TEST_F(LateCallTest, AfterAChangeInDoubtNoNameIsOpenedFromMemory) {
 
 TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceTheCatalogIsSeenWithoutIt) {
   hold_up_a_commit();
-  change_config([&](ClusterConfig& config) { config.etcd = patient.etcd; });
   restart(Role::kController, 0);
   EXPECT_EQ(OperatorClient(patient).tenants().size(), 1);
   EXPECT_FALSE(lands());

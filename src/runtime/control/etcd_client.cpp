@@ -158,9 +158,12 @@ EtcdClient::~EtcdClient() = default;
 Json EtcdClient::call(const std::string& path, const Json& request) {
   httplib::ClientImpl& client = *clients_[current_];
   // A request that is sent as etcd's leader dies hangs for seconds, so the first wait is short. It
-  // grows once every member has failed, in case etcd is only slow.
+  // grows once every member has failed, in case etcd is only slow, and stays long while it is.
   const auto rounds = failures_ / static_cast<Nanos>(clients_.size());
-  const Nanos timeout_ns = timeout_ns_ * std::min(1 + rounds, kMostStretch);
+  const bool is_write = request.contains("success");
+  const Nanos expected_ns = std::max(last_read_ns_, is_write ? last_write_ns_ : 0);
+  const Nanos timeout_ns =
+      std::min(std::max(timeout_ns_ * (1 + rounds), 2 * expected_ns), timeout_ns_ * kMostStretch);
   configure(client, timeout_ns);
   httplib::Request post{.method = "POST",
                         .path = "/v3/" + path,
@@ -185,7 +188,9 @@ Json EtcdClient::call(const std::string& path, const Json& request) {
   Json reply = Json::parse(response.body, nullptr, false);
   if (is_whole && response.status == 200 && reply.is_object()) {
     // Only a write shows that the disk is quick again.
-    if (request.contains("success")) failures_ = 0;
+    if (is_write) failures_ = 0;
+    (is_write && reply.value("succeeded", false) ? last_write_ns_ : last_read_ns_) =
+        clock_now() - sent;
     revision_ = number(reply.value("header", Json::object()), "revision");
     return reply;
   }

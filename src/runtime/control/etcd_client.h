@@ -75,6 +75,9 @@ class EtcdClient {
   std::size_t current_ = 0;
   Nanos timeout_ns_;
   Nanos failures_ = 0;  // In a row.
+  // How long the last answer took, of those that changed nothing and of those that did.
+  Nanos last_read_ns_ = 0;
+  Nanos last_write_ns_ = 0;
   std::int64_t revision_ = 0;
 };
 

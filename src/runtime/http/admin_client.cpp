@@ -14,6 +14,8 @@ namespace ff {
 namespace {
 
 constexpr Nanos kTimeoutsInACall = 4;
+// For busy controllers, a wait grows by so much at most. So does a call that has no deadline.
+constexpr Nanos kMostStretch = 8;
 // Allows each of two clocks to be 1% off.
 constexpr Nanos kDriftMarginDivisor = 50;
 constexpr Nanos kRetryPause = 50 * kMillisecond;
@@ -48,7 +50,10 @@ struct Attempt {
   // The catalog's calls do. The rest must also serve to stop a cluster of the release before.
   bool needs_same_version = false;
   bool is_repeat = false;
+  Nanos reply_timeout_ns = 0;  // If that is longer than the challenge's.
   bool is_sent = false;
+  Nanos sent_at = 0;
+  Nanos expires_at = kNever;   // At the daemon, and no sooner.
   Nanos unanswered_until = 0;  // Until then the daemon may still take it up.
 
   Json run(const std::string& address, const std::string& secret, const std::string& path,
@@ -59,19 +64,24 @@ struct Attempt {
     if (left < kMillisecond) fail(FF_UNAVAILABLE, "the call's time has run out");
     return left;
   }
+  // Whether the daemon took the call, and had it for all its time.
+  [[nodiscard]] bool has_expired() const { return is_sent && clock_now() >= expires_at; }
 };
 
 Json Attempt::run(const std::string& address, const std::string& secret, const std::string& path,
                   const Json& request, Nanos timeout_ns) {
   HttpClient client(address);
+  const Nanos began_at = clock_now();
   std::string nonce = get_nonce(client, address, secret, time_left(timeout_ns));
   if (needs_same_version && !nonce.starts_with(version_mark())) {
     throw Stranger(address + " runs another version");
   }
   // The daemon counts this from its challenge, which it issued before now.
-  const Nanos patience_ns = time_left(timeout_ns);
-  const Nanos expiry = clock_now() + patience_ns;
-  nonce += fmt::format("{}{}", kPatienceMark, patience_ns - patience_ns / kDriftMarginDivisor);
+  const Nanos patience_ns = time_left(std::max(timeout_ns, reply_timeout_ns));
+  const Nanos life_ns = patience_ns - patience_ns / kDriftMarginDivisor;
+  sent_at = clock_now();
+  expires_at = began_at + life_ns;
+  nonce += fmt::format("{}{}", kPatienceMark, life_ns);
   // The proof is not enough: another listener may have passed it on.
   std::string body;
   if (is_repeat && request.contains("change")) {
@@ -85,7 +95,7 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   if (body.size() > kMaxRequestBytes) fail(FF_LIMIT, "the request is too large");
   const auto note_sending = [&] {
     is_sent = client.has_sent();
-    if (is_sent) unanswered_until = expiry;
+    if (is_sent) unanswered_until = sent_at + patience_ns;
   };
   HttpReply result;
   try {
@@ -116,6 +126,11 @@ Json outwait_silent_nodes(Json reply, Nanos deadline) {
   }
   std::this_thread::sleep_for(std::chrono::nanoseconds(wait_ns));
   return std::move(reply.at("reply"));
+}
+
+// With controllers that are only busy.
+Nanos end_of_patience(Nanos deadline, Nanos patience_ns) {
+  return deadline != kNever ? deadline : clock_now() + kMostStretch * patience_ns;
 }
 
 [[noreturn]] void give_up(const std::string& made,
@@ -194,23 +209,32 @@ void ControllerClient::settle() const {
   }
 }
 
+Nanos ControllerClient::note_wait(Nanos waited_ns) const {
+  return reply_timeout_ns_ = std::clamp(3 * waited_ns, timeout_ns_, kMostStretch * timeout_ns_);
+}
+
 Json ControllerClient::go_round(const std::string& path, const Json& request, Nanos patience_ns,
                                 std::optional<Nanos> deadline, Attempts& attempts) const {
   // NOLINTNEXTLINE(clang-analyzer-deadcode.DeadStores): it is read after a catch.
-  const Nanos patient_until = clock_now() + patience_ns;
+  Nanos patient_until = clock_now() + patience_ns;
+  // NOLINTNEXTLINE(clang-analyzer-deadcode.DeadStores): so is this.
+  const Nanos busy_until = end_of_patience(deadline.value_or(kNever), patience_ns);
   std::set<std::size_t> strangers;
   std::string made;  // It says more than any other controller's failure.
   std::size_t next = preferred_;
   std::size_t tries = 0;
+  Nanos reply_timeout_ns = reply_timeout_ns_;
   const auto prefer_this_one = [&] {
     if (tries != 0) preferred_ = next;  // Otherwise another may have been preferred meanwhile.
   };
   for (;;) {
     Attempt attempt{.deadline = deadline.value_or(kNever),
                     .needs_same_version = true,
-                    .is_repeat = attempts.is_any_sent};
+                    .is_repeat = attempts.is_any_sent,
+                    .reply_timeout_ns = reply_timeout_ns};
     try {
       Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
+      note_wait(clock_now() - attempt.sent_at);
       prefer_this_one();
       return reply;
     } catch (const Error& error) {
@@ -225,6 +249,10 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
       if (attempts.causes[next].starts_with(kChangeIsMade)) made = error.what();
     }
     attempts.is_any_sent |= attempt.is_sent;
+    if (attempt.has_expired()) {
+      reply_timeout_ns = note_wait(clock_now() - attempt.sent_at);
+      patient_until = std::min(clock_now() + patience_ns, busy_until);
+    }
     preferred_ = next = (next + 1) % controllers_.size();
     // A connection that is cut says nothing of the copy that it has carried.
     if (deadline)
@@ -232,8 +260,8 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
     ++tries;
     const Nanos pause_ns = tries % controllers_.size() == 0 ? kRetryPause : 0;
     const Nanos now = clock_now();
-    if (now + pause_ns + kMillisecond >= attempt.deadline) break;
-    if (now >= patient_until && tries >= controllers_.size()) break;
+    const bool is_tired = now >= patient_until && tries >= controllers_.size();
+    if (is_tired || now + pause_ns + kMillisecond >= attempt.deadline) break;
     std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns));
   }
   give_up(made, attempts.causes);

@@ -60,8 +60,8 @@ class ControllerClient {
         secret_(config.secret),
         timeout_ns_(call_timeout_ns(config.timing)) {}
 
-  // Goes round them for a few seconds, and at least once. So the call must be safe to repeat,
-  // however late.
+  // Goes round them for a few seconds, or longer while they are only busy, and at least once. So
+  // the call must be safe to repeat, however late.
   Json call(const std::string& path, const Json& request) const;
   // Goes round them for this long. With 0, it goes round once.
   Json call(const std::string& path, const Json& request, Nanos patience_ns) const;
@@ -91,11 +91,16 @@ class ControllerClient {
   // Only a change has a deadline.
   Json go_round(const std::string& path, const Json& request, Nanos patience_ns,
                 std::optional<Nanos> deadline, Attempts& attempts) const;
+  // Gives the next timeout.
+  Nanos note_wait(Nanos waited_ns) const;
 
   std::vector<ControllerConfig> controllers_;
   std::string secret_;
   Nanos timeout_ns_;
   mutable std::atomic<std::size_t> preferred_ = 0;
+  // How long a controller that has taken a call is waited for. It follows the last calls' times,
+  // since one that is given up in a long queue only joins the end of that again.
+  mutable std::atomic<Nanos> reply_timeout_ns_ = timeout_ns_;
   mutable std::atomic<bool> is_in_doubt_ = false;
 };
 

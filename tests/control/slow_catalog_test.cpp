@@ -1,0 +1,50 @@
+// Controllers that work, but take long.
+#include "control/deployment_fixture.h"
+#include "control/etcd_relay.h"
+#include "runtime/http/admin_client.h"
+#include "runtime/http/admin_server.h"
+#include "runtime/local/ports.h"
+
+namespace ff {
+namespace {
+
+void sleep_ns(Nanos time) { std::this_thread::sleep_for(std::chrono::nanoseconds(time)); }
+
+// Each call waits in its queue for twice as long as a first try lasts.
+TEST(BusyController, IsWaitedForUntilTheCallersDeadline) {
+  PortReservations ports;
+  ClusterConfig config;
+  config.secret = "secret";
+  config.controllers = {{.admin = ports.reserve()}};
+  AdminServer controller({config.controllers[0].admin, config.secret, "test"});
+  controller.handle("/change", [&](const Json&, Nanos expiry) {
+    sleep_ns(2 * call_timeout_ns(config.timing));
+    if (clock_now() >= expiry) fail(FF_UNAVAILABLE, "it has expired");
+    return Json(true);
+  });
+  controller.start([] { return true; }, [] { return Json(); });
+  EXPECT_EQ(ControllerClient(config).change("/change", {}, clock_now() + 2 * kPatience), true);
+}
+
+using SlowEtcd = DeploymentTest;
+
+TEST_F(SlowEtcd, IsNotGivenUpOnAgainAfterEachCommit) {
+  up();
+  EtcdRelay relay(*cluster);
+  cluster->kill(Role::kController, 0);
+  ClusterConfig config = cluster->config();
+  config.timing = {};
+  config.etcd = {relay.endpoint()};
+  relay.follow([](const Json&, const auto& pass_on) {
+    pass_on();
+    sleep_ns(Timing{}.suspect_ns + 50 * kMillisecond);
+  });
+  EtcdClient client(config);
+  // A change needs both its announcement and its own commit.
+  EXPECT_TRUE(succeeds_in_time([&] {
+    for (const char* value : {"1", "0"}) client.commit_if({"absent"}, {{"key", value}});
+  }));
+}
+
+}  // namespace
+}  // namespace ff
