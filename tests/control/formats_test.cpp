@@ -11,17 +11,24 @@ namespace fs = std::filesystem;
 
 constexpr const char* kHead = "/fairfetch/head";
 
-class SavedCluster : public DeploymentTest, public testing::WithParamInterface<std::string> {};
+class Formats : public DeploymentTest {
+ protected:
+  void put_in_place(const std::string& format) {
+    const fs::path sample = fs::path(FIXTURES) / ("format-" + format);
+    up();
+    kill_daemons(*cluster);
+    restore(Json::parse(std::ifstream(sample / "etcd.json")));
+    fs::copy(sample, directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  }
+};
+
+class SavedCluster : public Formats, public testing::WithParamInterface<std::string> {};
 
 // The release with each format wrote these files, with `put`, `tenant add`, `region grant` and
 // `cluster down`. In "3-admitted" each server was last stopped just as it was admitted, which only
 // its note of owners shows. Never regenerate one.
 TEST_P(SavedCluster, OpensWhole) {
-  const fs::path sample = fs::path(FIXTURES) / fmt::format("format-{}", GetParam());
-  up();
-  kill_daemons(*cluster);
-  restore(Json::parse(std::ifstream(sample / "etcd.json")));
-  fs::copy(sample, directory, fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+  put_in_place(GetParam());
   for (int start = 0; start < 2; ++start) {
     up();
     EXPECT_EQ(read(attach().open("shared"), 1), 101);
@@ -34,9 +41,29 @@ TEST_P(SavedCluster, OpensWhole) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster, testing::Values("1", "2", "3", "3-admitted", "4"));
+INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster,
+                         testing::Values("1", "2", "3", "3-admitted", "4", "5"));
 
-using Formats = DeploymentTest;
+// A program had also renamed a region, deleted one, and taken a step of Adagrad with gradients
+// of 3.
+TEST_F(Formats, TheFifthKeepsItsGrantsReceiptsAndStates) {
+  put_in_place("5");
+  up();
+  const Json grants = OperatorClient(cluster->config()).tenants()[0]["grants"];
+  ASSERT_EQ(grants.size(), 3);
+  EXPECT_EQ(grants[1]["region"], "a-name-that-is-too-long-to-stay-in-the-record-of-its-owner");
+  EXPECT_EQ(grants[2]["read"], false);
+  EXPECT_GE(ControllerClient(cluster->config()).call("/receipts", Json::object(), kPatience), 6);
+
+  const fairfetch::Job job = attach();
+  const std::string state = fmt::format(".state/{}.adagrad", job.open("table").id());
+  std::array<float, kBlockBytes / sizeof(float)> sums{};
+  const fairfetch::Region region = job.open(state);
+  region.read(region.info().blocks - 1, std::as_writable_bytes(std::span(sums)));
+  EXPECT_EQ(std::ranges::count(sums, 9.0F), 2);
+  job.remove("table");
+  EXPECT_THAT([&] { return job.open(state); }, Fails(FF_NOT_FOUND, ""));
+}
 
 // Controllers of formats 1 and 2 read the head so, before they use any record.
 TEST_F(Formats, EarlierControllersCannotReadTheHead) {
