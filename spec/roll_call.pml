@@ -27,10 +27,12 @@
 /* etcd's map. `named` has the servers whose running process it names. */
 byte epoch = 1, joined[3] = 1, forgotten, named = RUNS_ON, named_in_backup = RUNS_ON;
 
-/* The servers. Their data, in memory or saved, has the epoch of its last join. 0: it is empty. */
+/* The servers. Their folders have the epochs of their last joins. 0: it is empty. */
 byte running = RUNS_ON, members, seen_join[3] = 1;
 /* Those whose folders show that the process that the map names has left no save. */
 byte crashed;
+/* Those that don't tell of their last join. */
+byte mute;
 
 /*
  * The controller, which waits for nobody before the restore, as if it ran on through the backup.
@@ -87,16 +89,20 @@ end:
        DROP(heard_running, _pid) }
   :: d_step { HAS(named, _pid) -> /* It loses its power. */
        DROP(running, _pid); DROP(members, _pid); DROP(named, _pid); DROP(named_in_backup, _pid);
-       DROP(heard_running, _pid); set_data(_pid, 0); ADD(crashed, _pid) }
+       DROP(heard_running, _pid); ADD(crashed, _pid);
+#ifdef WITHOUT_A_NOTE_OF_THE_LAST_JOIN
+       ADD(mute, _pid)
+#endif
+     }
   :: d_step { is_undone && !HAS(running, _pid) -> set_data(_pid, 1) } /* Restored. */
-  :: d_step { is_undone && !HAS(running, _pid) -> set_data(_pid, 0) } /* Emptied, or killed. */
+  :: d_step { is_undone && !HAS(running, _pid) -> set_data(_pid, 0) } /* Emptied. */
 #ifdef WITHOUT_NAMING_WHO_CRASHED
   :: d_step { !HAS(running, _pid) && seen_join[_pid] == 0 -> ADD(crashed, _pid) }
 #endif
   :: d_step { epoch < EPOCHS && HAS(running, _pid) ->
        ADD(answered, _pid); ADD(heard_running, _pid);
        heard_named = heard_named & ~BIT(_pid) | named & BIT(_pid);
-       told_join[_pid] = seen_join[_pid] }
+       told_join[_pid] = (HAS(mute, _pid) -> 0 : seen_join[_pid]) }
 #ifdef WITHOUT_IGNORING_OTHER_CLUSTERS_DATA
   :: d_step { !HAS(running, _pid) -> ADD(answered, _pid) }
 #endif

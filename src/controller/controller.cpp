@@ -195,6 +195,7 @@ class ControllerMachine final : public Controller {
     Epoch has = 0;                // The newest map that it reported or was sent.
     Sequence told = 0;            // The same, of the catalog's news for an agent.
     std::uint64_t deletions = 0;  // The same, for a server.
+    ServedMap map;                // A server's, at its last heartbeat.
     bool was_restored = false;    // The cluster has been, since the server's map.
   };
 
@@ -222,6 +223,10 @@ class ControllerMachine final : public Controller {
     return map_ && cluster_id != 0 && cluster_id != map_->cluster_id;
   }
 
+  [[nodiscard]] bool is_disowned(const ServedMap& other) const {
+    return map_ && other.epoch != 0 && map_->disowns(other.epoch, other.term);
+  }
+
   void update(LinkId link, Peer& peer, Epoch reported) {
     peer.has = std::max(peer.has, reported);
     if (peer.has >= epoch()) return;
@@ -232,6 +237,7 @@ class ControllerMachine final : public Controller {
 
   void tell_deletions(LinkId link, Peer& peer, bool is_awaited) {
     const std::uint64_t count = feed_.deletions.size();
+    peer.was_restored |= is_disowned(peer.map);  // It may have spoken before the store did.
     if (!map_ || (peer.deletions >= count && !peer.was_restored)) return;
     Deletions message = feed_.deletions.after(peer.was_restored ? 0 : peer.deletions);
     message.map = SendersMap::of(*map_);
@@ -298,7 +304,10 @@ class ControllerMachine final : public Controller {
     enforcement_.heard(heartbeat, now);
     Peer& peer = peers_[link];
     peer.server = id;
-    if (map_ && heartbeat.map_epoch != 0 && map_->disowns(heartbeat.map_epoch, heartbeat.term)) {
+    // If it had joined by then, it has not taken the deletions that it was sent.
+    if (is_disowned(std::exchange(peer.map, {heartbeat.map_epoch, heartbeat.term})))
+      peer.deletions = 0;
+    if (is_disowned(peer.map)) {
       peer.was_restored = true;
       peer.has = 0;
     } else {
@@ -306,7 +315,8 @@ class ControllerMachine final : public Controller {
     }
     update(link, peer, heartbeat.map_epoch);
     if (!peer.was_restored) tell_deletions(link, peer, /*is_awaited=*/false);
-    if (mark_.replaces(heartbeat.mark)) network_.send(link, Lane::kDemand, mark_);
+    if (mark_.replaces(heartbeat.mark) && map_ && !peer.map.is_undone_in(*map_))
+      network_.send(link, Lane::kDemand, mark_);
     Server& server = servers_[id];
     server.has_crashed = false;
     // A server that is emptied takes its claim back.

@@ -26,7 +26,7 @@ void RollCall::heard(const Heartbeat& heartbeat) {
 
 std::vector<ServerId> RollCall::absent(const ClusterMap& map) const {
   std::vector<ServerId> ids;
-  if (!follows_a_full_stop(map)) return ids;
+  if (!follows_a_full_stop(map) && !is_restored_) return ids;
   if (follows_a_power_cut(map)) return ids;
   for (const ServerId id : holders(map)) {
     const auto found = answers_.find(id);
@@ -50,7 +50,7 @@ bool RollCall::follows_a_power_cut(const ClusterMap& map) const {
     const auto found = answers_.find(static_cast<ServerId>(id));
     if (found != answers_.end()) {
       witnesses += std::ranges::count(found->second.crashed, named.incarnation) +
-                   (found->second.incarnation == named.incarnation ? 1 : 0);
+                   (found->second.incarnation == named.incarnation && !is_restored_ ? 1 : 0);
     }
   }
   return 2 * witnesses >= servers && witnesses >= 2;

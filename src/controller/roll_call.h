@@ -17,6 +17,11 @@ namespace ff {
 
 class RollCall {
  public:
+  RollCall() = default;
+  // If the controller's own folder `is_restored`, servers that have run on vouch for no others:
+  // they may have been paused since the backup.
+  explicit RollCall(bool is_restored) : is_restored_(is_restored) {}
+
   void heard(const Heartbeat& heartbeat);
 
   // The servers to wait for, in order.
@@ -34,6 +39,7 @@ class RollCall {
 
   [[nodiscard]] bool follows_a_power_cut(const ClusterMap& map) const;
 
+  bool is_restored_ = false;
   std::map<ServerId, Answer> answers_;
 };
 

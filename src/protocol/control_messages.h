@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/disk_messages.h"
+#include "protocol/served_map.h"
 
 namespace ff {
 
@@ -159,10 +160,12 @@ struct Heartbeat {
   std::uint64_t term = 0;       // Of its map.
   std::uint64_t deletions = 0;  // That it knows of.
   DiskReport disk;
+  // Until it has joined with no save: the map in which its folder's last process did, and crashed.
+  MapName crashed_after;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
             last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns,
-            served, link_gbps, term, deletions, disk)
+            served, link_gbps, term, deletions, disk, crashed_after)
 };
 
 // ---- Broken paths ----

@@ -20,4 +20,20 @@ struct ServedMap {
   bool operator==(const ServedMap&) const = default;
 };
 
+// Tells when a map was made.
+struct MapName {
+  std::uint64_t cluster_id = 0;
+  Epoch epoch = 0;
+  std::uint64_t term = 0;
+
+  static MapName of(const ClusterMap& map) { return {map.cluster_id, map.epoch, map.term()}; }
+  [[nodiscard]] bool precedes(const ClusterMap& map) const {
+    return cluster_id == map.cluster_id && epoch < map.epoch && !map.disowns(epoch, term);
+  }
+  [[nodiscard]] bool is_undone_in(const ClusterMap& map) const {
+    return cluster_id == map.cluster_id && ServedMap{epoch, term}.is_undone_in(map);
+  }
+  FF_FIELDS(cluster_id, epoch, term)
+};
+
 }  // namespace ff

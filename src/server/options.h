@@ -31,6 +31,7 @@ struct ServerOptions {
   Storage* storage = nullptr;                 // For sealed regions. It must outlive the server.
   Nanos disk_scrub_rest_ns = 3600 * kSecond;  // Between two checks of all its files.
   std::vector<std::uint64_t> crashed;         // As in DiskReport.
+  MapName crashed_after;                      // As in Heartbeat.
 
   [[nodiscard]] std::size_t block_bytes_of(RegionId region) const {
     return region_block_bytes ? region_block_bytes(region) : block_bytes;

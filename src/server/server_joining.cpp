@@ -39,6 +39,7 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.term = replica_.map().term();
   heartbeat.deletions = replica_.map().deleted.size();
   heartbeat.disk = archive_->report(now);
+  if (!has_joined_ && resumes_ == 0) heartbeat.crashed_after = replica_.options.crashed_after;
   mender_.add_to(heartbeat, [&](ShardId shard, BlockKey key) {
     return archive_->is_mending(shard, key, now);
   });

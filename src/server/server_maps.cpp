@@ -21,6 +21,7 @@ void Server::on_map_query(LinkId link, const MapQuery& query, Nanos now) {
 void Server::on_deletions(const Deletions& message, Nanos now) {
   const ClusterMap& own = replica_.map();
   if (!message.map.fits(own) || message.after > own.deleted.size()) return;
+  if (message.follows_a_restore && has_joined_) return;  // No restore leaves a member running.
   if (message.is_awaited) next_heartbeat_ = now;
   const bool starts_anew =
       message.follows_a_restore && message.map.epoch > std::max(own.epoch, deletions_epoch_);
@@ -47,7 +48,7 @@ void Server::on_map(const MapPtr& sent, Nanos now) {
   if (sent->deletions > replica_.map().deleted.size()) return;  // A controller sends those first.
   auto map = std::make_shared<ClusterMap>(*sent);
   map->deleted = replica_.map().deleted;
-  const MapPtr old = replica_.maps.adopt(map, /*follows_a_restore=*/true);
+  const MapPtr old = replica_.maps.adopt(map, /*follows_a_restore=*/!has_joined_);
   if (!old) return;
   replica_.peers.resize(map->servers.size(), kNoLink);
   replica_.sessions.raise_fence(map->epoch, now);

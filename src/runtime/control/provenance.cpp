@@ -21,6 +21,10 @@ template <typename... Args>
        fmt::format(evidence, std::forward<Args>(args)...));
 }
 
+[[noreturn]] void refuse_joining(ServerId id, Epoch epoch) {
+  refuse("it does not know that server {} joined in map {}", id, epoch);
+}
+
 // Earlier releases expect a number first.
 struct StoredHead {
   Head head;
@@ -53,6 +57,33 @@ std::string contradiction(const Head& head, const Provenance::Mark& mark) {
   return has_it ? "" : kOther;
 }
 
+void check_servers(const std::map<Provenance::Speaker, Provenance::Extent>& servers,
+                   const Head& head, const MapPtr& map, RegionId next_region) {
+  for (const auto& [speaker, seen] : servers) {
+    const ServerId id = speaker.first;
+    if (map->epoch < seen.epoch) {
+      refuse("it is at map {}, and a server at map {}: server {}", map->epoch, seen.epoch, id);
+    }
+    if (next_region <= seen.region) {
+      refuse("it knows of {} regions, and a server has region {}: server {}", next_region - 1,
+             seen.region, id);
+    }
+    // This holds however far a restored backup has gone on without that server.
+    if (seen.joined > (id < map->servers.size() ? map->servers[id].joined : 0)) {
+      refuse_joining(id, seen.joined);
+    }
+  }
+  for (const auto& [speaker, seen] : servers) {
+    const ServerId id = speaker.first;
+    const std::string why = contradiction(head, seen.mark);
+    if (seen.mark.history == head.history && !why.empty())
+      refuse("server {} says that {}", id, why);
+    // Another history may have gone further in every count.
+    if (seen.first.term != 0 && seen.first.is_undone_in(*map))
+      refuse("it has another map {} than server {} has", seen.first.epoch, id);
+  }
+}
+
 }  // namespace
 
 std::string seal_of(std::uint64_t history, const std::string& secret) {
@@ -76,7 +107,10 @@ Head unpack_head(std::string_view bytes) {
 }
 
 Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
-    : config_(config), controller_(controller) {
+    : config_(config),
+      controller_(controller),
+      tripwire_(config.directory, fmt::format("controller-{}", controller)),
+      roll_call_(tripwire_.check().is_tripped) {
   const auto path = config.directory / fmt::format("controller-{}.mark", controller);
   mark_file_ = FileDescriptor(
       check_system(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.string()));
@@ -107,9 +141,13 @@ void Provenance::heard(const Heartbeat& heartbeat) {
              now - extent.heard_at > config_.timing.suspect_ns;
     });
   }
+  testimony_.crashes.erase(heartbeat.server);
+  if (heartbeat.crashed_after.epoch != 0)
+    testimony_.crashes[heartbeat.server] = heartbeat.crashed_after;
   if (heartbeat.cluster_id == 0) return;
   Extent& extent = testimony_.clusters[heartbeat.cluster_id][{heartbeat.server, incarnation}];
   extent.heard_at = now;
+  if (extent.first.epoch == 0) extent.first = {heartbeat.map_epoch, heartbeat.term};
   extent.epoch = std::max(extent.epoch, heartbeat.map_epoch);
   extent.region = std::max(extent.region, heartbeat.last_region);
   extent.joined = std::max(extent.joined, heartbeat.entry.joined);
@@ -186,33 +224,18 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
     }
   }
   if (!map && !testimony.clusters.empty()) refuse("it has none, and servers remember them");
-  if (!map || !testimony.clusters.contains(map->cluster_id)) return;
-  const auto& servers = testimony.clusters.at(map->cluster_id);
-  for (const auto& [speaker, seen] : servers) {
-    const ServerId id = speaker.first;
-    if (map->epoch < seen.epoch) {
-      refuse("it is at map {}, and a server at map {}: server {}", map->epoch, seen.epoch, id);
-    }
-    if (next_region <= seen.region) {
-      refuse("it knows of {} regions, and a server has region {}: server {}", next_region - 1,
-             seen.region, id);
-    }
-    // This holds however far a restored backup has gone on without that server.
-    if (seen.joined > (id < map->servers.size() ? map->servers[id].joined : 0)) {
-      refuse("it does not know that server {} joined in map {}", id, seen.joined);
-    }
-  }
-  for (const auto& [speaker, seen] : servers) {
-    const ServerId id = speaker.first;
-    const std::string why = contradiction(head_, seen.mark);
-    if (seen.mark.history == head_.history && !why.empty())
-      refuse("server {} says that {}", id, why);
+  if (!map) return;
+  if (const auto own = testimony.clusters.find(map->cluster_id); own != testimony.clusters.end())
+    check_servers(own->second, head_, map, next_region);
+  for (const auto& [id, joined] : testimony.crashes) {
+    if (joined.is_undone_in(*map)) refuse_joining(id, joined.epoch);
   }
 }
 
 bool Provenance::check_vouched_for(const MapPtr& map) {
   if (!map || is_vouched_for_) return true;
   if (const std::string why = why_waiting(*map); !why.empty()) throw Error(FF_UNAVAILABLE, why);
+  if (tripwire_.check().token == 0) tripwire_.set(random_id());
   is_vouched_for_ = true;
   return false;
 }

@@ -14,6 +14,7 @@
 #include "base/file_descriptor.h"
 #include "controller/roll_call.h"
 #include "runtime/config.h"
+#include "runtime/tripwire.h"
 
 namespace ff {
 
@@ -64,11 +65,13 @@ class Provenance {
     Epoch joined = 0;
     Mark mark;
     Nanos heard_at = 0;
+    ServedMap first;  // That it had when it was first heard.
   };
   using Speaker = std::pair<ServerId, std::uint64_t>;  // With its incarnation.
   using Marks = std::map<std::size_t, Mark>;           // By controller.
   struct Testimony {
     std::map<std::uint64_t, std::map<Speaker, Extent>> clusters;  // By cluster id.
+    std::map<ServerId, MapName> crashes;                          // As in Heartbeat.
     std::optional<Marks> marks;  // Empty until the other controllers have been asked.
   };
 
@@ -117,6 +120,7 @@ class Provenance {
 
   const ClusterConfig& config_;
   const std::size_t controller_;
+  const Tripwire tripwire_;
   FileDescriptor mark_file_;
   Head head_;
   bool has_adopted_ = false;

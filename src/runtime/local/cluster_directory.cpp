@@ -80,7 +80,7 @@ void erase_files(const fs::path& folder) {
                                             "@(member-+([0-9])?(.stamp*)|?(peer-)+([0-9]):0)"},
         {"heirs", daemon + ".+([0-9])"},
         {"logs", daemon + ".log"},
-        {"run", daemon + "?(.life)"}}) {
+        {"run", daemon + "?(.life|.tripwire*)"}}) {
     remove_matches(folder / name, pattern);
     rmdir((folder / name).c_str());  // Unless it holds something else.
   }

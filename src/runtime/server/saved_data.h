@@ -21,19 +21,6 @@ void write_saved_data(const Server& server, ServerId id, std::ostream& out,
 // discarded.
 void read_saved_data(std::istream& in, ServerId id, Server& server);
 
-// Tells when a map was made.
-struct MapName {
-  std::uint64_t cluster_id = 0;
-  Epoch epoch = 0;
-  std::uint64_t term = 0;
-
-  static MapName of(const ClusterMap& map) { return {map.cluster_id, map.epoch, map.term()}; }
-  [[nodiscard]] bool precedes(const ClusterMap& map) const {
-    return cluster_id == map.cluster_id && epoch < map.epoch && !map.disowns(epoch, term);
-  }
-  FF_FIELDS(cluster_id, epoch, term)
-};
-
 // For saved data that no server resumes from. Both throw as read_saved_data does.
 struct SavedOrigin {
   std::uint64_t incarnation = 0;

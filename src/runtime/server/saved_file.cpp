@@ -81,8 +81,10 @@ fs::path SavedFile::sealed_folder() const {
 
 std::unique_ptr<Server> SavedFile::load(Network& network) {
   ServerOptions options = options_;
+  const Note last = read_note();
+  if (last.unsaved != 0) options.crashed_after = last.joined;
   // The owner of the folder that this is a copy of may be running yet.
-  if (const Note last = read_note(); last.place == 0 || last.place == place_of(file_.parent_path()))
+  if (last.place == 0 || last.place == place_of(file_.parent_path()))
     options.crashed = last.crashed();
   std::unique_ptr<Server> server = load_server(options, network, file_);
   if (server->saved_incarnation() != 0) own_ = stamp();

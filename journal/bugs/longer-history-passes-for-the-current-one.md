@@ -1,0 +1,13 @@
+# A backup of another, longer history was believed, or harmed running servers
+
+**Found by** independent testing of restores.
+
+**How it showed.** A cluster had gone back to an early backup, and was then partly restored from a later one. If a stopped server was missed, the cluster served the backup's bytes. If the servers ran on, the controllers refused etcd, but by then the servers had taken its map, its mark and its deletions, and freed live regions. A controller that was paused through a restore did the same when it woke.
+
+**Cause.** The controllers compared only counts, in all of which the other history was ahead. And a server took any newer map that disowned its own for the result of a restore.
+
+**Fix.** Controllers refuse an etcd that disowns the first map that a server reports. A server that has joined takes no such map and none of its deletions, since no restore leaves a member running. It is sent no mark with them.
+
+**Test.** `TwoHistories.AServersSaveDisprovesTheLonger` and `RunningServersTakeNothingOfTheLonger`.
+
+**Cost.** None.
