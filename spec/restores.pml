@@ -1,17 +1,18 @@
 /*
  * One private region of a program that outlives any number of full stops, backups and restores.
  * Its agent can be killed at any step, and it and the controller may run on through a backup. The
- * host's shared memory can be emptied, or swapped for another container's and back, and the agent's
- * folder can be emptied. With WORKERS, only new processes use the region, which have no map to
- * show. The folder then stays, and the agent never goes back to memory that it has had before.
+ * host's shared memory can be emptied, or swapped for another container's and back. With WORKERS,
+ * only new processes use the region, which have no map to show. The agent's folder can then be
+ * emptied too, and the agent never goes back to memory that it has had before.
  *
- * Checked: the program never reads old bytes, and keeps its region if there was no restore.
+ * Checked: the program never reads old bytes, and keeps its region if there was no restore and the
+ * folder has stayed.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
  */
 #define EPOCHS 4
 #define RECORDS 3
 #if defined(WITHOUT_THE_AGENTS_RECORD) || defined(WITHOUT_NOTICING_A_COPIED_FOLDER) || \
-  defined(WITHOUT_NOTING_FULL_STOPS)
+  defined(WITHOUT_NOTING_FULL_STOPS) || defined(WITHOUT_NOTICING_AN_EMPTY_FOLDER)
 #define WORKERS
 #endif
 
@@ -34,7 +35,7 @@ Store store, backup;
 byte record[2], served_epoch[3], served_term[3], place, records = 1;
 byte term = 1, maps = 1, written;
 bool is_up = true, controller_runs = true, has_map = true, is_attached = true;
-bool has_backup, was_restored, folder_is_copy;
+bool has_backup, was_restored, was_emptied, folder_is_copy, folder_is_empty;
 mtype = { stopped, registered, serving };
 mtype agent = serving;
 
@@ -52,11 +53,13 @@ mtype agent = serving;
 #endif
 #define IS_COMPLETE (record[place] == store.agents_record)
 #if defined(WITHOUT_NOTICING_A_COPIED_FOLDER)
-#define WAS_PUT_BACK false
-#elif defined(WITHOUT_NEEDING_EVIDENCE)
+#define WAS_PUT_BACK folder_is_empty
+#elif defined(WITHOUT_NOTICING_AN_EMPTY_FOLDER)
+#define WAS_PUT_BACK folder_is_copy
+#elif defined(WITHOUT_TRUSTING_A_KEPT_FOLDER)
 #define WAS_PUT_BACK true
 #else
-#define WAS_PUT_BACK folder_is_copy
+#define WAS_PUT_BACK (folder_is_copy || folder_is_empty)
 #endif
 
 inline note_map(at) { served_epoch[at] = store.epoch; served_term[at] = TERM_OF(store.epoch) }
@@ -97,7 +100,9 @@ end:
   :: d_step { agent == stopped -> record[place] = 0; served_epoch[place] = 0; served_term[place] = 0 }
 #ifndef WORKERS
   :: d_step { agent == stopped -> place = 1 - place }
-  :: d_step { agent == stopped -> folder_is_copy = false }
+#else
+  :: d_step { agent == stopped ->
+       folder_is_copy = false; folder_is_empty = true; was_emptied = true }
 #endif
   :: d_step { agent == stopped && record[place] == 0 && records < RECORDS ->
        records++; record[place] = records }
@@ -106,7 +111,8 @@ end:
          (store.agents_stops != store.stops && (IS_DISPROVED || (WAS_PUT_BACK && !IS_COMPLETE)));
        store.agents_record = record[place]; store.agents_stops = store.stops; agent = registered }
   :: d_step { agent == registered ->
-       note_map(place); has_map = true; folder_is_copy = false; agent = serving }
+       note_map(place); has_map = true; folder_is_copy = false; folder_is_empty = false;
+       agent = serving }
   :: d_step { agent == serving && !has_map ->
        has_map = true;
 #ifndef WITHOUT_NOTING_EACH_MAP
@@ -121,6 +127,6 @@ end:
        is_attached = true; show_map() }
   :: d_step { is_up && is_attached && has_map && !store.is_deleted ->
        assert(store.bytes == written); written = maps; store.bytes = maps }
-  :: d_step { store.is_deleted -> assert(was_restored) }
+  :: d_step { store.is_deleted -> assert(was_restored || was_emptied) }
   od
 }

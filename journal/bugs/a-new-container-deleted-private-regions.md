@@ -9,8 +9,8 @@ and an agent that went back to its first container, a restore gave the program o
 
 **Fix.** Regions are deleted only on evidence. Each process shows the next agent the last map of the one before, from the memory that they shared. For processes that have no such map,
 the agent's record still counts, and so does its folder, if it is a copy or knows of a later start than the catalog. The second call of a registration served only the old rule, and is gone.
-The processes' word alone was rejected: it misses the writes of a worker that has ended. Those are still missed if a restore finds the agent with neither its folder nor its record,
-which is the very state that a clean stop leaves in a new container.
+The processes' word alone was rejected: it misses the writes of a worker that has ended. Those were still missed if a restore found the agent with neither its folder nor its record,
+which [a later fix](restore-with-no-folder-undoes-a-workers-write.md) ended.
 
 **Test.** `OldState.NorWithOne`, `OldState.AProgramShowsARestoreThatNothingElseOnItsHostDoes`, `spec/restores.pml`, and the random histories, which again combine a controller that runs on with a return to old memory.
 

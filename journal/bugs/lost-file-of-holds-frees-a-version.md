@@ -8,8 +8,9 @@
 
 **Fix.** An agent that finds no holds reads them from the locks on the rolls. That covers each process's first 16 sealed regions, and all of its forked workers'.
 
-It does not cover later ones, or a lost roll. For those the catalog would have to doubt every region that is older than the start, until the host reboots. That was not built.
+If the rolls are lost too, or a process has more, nothing on the host says what is open. The catalog then doubts every region that is older than that start, until the host reboots: once replaced, it goes only for a region that needs its room.
+Keeping those for good would let one lost folder take the room of every sealed region. No more can be done, since an idle program need never speak.
 
-**Test.** `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost`. `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile` is expected to fail.
+**Test.** `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost`. `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile`, `spec/doubts.pml` and the catalog's random histories.
 
-**Cost.** Two calls of `fcntl` for each lock, at such a start.
+**Cost.** Two calls of `fcntl` for each lock, at such a start. After a crash that loses the folder, one generation of replaced versions counts as used until its room is needed.

@@ -13,3 +13,9 @@ has just restarted. To rule it out, every start of a controller would have to wa
 **Test.** `RollCallTest.OneHolderThatRanOnIsNoWitnessByItself`, and `ONE_IS_PAUSED` in `spec/roll_call.pml`. `RollCallTest.NorAreHalfOfTheServers` is expected to fail.
 
 **Cost.** A controller that starts after more than half of the servers have died unnoticed waits for them, or for `forget`.
+
+**A second attempt.** A controller whose own folder has been put back, as its tripwire shows, no longer counts servers that ran on. It waits for every holder. So a restore of the controllers' hosts is noticed however many servers were paused:
+`OldState.AControllerWhoseFolderWasPutBackHearsEveryHolder`, which failed before. Such a controller now waits for a dead holder, or for `forget`, unless another controller replaces that server.
+
+**Why the rest can't be fixed.** Let the controller start with an empty folder, and hear only the paused servers. In one history the other servers have just died, and nothing was restored. In the other they took writes and were switched off, and etcd was restored.
+etcd, the controller's disk and every process that it can hear have the same bytes in both. So it acts alike in both, and must either believe the backup, or never replace a server that died while no controller ran.

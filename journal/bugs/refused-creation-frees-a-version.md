@@ -6,8 +6,9 @@
 
 **Cause.** Doubted versions were given up one by one, until the region fitted or none was left.
 
-**Fix.** None is given up unless the region would fit in its quota and in the cluster without all of them. A region that is refused for one server's room, or for a count of regions, can still take them in vain.
+**Fix.** The call itself is tried with the room of all doubted versions taken as free, and then with each put back in turn. Only those that it can't do without are given up.
+A first fix compared sums with the quota and the cluster's room, and so missed every other reason for a refusal, such as one server's room or a count of regions.
 
-**Test.** `VanishedNodeTest.ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway`.
+**Test.** `VanishedNodeTest.ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway` and `NorForOneThatItsServerHasNoRoomFor`, which failed with the first fix.
 
-**Cost.** None.
+**Cost.** One trial for each doubted version, when a call is refused its room.

@@ -18,10 +18,10 @@ void erase_entry(Index& index, const typename Index::key_type& key,
 
 Catalog::Catalog(const Catalog& other)
     : counters_(other.counters_),
-      agents_(other.agents_),
       receipts_(other.receipts_),
       intent_(other.intent_),
       lost_grants_(other.lost_grants_) {
+  for (const auto& [node, agent] : other.agents_) apply_agent(node, pack(agent));
   for (const auto& [key, name] : other.granted_names_) apply_granted_name(key, name);
   for (const auto& [id, tenant] : other.tenants_) apply_tenant(id, pack(tenant));
   for (const auto& [id, region] : other.regions_) apply_region(id, pack(region));
@@ -37,7 +37,7 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
   } else if (key.starts_with("region/")) {
     apply_region(id(), value);
   } else if (key.starts_with("agent/")) {
-    agents_[static_cast<NodeId>(id())] = value ? unpack<AgentRecord>(*value) : AgentRecord{};
+    apply_agent(static_cast<NodeId>(id()), value);
   } else if (key.starts_with("holds/")) {
     apply_holds(static_cast<NodeId>(id()), value);
   } else if (key == kCountersKey) {
@@ -110,12 +110,16 @@ void Catalog::index(const RegionRecord& region) {
   }
   for (const RegionId state : optimizer_states(id)) loose_states_.erase(state);
   requests_[region.request] = id;
-  sites_.add(region.tenant, region.info);
-  places_ += region.places();
+  count_room(region, 1);
+  holdings_[region.tenant].regions.insert(id);
+}
+
+void Catalog::count_room(const RegionRecord& region, int sign) {
+  sign > 0 ? sites_.add(region.tenant, region.info) : sites_.remove(region.tenant, region.info);
+  places_ += sign * region.places();
   Holdings& held = holdings_[region.tenant];
-  held.blocks += region.info.blocks();
-  held.places += region.places();
-  held.regions.insert(id);
+  held.blocks += sign * std::uint64_t{region.info.blocks()};
+  held.places += sign * region.places();
 }
 
 void Catalog::unindex(const RegionRecord& region) {
@@ -128,6 +132,7 @@ void Catalog::unindex(const RegionRecord& region) {
   } else if (region.replaced) {
     versions_.erase({region.tenant, name, id});
     loose_versions_.erase(id);
+    doubted_versions_.erase(id);
   } else {
     erase_entry(region_names_, {region.tenant, name}, &region);
     for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
@@ -136,11 +141,8 @@ void Catalog::unindex(const RegionRecord& region) {
   loose_states_.erase(id);
   for (const RegionId state : optimizer_states(id)) loose_states_.insert(state);
   erase_entry(requests_, region.request, id);
-  sites_.remove(region.tenant, region.info);
-  places_ -= region.places();
+  count_room(region, -1);
   Holdings& held = holdings_.at(region.tenant);
-  held.blocks -= region.info.blocks();
-  held.places -= region.places();
   held.regions.erase(id);
   if (held.regions.empty()) holdings_.erase(region.tenant);
 }
@@ -158,16 +160,32 @@ void Catalog::review_version(RegionId id) {
   const auto is_deleted = [&](const RegionRecord& version) {
     return !version.is_unlinked && latest(version.as_lineage()) == nullptr;
   };
-  if (is_replaced(id) && (!holders_.contains(id) || is_deleted(regions_.at(id)))) {
+  loose_versions_.erase(id);
+  doubted_versions_.erase(id);
+  if (!is_replaced(id)) return;
+  if (is_deleted(regions_.at(id))) {
     loose_versions_.insert(id);
-  } else {
-    loose_versions_.erase(id);
+  } else if (!holders_.contains(id)) {
+    (is_doubted(id) ? doubted_versions_ : loose_versions_).insert(id);
   }
+}
+
+void Catalog::apply_agent(NodeId node, const std::optional<std::string>& value) {
+  const RegionId before = agents_[node].doubts_below;
+  agents_[node] = value ? unpack<AgentRecord>(*value) : AgentRecord{};
+  if (agents_[node].doubts_below == before) return;
+  doubted_below_ = 0;
+  for (const auto& [id, agent] : agents_)
+    doubted_below_ = std::max(doubted_below_, agent.doubts_below);
+  for (const auto& [owner, name, id] : versions_) review_version(id);
 }
 
 void Catalog::apply_holds(NodeId node, const std::optional<std::string>& value) {
   if (const auto old = holds_.extract(node)) {
-    for (const RegionId id : old.mapped().doubted) doubted_.extract(id);
+    for (const RegionId id : old.mapped().doubted) {
+      doubted_.extract(id);
+      review_version(id);
+    }
     for (const RegionId id : old.mapped().regions) {
       if (--holders_[id] == 0) holders_.erase(id);
       review_version(id);
@@ -175,7 +193,7 @@ void Catalog::apply_holds(NodeId node, const std::optional<std::string>& value) 
   }
   if (!value) return;
   const HoldRecord& record = holds_[node] = unpack<HoldRecord>(*value);
-  doubted_.insert(record.doubted.begin(), record.doubted.end());
+  for (const RegionId id : record.doubted) review_version(*doubted_.insert(id));
   for (const RegionId id : record.regions) {
     ++holders_[id];
     review_version(id);

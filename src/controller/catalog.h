@@ -226,8 +226,10 @@ struct HoldRecord {
   // The catalog adds these once the agent has gone. Its programs may live and have them open, or
   // the host may never return. So they stay until their room is needed.
   std::vector<RegionId> doubted;
+  Sequence doubted_at = 0;  // No later commit has replaced any of those.
+  Sequence settled = 0;     // The agent had heard of every replacement up to this commit.
 
-  FF_FIELDS(node, incarnation, sequence, regions, holders, doubted)
+  FF_FIELDS(node, incarnation, sequence, regions, holders, doubted, doubted_at, settled)
 };
 
 // No other tenant's room would help.
@@ -236,14 +238,24 @@ class OverQuota : public Error {
   explicit OverQuota(const std::string& message) : Error(FF_FULL, message) {}
 };
 
-// Hidden regions that get their names at one moment, which is when this is committed. Their records
-// may need many commits to follow, and nothing else is decided or answered until they have.
+// The replaced versions of a lineage go on in another, or if that has no name are unlinked.
+struct VersionMove {
+  Lineage from;
+  Lineage to;
+
+  FF_FIELDS(from, to)
+};
+
+// Hidden regions that get their names, or versions that move, at the moment when this is committed.
+// Their records may need many commits to follow. Nothing else is decided until they have, and
+// nothing is answered from a catalog that has only some of them.
 struct Intent {
   JobRef job;
   std::vector<RegionId> regions;
   Epoch map_epoch = 0;
+  VersionMove versions;
 
-  FF_FIELDS(job, regions, map_epoch)
+  FF_FIELDS(job, regions, map_epoch, versions)
 };
 
 // Values for keys. No value erases the key.
@@ -330,7 +342,8 @@ class Catalog {
   // Records the intent, unless any of its regions can't be published. Returns their sealed_epoch.
   Epoch publish_all(const Intent& intent, Edit& edit) const;
   [[nodiscard]] bool has_intent() const { return intent_.has_value(); }
-  // While there is one, this is the only operation allowed. It takes the next step.
+  // While there is one, this is the only operation allowed. It takes the next step, and never
+  // throws.
   void pursue_intent(Edit& edit) const;
   [[nodiscard]] std::uint32_t seals() const { return counters_.seals; }
   // Seals a hidden region, so that it can be synced before it gets its name.
@@ -392,14 +405,20 @@ class Catalog {
   void lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
                    const std::set<RegionId>& spared = {}) const;
   // These become the node's `doubted` versions, unless its agent has started again.
-  void doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions,
-                   Edit& edit) const;
-  // Removes a version that stays only because it is doubted: one of that owner's, or with 0 of any.
-  void give_up_a_version(TenantId owner, Edit& edit, const LeaseBook& leases) const;
+  void doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions, Edit& edit,
+                   Sequence commit = 0) const;
+  [[nodiscard]] bool has_doubted_versions() const {
+    return !doubted_.empty() || doubted_below_ != 0;
+  }
+  // Removes versions that stay only because they are doubted, if that makes something fit, and none
+  // that isn't needed. Repeat it if the edit is full. It asks `fits` while their room seems free,
+  // and leaves the catalog as it was.
+  void give_up_versions(const std::function<bool()>& fits, Edit& edit, const LeaseBook& leases);
   // Whether that owner, or with 0 any, has a version of which the nodes have yet to say if they
   // hold it, or a region between the two steps of a plain creation.
   [[nodiscard]] bool has_undecided_room(TenantId owner) const;
-  // The replaced regions that are held only for tenants that may no longer read them.
+  [[nodiscard]] bool is_doubted(RegionId version) const;
+  // The replaced regions that the records hold only for tenants that may no longer read them.
   [[nodiscard]] std::set<RegionId> unreadable_versions() const;
 
   // Removes regions of removed tenants, and replaced ones that no node holds or whose lineage is
@@ -440,14 +459,17 @@ class Catalog {
   void apply_region(RegionId id, const std::optional<std::string>& value);
   void index(const RegionRecord& region);
   void unindex(const RegionRecord& region);
+  void count_room(const RegionRecord& region, int sign);
   void review_version(RegionId id);
-  [[nodiscard]] bool is_doubted(RegionId version) const;
   // One that the job has made, or null.
   [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;
   // Gives shards to a draft that has its size.
   void place(RegionRecord& draft, const ClusterMap& map) const;
   void take_room(RegionRecord& draft, const ClusterMap& map, Edit& edit) const;
+  void apply_agent(NodeId node, const std::optional<std::string>& value);
   void apply_holds(NodeId node, const std::optional<std::string>& value);
+  // For a record that the catalog has added to.
+  void put_holds(HoldRecord record, Edit& edit) const;
   // For a tenant that may read the region.
   [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;
   // `folder` ends with '/'.
@@ -470,13 +492,21 @@ class Catalog {
   // It was deleted with its tenant, its lineage or its table, or after a restore, and only has yet
   // to be swept.
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
-  void end_grants(const RegionRecord& region, Edit& edit) const;
+  RegionInfo give_name(RegionRecord region, Epoch map_epoch, Edit& edit) const;
+  // Leaves those that don't fit in the edit to an intent.
+  void move_versions(const VersionMove& move, Edit& edit) const;
+  // False if some are left.
+  bool move_some_versions(const VersionMove& move, Edit& edit) const;
+  void end_grants(const RegionRecord& region, Edit& edit,
+                  const std::string* next_name = nullptr) const;
   [[nodiscard]] bool hides_a_tenant(const RegionRecord& named) const;
   // For a region that leaves its name for another, or with null for none. True if a grantee loses.
   bool move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const;
   void count_lost_grants(const std::set<TenantId>& grantees, Edit& edit) const;
   [[nodiscard]] TenantLosses losses(TenantId tenant) const;
-  void store_long_names(TenantRecord& owner, Edit& edit) const;
+  [[nodiscard]] bool has_outlasted_region(TenantId owner, const RegionGrant& grant) const;
+  // Makes them fit in their owner's record. Throws if there are too many.
+  void fit_grants(TenantRecord& owner, Edit& edit) const;
   RegionId take_region_id(TenantId owner, Counters& counters) const;
   void require_places(TenantId owner, std::size_t places) const;
   void require_quota(TenantId owner, std::uint64_t blocks) const;
@@ -503,7 +533,8 @@ class Catalog {
   std::set<NameKey> loose_names_;  // Those that no grant has.
   std::map<std::pair<TenantId, std::string_view>, const RegionRecord*> region_names_;
   std::set<std::tuple<TenantId, std::string_view, RegionId>> versions_;  // The replaced ones.
-  std::set<RegionId> loose_versions_;  // Those that no node holds, or whose lineage is deleted.
+  std::set<RegionId> loose_versions_;    // Those that no node holds, or whose lineage is deleted.
+  std::set<RegionId> doubted_versions_;  // Those that would be loose, but are doubted.
   std::set<std::pair<RegionId, RegionId>> optimizer_states_;  // Each after its table.
   std::set<RegionId> loose_states_;                           // Those whose table is deleted.
   std::map<NodeId, std::set<RegionId>> hidden_;
@@ -511,6 +542,7 @@ class Catalog {
   std::map<TenantId, Holdings> holdings_;
   std::map<RegionId, std::size_t> holders_;  // How many nodes, if any.
   std::multiset<RegionId> doubted_;
+  RegionId doubted_below_ = 0;  // The highest of the agents'.
   Sites sites_;
   std::size_t places_ = 0;
 };

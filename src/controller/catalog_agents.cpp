@@ -1,4 +1,6 @@
 // The catalog's rules for agents' starts, and the versions that their nodes hold.
+#include <absl/cleanup/cleanup.h>
+
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
 
@@ -7,6 +9,7 @@ namespace {
 
 constexpr std::uint32_t kMaxIncarnation = (1 << 24) - 1;
 constexpr std::size_t kMostHoldersBytes = 512 << 10;
+constexpr std::ptrdiff_t kMostListedVersions = 90'000;
 
 }  // namespace
 
@@ -40,6 +43,9 @@ std::optional<AgentRecord> Catalog::register_agent(AgentRecord agent, const Clus
   agent.deleted_below = may_have_lost_writes(last, agent, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;
+  // No program outlives its machine's start.
+  agent.doubts_below = agent.folder.boot == last.folder.boot ? last.doubts_below : 0;
+  if (may_have_lost_holds(last, agent)) agent.doubts_below = counters_.next_region;
   edit[agent_key(agent.node)] = pack(agent);
   return agent;
 }
@@ -94,10 +100,19 @@ std::vector<HiddenRegion> Catalog::hidden_regions(NodeId node) const {
 void Catalog::hold(const HoldRecord& record, Edit& edit) const {
   require_current(record.node, record.incarnation);
   const auto old = holds_.find(record.node);
-  if (old == holds_.end() || std::tie(old->second.incarnation, old->second.sequence) <
-                                 std::tie(record.incarnation, record.sequence)) {
-    edit[holds_key(record.node)] = pack(record);
+  HoldRecord next = record;
+  if (old != holds_.end()) {
+    const HoldRecord& last = old->second;
+    if (std::tie(next.incarnation, next.sequence) <= std::tie(last.incarnation, last.sequence))
+      return;
+    // An agent that has just returned lists only the versions that it knows to be replaced.
+    const std::set listed(next.regions.begin(), next.regions.end());
+    std::ranges::copy_if(last.doubted, std::back_inserter(next.doubted), [&](RegionId id) {
+      return next.settled < last.doubted_at && is_replaced(id) && !listed.contains(id);
+    });
+    next.doubted_at = last.doubted_at;
   }
+  edit[holds_key(next.node)] = pack(next);
 }
 
 void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
@@ -110,7 +125,7 @@ void Catalog::lapse_holds(NodeId node, std::uint32_t incarnation, Edit& edit,
 }
 
 void Catalog::doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions,
-                          Edit& edit) const {
+                          Edit& edit, Sequence commit) const {
   if (incarnation != this->incarnation(node) || versions.empty()) return;
   HoldRecord record = holds_.contains(node) ? holds_.at(node) : HoldRecord{node};
   const auto is_listed = [&](RegionId id) { return versions.contains(id); };
@@ -119,18 +134,53 @@ void Catalog::doubt_holds(NodeId node, std::uint32_t incarnation, std::set<Regio
   for (const RegionId id : record.doubted) {
     if (is_replaced(id)) versions.insert(id);
   }
+  record.doubted_at = commit;
   record.doubted.assign(versions.begin(), versions.end());
-  edit[holds_key(node)] = pack(record);
+  put_holds(std::move(record), edit);
 }
 
-bool Catalog::is_doubted(RegionId version) const { return doubted_.contains(version); }
+// It must fit in a commit. The host's file still says who has which versions, and one number can
+// doubt any number of them.
+void Catalog::put_holds(HoldRecord record, Edit& edit) const {
+  if (pack(record.holders).size() > kMostHoldersBytes) record.holders.clear();
+  AgentRecord agent = agents_.at(record.node);
+  for (std::vector<RegionId>* ids : {&record.regions, &record.doubted}) {
+    if (std::ssize(*ids) <= kMostListedVersions) continue;
+    const auto kept = ids->end() - kMostListedVersions;
+    agent.doubts_below = std::max(agent.doubts_below, *kept);
+    edit[agent_key(agent.node)] = pack(agent);
+    ids->erase(ids->begin(), kept);
+  }
+  edit[holds_key(record.node)] = pack(record);
+}
 
-void Catalog::give_up_a_version(TenantId owner, Edit& edit, const LeaseBook& leases) const {
-  const auto found = std::ranges::find_if(loose_versions_, [&](RegionId id) {
-    return is_doubted(id) && (owner == 0 || regions_.at(id).tenant == owner) &&
-           !leases.may_be_held(id);
-  });
-  if (found != loose_versions_.end()) remove(*found, edit);
+bool Catalog::is_doubted(RegionId version) const {
+  return version < doubted_below_ || doubted_.contains(version);
+}
+
+void Catalog::give_up_versions(const std::function<bool()>& fits, Edit& edit,
+                               const LeaseBook& leases) {
+  std::vector<const RegionRecord*> freed;
+  const absl::Cleanup put_back = [&] {
+    for (const RegionRecord* version : freed) count_room(*version, 1);
+  };
+  std::set<RegionId> unwanted = unreadable_versions();
+  unwanted.insert(doubted_versions_.begin(), doubted_versions_.end());
+  for (const RegionId id : unwanted) {
+    if (is_doubted(id) && !leases.may_be_held(id))
+      count_room(*freed.emplace_back(&regions_.at(id)), -1);
+  }
+  if (!fits()) return;
+  // The newest are the likeliest to be open, so they are spared first.
+  for (std::size_t at = freed.size(); at-- > 0;) {
+    const RegionRecord* version = std::exchange(freed[at], freed.back());
+    freed.pop_back();
+    count_room(*version, 1);
+    if (!fits()) count_room(*freed.emplace_back(version), -1);
+  }
+  for (const RegionRecord* version : freed) {
+    if (edit.size() < kMaxEdit) remove(version->info.id, edit);
+  }
 }
 
 bool Catalog::has_undecided_room(TenantId owner) const {
@@ -138,8 +188,7 @@ bool Catalog::has_undecided_room(TenantId owner) const {
     const RegionRecord& region = regions_.at(id);
     const NewRegion& spec = region.spec;
     const bool is_plain = spec.kind == RegionKind::kShared && !spec.hidden && !spec.replace;
-    return (owner == 0 || region.tenant == owner) &&
-           (region.published ? !is_doubted(id) : is_plain);
+    return (owner == 0 || region.tenant == owner) && (region.published || is_plain);
   };
   return std::ranges::any_of(loose_versions_, is_undecided) ||
          std::ranges::any_of(hidden_, [&](const auto& node) {
@@ -159,9 +208,7 @@ void Catalog::add_holds(NodeId node, std::uint32_t incarnation, const std::vecto
     record.regions.insert(record.regions.end(), holder.regions.begin(), holder.regions.end());
   }
   record.regions = ids_in(runs_of(record.regions));
-  // It must fit in a commit. The host's file still says who has them.
-  if (pack(record.holders).size() > kMostHoldersBytes) record.holders.clear();
-  edit[holds_key(node)] = pack(record);
+  put_holds(std::move(record), edit);
 }
 
 std::set<RegionId> Catalog::unreadable_versions() const {
@@ -195,8 +242,7 @@ void Catalog::sweep_orphans(Edit& edit, const LeaseBook& leases) const {
   };
   for (auto id = loose_versions_.begin(); id != loose_versions_.end() && edit.size() < kMaxEdit;
        ++id) {
-    if (!(is_doubted(*id) || leases.may_be_held(*id)) || is_orphan(regions_.at(*id)))
-      remove(*id, edit);
+    if (!leases.may_be_held(*id) || is_orphan(regions_.at(*id))) remove(*id, edit);
   }
   sweep(loose_states_, next_region());
   for (const auto& [node, ids] : hidden_) {

@@ -19,9 +19,11 @@ bool gives_a_right(const TenantRecord& owner, TenantId grantee) {
 void Catalog::require_hiding_nothing(const RegionRecord& region) const {
   const TenantId owner = region.tenant;
   const std::string& name = region.spec.name;
+  const RegionRecord* present = named(owner, name);
+  if (present != nullptr && present->info.size_bytes != 0) return;
   if (name.ends_with('/') && std::max(region.spec.size_bytes, region.info.size_bytes) != 0)
     fail(FF_INVALID, "'{}' names a folder, which can't hold bytes itself", name);
-  if (named(owner, name) != nullptr) return;
+  if (present != nullptr) return;
   if (name == "." || name == "..") fail(FF_INVALID, "'{}' can't name a region", name);
   if (has_folder(owner, name + '/', region.info.id))
     fail(FF_INVALID, "'{}' is a folder, so no region can have that name", name);

@@ -151,7 +151,6 @@ void Catalog::take_name(RegionRecord& region, Edit& edit) const {
   region.lineage = region.info.id;
   const RegionRecord* present = named(region.tenant, region.spec.name);
   if (present == nullptr) return;
-  require_as_safe(region, *present);
   RegionRecord old = *present;
   old.replaced = true;
   region.lineage = old.lineage;
@@ -176,32 +175,24 @@ bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
   moved.renamed_by = renaming.request;
   require_hiding_nothing(moved);
   if (moved.places() > source->places()) require_places(owner, moved.places() - source->places());
+  if (present != nullptr) require_as_safe(moved, *present);
   take_name(moved, edit);
   edit[region_key(moved.info.id)] = pack(moved);
+  const bool takes_a_right = move_grants(*source, &name, edit);
   // Whoever has an earlier version open keeps it, until the new name is deleted.
-  for (const RegionId id : earlier_versions(owner, source->spec.name)) {
-    RegionRecord version = regions_.at(id);
-    if (version.lineage != source->lineage || version.is_unlinked) continue;
-    version.spec.name = name;
-    version.lineage = moved.lineage;
-    edit[region_key(id)] = pack(version);
-  }
-  return move_grants(*source, &name, edit);
+  move_versions({source->as_lineage(), moved.as_lineage()}, edit);
+  return takes_a_right;
 }
 
 bool Catalog::unlink(const Lineage& lineage, Edit& edit) const {
   const RegionRecord* source = latest(lineage);
   if (source == nullptr) return false;
-  std::vector<RegionId> versions = earlier_versions(lineage.owner, lineage.name);
-  versions.push_back(source->info.id);
-  for (const RegionId id : versions) {
-    RegionRecord version = regions_.at(id);
-    if (version.lineage != lineage.first) continue;
-    version.replaced = version.is_unlinked = true;
-    edit[region_key(id)] =
-        version.info.kind == RegionKind::kSealed ? std::optional(pack(version)) : std::nullopt;
-  }
+  RegionRecord last = *source;
+  last.replaced = last.is_unlinked = true;
+  edit[region_key(last.info.id)] =
+      last.info.kind == RegionKind::kSealed ? std::optional(pack(last)) : std::nullopt;
   move_grants(*source, nullptr, edit);
+  move_versions({source->as_lineage()}, edit);
   return true;
 }
 
@@ -209,20 +200,21 @@ bool Catalog::move_grants(const RegionRecord& region, const std::string* name, E
   const TenantId owner = region.tenant;
   const std::string& old_name = region.spec.name;
   const std::string new_name = name != nullptr ? *name : std::string(kEveryRegion);
-  end_grants(region, edit);
+  end_grants(region, edit, name);
+  // What follows the region also binds the versions that it replaces.
+  const bool replaces = name != nullptr &&
+                        (named(owner, *name) != nullptr || !earlier_versions(owner, *name).empty());
   std::set<TenantId> losers;
   for (const RegionGrant& grant : tenant(owner).grants) {
-    if ((grant.region == new_name || grant.region == old_name) &&
-        tenants_.contains(grant.grantee) &&
-        permission(grant.grantee, owner, new_name) < permission(grant.grantee, owner, old_name)) {
+    if ((grant.region != new_name && grant.region != old_name) || !tenants_.contains(grant.grantee))
+      continue;
+    const Permission before = permission(grant.grantee, owner, old_name);
+    const Permission there = permission(grant.grantee, owner, new_name);
+    if (there < before || (replaces && before < there &&
+                           before < permission(grant.grantee, owner, std::string(kEveryRegion))))
       losers.insert(grant.grantee);
-    }
   }
   if (!losers.empty()) count_lost_grants(losers, edit);
-  if (edit.size() > kMaxEdit) {
-    fail(FF_LIMIT, "'{}' can't give up its name while over {} of its earlier versions are open",
-         old_name, kMaxEdit - 4);
-  }
   return !losers.empty();
 }
 

@@ -86,10 +86,13 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
 }
 
 // Ids are never reused. Of their second half, a tenant takes no more than it leaves to the others.
+// The last are kept for those that have taken few, so no number of tenants can take them all.
 RegionId Catalog::take_region_id(TenantId owner, Counters& counters) const {
+  constexpr RegionId kOwnIds = 1 << 16;
+  const std::uint64_t taken = counters.late_ids.of(owner);
   const RegionId left = std::numeric_limits<RegionId>::max() - counters.next_region;
   if (left == 0) fail(FF_LIMIT, "the cluster has used up its region ids");
-  if (counters.late_ids.of(owner) >= left) {
+  if (taken >= left || (taken >= kOwnIds && left <= (kMaxTenants + 1) * kOwnIds)) {
     fail(FF_LIMIT, "tenant '{}' has used up its share of the cluster's region ids",
          tenant(owner).name);
   }
@@ -181,45 +184,18 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
     fail(FF_EXISTS, "'{}' has another version than the one to be replaced", region.spec.name);
   }
   require_free_name(region);
+  if (const RegionRecord* old = named(region.tenant, region.spec.name))
+    require_as_safe(region, *old);
+  return give_name(std::move(region), map_epoch, edit);
+}
+
+RegionInfo Catalog::give_name(RegionRecord region, Epoch map_epoch, Edit& edit) const {
   take_name(region, edit);
   region.spec.owner = {};  // No process owns it any more, and this is most of its record.
   region.published = true;
   seal(region, map_epoch, edit);
-  edit[region_key(id)] = pack(region);
+  edit[region_key(region.info.id)] = pack(region);
   return region.info;
-}
-
-Epoch Catalog::publish_all(const Intent& intent, Edit& edit) const {
-  std::optional<Epoch> done;  // Some may have been deleted since an earlier copy of the call.
-  for (const RegionId id : intent.regions) {
-    const RegionRecord* region = made_by(intent.job, id);
-    if (region != nullptr && region->published)
-      done = std::max(done.value_or(intent.map_epoch), region->info.sealed_epoch);
-  }
-  if (done) return *done;
-  std::set<std::string_view> names;
-  for (const RegionId id : intent.regions) {
-    Edit trial;
-    publish(intent.job, id, intent.map_epoch, trial);
-    const std::string& name = regions_.at(id).spec.name;
-    if (!names.insert(name).second) fail(FF_INVALID, "two regions are to be named '{}'", name);
-  }
-  for (const std::string_view name : names) {
-    const std::string folder = std::string(name) + '/';
-    if (const auto below = names.lower_bound(folder);
-        below != names.end() && below->starts_with(folder))
-      fail(FF_INVALID, "'{}' can't be both a region and the folder of '{}'", name, *below);
-  }
-  edit[std::string(kIntentKey)] = pack(intent);
-  return intent.map_epoch;
-}
-
-void Catalog::pursue_intent(Edit& edit) const {
-  if (!intent_) return;
-  const auto next = std::ranges::partition_point(
-      intent_->regions, [&](RegionId id) { return regions_.at(id).published; });
-  if (next == intent_->regions.end()) return edit[std::string(kIntentKey)].reset();
-  publish(intent_->job, *next, intent_->map_epoch, edit);
 }
 
 RegionInfo Catalog::grow(TenantId tenant_id, const JobRef& job, FullRegionId id,
@@ -285,17 +261,32 @@ bool Catalog::remove(const Lineage& lineage, Edit& edit) const {
 }
 
 // Nobody gains a right to a later region of the same name. So the grants on the name end, but for
-// those that give less than a grant on all regions would.
-void Catalog::end_grants(const RegionRecord& region, Edit& edit) const {
+// those that give less than a grant on all regions would. Those also follow the region to its next
+// name, unless that has an entry of its own for the grantee.
+void Catalog::end_grants(const RegionRecord& region, Edit& edit,
+                         const std::string* next_name) const {
   TenantRecord owner = tenant(region.tenant);
   std::map<TenantId, Permission> on_all;
+  std::set<TenantId> on_next;
   for (const RegionGrant& grant : owner.grants) {
     if (grant.region == kEveryRegion) on_all[grant.grantee] = grant.permission;
+    if (next_name != nullptr && grant.region == *next_name) on_next.insert(grant.grantee);
   }
   const auto ends = [&](const RegionGrant& grant) {
     return grant.region == region.spec.name && grant.permission >= on_all[grant.grantee];
   };
-  if (std::erase_if(owner.grants, ends) > 0) update_tenant(owner, edit);
+  bool has_changed = std::erase_if(owner.grants, ends) > 0;
+  for (const RegionGrant& grant : tenant(region.tenant).grants) {
+    if (next_name == nullptr || grant.region != region.spec.name || ends(grant) ||
+        on_next.contains(grant.grantee) || !tenants_.contains(grant.grantee)) {
+      continue;
+    }
+    owner.grants.push_back({*next_name, grant.grantee, grant.permission});
+    has_changed = true;
+  }
+  if (!has_changed) return;
+  if (next_name != nullptr) fit_grants(owner, edit);
+  update_tenant(owner, edit);
 }
 
 }  // namespace ff

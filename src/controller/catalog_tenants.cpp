@@ -68,16 +68,35 @@ void Catalog::update_tenant(const TenantRecord& tenant, Edit& edit) {
   edit[tenant_key(tenant.id)] = pack(stored);
 }
 
-// The newest first. A record of format 4 has all its names within, and sheds a few with each
-// change.
-void Catalog::store_long_names(TenantRecord& owner, Edit& edit) const {
+bool Catalog::has_outlasted_region(TenantId owner, const RegionGrant& grant) const {
+  return grant.region != kEveryRegion && named(owner, grant.region) == nullptr;
+}
+
+// Long names move out, the newest first. A record of format 4 has all its names within, and sheds a
+// few with each change.
+void Catalog::fit_grants(TenantRecord& owner, Edit& edit) const {
+  if (owner.grants.size() > kMaxGrantsPerTenant) {
+    fail(FF_LIMIT,
+         "nothing has changed: a tenant has {} grants and revocations at most. {} of these are of "
+         "deleted regions: to drop one, grant that name what '*' grants. Revoking '*' always works",
+         kMaxGrantsPerTenant, std::ranges::count_if(owner.grants, [&](const RegionGrant& grant) {
+           return has_outlasted_region(owner.id, grant);
+         }));
+  }
+  constexpr std::size_t kOtherKeys =
+      4;  // The owner's, the lost grants', an intent's and a receipt's.
   constexpr std::size_t kMostBytesWithin = 48;
   const auto end = granted_names_.upper_bound({owner.id, UINT32_MAX});
   const bool has_any = end != granted_names_.begin() && std::prev(end)->first.first == owner.id;
   std::uint32_t number = has_any ? std::prev(end)->first.second : 0;
   for (auto grant = owner.grants.rbegin(); grant != owner.grants.rend(); ++grant) {
     if (grant->name_number != 0 || grant->region.size() <= kMostBytesWithin) continue;
-    if (edit.size() + 2 >= kMaxEdit) return;
+    if (const auto newer = grant.base();
+        newer != owner.grants.end() && newer->region == grant->region) {
+      grant->name_number = newer->name_number;
+      continue;
+    }
+    if (edit.size() + kOtherKeys >= kMaxEdit) return;
     grant->name_number = ++number;
     edit[granted_name_key(owner.id, number)] = grant->region;
   }
@@ -98,11 +117,9 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
       return old.grantee == grant.grantee && old.region == name;
     });
   };
-  const auto has_outlasted = [&](const RegionGrant& entry) {
-    return entry.region != kEveryRegion && !region_names_.contains({owner.id, entry.region});
-  };
+  const bool has_outlasted = has_outlasted_region(owner.id, grant);
   // An entry that has outlasted its region can still be changed.
-  if (has_outlasted(grant) && find(grant.region) == owner.grants.end()) {
+  if (has_outlasted && find(grant.region) == owner.grants.end()) {
     std::ignore = region(owner.id, grant.region);
   }
   TenantRecord changed = owner;
@@ -112,17 +129,11 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
   });
   // A grant that names the region overrides one on all of them, so a refusal is recorded too.
   const auto on_all = find(kEveryRegion);
-  const bool is_kept = has_outlasted(grant)
+  const bool is_kept = has_outlasted
                            ? on_all != owner.grants.end() && grant.permission < on_all->permission
                            : !revoking || grant.region != kEveryRegion;
   if (is_kept) changed.grants.push_back(grant);
-  if (changed.grants.size() > kMaxGrantsPerTenant) {
-    fail(FF_LIMIT,
-         "nothing has changed: a tenant has {} grants and revocations at most. {} of these are of "
-         "deleted regions: to drop one, grant that name what '*' grants. Revoking '*' always works",
-         kMaxGrantsPerTenant, std::ranges::count_if(changed.grants, has_outlasted));
-  }
-  store_long_names(changed, edit);
+  fit_grants(changed, edit);
   update_tenant(changed, edit);
   if (may_take_a_right(owner, grant)) count_lost_grants({grant.grantee}, edit);
 }

@@ -3,7 +3,8 @@
 // A restore is meant to take named regions back, but not what a running program has to itself. It
 // takes back etcd and every disk, so the witnesses are in the memory of the program's host: the
 // agent's record, which is judged here, and each process, which shows the next agent the last map
-// that it was served under. The regions are deleted on evidence, and never for the lack of it.
+// that it was served under. A worker that has ended shows nothing. So after a full stop the regions
+// stay only if that record, or else the agent's folder, has provably been kept all along.
 #pragma once
 
 #include "protocol/served_map.h"
@@ -22,8 +23,14 @@ struct ServedTerm {
 struct FolderHistory {
   std::uint32_t last_start = 0;  // The incarnation that registered from it last, or 0.
   bool is_copy = false;          // Of the folder that that start had.
+  // Random. The one that the last start to serve from it has left, or 0 if it has been put back
+  // since. And the one that this start leaves before it serves.
+  std::uint64_t found_token = 0;
+  std::uint64_t own_token = 0;
+  bool lacks_holds = false;  // It doesn't say which sealed regions the node's programs have open.
+  std::string boot;          // The kernel's id for this start of the machine.
 
-  FF_FIELDS(last_start, is_copy)
+  FF_FIELDS(last_start, is_copy, found_token, own_token, lacks_holds, boot)
 };
 
 struct AgentRecord {
@@ -43,9 +50,11 @@ struct AgentRecord {
   std::uint64_t lease_token = 0;  // See controller/lease_book.h.
   bool holds_nothing = false;     // It has ended, and no program had a sealed region open.
   bool must_wait = false;         // For its predecessor's permit to end.
+  // Any sealed region below this one may be open on the node, though no record says so.
+  RegionId doubts_below = 0;
 
   FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, unused, lease_token,
-            holds_nothing, folder, must_wait)
+            holds_nothing, folder, must_wait, doubts_below)
 };
 
 // `last` is the node's latest start that the catalog knows.
@@ -53,5 +62,7 @@ bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, cons
                           std::uint64_t run);
 // Whether `last` may have ended elsewhere, or not at all, so that its programs can't be told.
 bool may_serve_on(const AgentRecord& last, const AgentRecord& next);
+// Whether programs of `last` may have sealed regions open that `next` knows nothing of.
+bool may_have_lost_holds(const AgentRecord& last, const AgentRecord& next);
 
 }  // namespace ff

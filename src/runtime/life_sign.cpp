@@ -6,6 +6,7 @@
 #include "base/checksum.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "runtime/control/crypto.h"
 
 namespace ff {
 namespace {
@@ -67,7 +68,8 @@ void replace_if_open_to_others(const fs::path& path) {
 
 }  // namespace
 
-LifeSign::LifeSign(const fs::path& directory, NodeId node) : path_(path_of(directory, node)) {
+LifeSign::LifeSign(const fs::path& directory, NodeId node)
+    : path_(path_of(directory, node)), tripwire_(directory, path_.stem()), token_(random_id()) {
   fs::create_directories(path_.parent_path());
   replace_if_open_to_others(path_);
   file_ = FileDescriptor(
@@ -83,7 +85,8 @@ LifeSign::LifeSign(const fs::path& directory, NodeId node) : path_(path_of(direc
 FolderHistory LifeSign::history() const {
   const auto [incarnation, locked, crc] = read_content(file_);
   return {static_cast<std::uint32_t>(incarnation),
-          locked.inode != 0 && locked.differs_from(identity_of(file_))};
+          locked.inode != 0 && locked.differs_from(identity_of(file_)), tripwire_.check().token,
+          token_};
 }
 
 void LifeSign::record(std::uint32_t incarnation) const {
@@ -92,6 +95,7 @@ void LifeSign::record(std::uint32_t incarnation) const {
   // The file only adds evidence, so a full disk must not stop the agent.
   std::ignore = pwrite(file_.get(), &content, sizeof content, 0);
   fdatasync(file_.get());
+  tripwire_.set(token_);
 }
 
 Life LifeSign::of(const fs::path& directory, NodeId node, std::uint32_t incarnation) {

@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "controller/restores.h"
 #include "runtime/pulse.h"
+#include "runtime/tripwire.h"
 
 namespace ff {
 
@@ -29,6 +30,8 @@ class LifeSign {
 
  private:
   std::filesystem::path path_;
+  Tripwire tripwire_;
+  std::uint64_t token_;
   FileDescriptor file_;
   std::optional<Pulse> pulse_;  // The same news for programs, which may not open that file.
 };

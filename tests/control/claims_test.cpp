@@ -6,7 +6,7 @@
 #include "base/pack.h"
 #include "base/parallel.h"
 #include "control/control_fixture.h"
-#include "known_issue.h"
+#include "control/etcd_relay.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/node_holds.h"
 #include "runtime/control/etcd_client.h"
@@ -260,6 +260,13 @@ class ClaimsTest : public ControlTest {
     EXPECT_TRUE(wait_until(kPatience, [&] { return regions() < 3; }));
     return ff_read(reader.get(), 5, Stamped().words.data());
   }
+  bool comes_to_be_listed_in(std::vector<RegionId> HoldRecord::*list) {
+    EtcdClient etcd(EtcdRelay::patient(cluster->config()));
+    return wait_until(2 * kPatience, [&] {
+      const auto found = etcd.read({{"holds/1"}});
+      return !found.empty() && !(unpack<HoldRecord>(found.begin()->second).*list).empty();
+    });
+  }
   void let_reapers_look() {
     std::this_thread::sleep_for(std::chrono::nanoseconds(4 * cluster->config().timing.lease_ns));
   }
@@ -366,15 +373,6 @@ class VanishedNodeTest : public ClaimsTest {
     EXPECT_TRUE(comes_to_be_listed_in(&HoldRecord::doubted));
     return reader;
   }
-  bool comes_to_be_listed_in(std::vector<RegionId> HoldRecord::*list) {
-    ClusterConfig patient = cluster->config();
-    patient.timing = patient.timing.slowed(20);
-    EtcdClient etcd(patient);
-    return wait_until(kPatience, [&] {
-      const auto found = etcd.read({{"holds/1"}});
-      return !found.empty() && !(unpack<HoldRecord>(found.begin()->second).*list).empty();
-    });
-  }
 };
 
 TEST_F(VanishedNodeTest, ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway) {
@@ -388,6 +386,22 @@ TEST_F(VanishedNodeTest, ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway) 
   expect_refusal(std::uint64_t{1} << 50, FF_LIMIT);
   OperatorClient(cluster->config()).set_tenant("default", {.quota_bytes = 2 * kFew * kBlockBytes});
   expect_refusal(kFew * kBlockBytes + 1, FF_FULL);
+}
+
+TEST_F(VanishedNodeTest, NorForOneThatItsServerHasNoRoomFor) {
+  const fairfetch::Region reader = vanish(SIGKILL);
+  const ControllerClient controllers(cluster->config());
+  std::uint64_t request = 0;
+  const auto pin = [&](std::uint64_t size_bytes) {
+    const NewRegion spec{"", size_bytes, RegionKind::kPrivate, false, /*pinned_server=*/0};
+    const RegionRecord draft{.spec = spec, .tenant = 1, .creator = {9}, .request = ++request};
+    controllers.call("/region/create", {{"draft", pack(draft)}}, kPatience);
+  };
+  for (int added = 0; added < 2; ++added) cluster->wait_ready(Role::kServer, cluster->add_server());
+  cluster->wait_healthy();
+  const std::uint64_t capacity_bytes = cluster->status()["servers"][0]["capacity_bytes"];
+  EXPECT_THAT([&] { pin(capacity_bytes + kFew * kBlockBytes); }, Fails(FF_FULL, "server 0"));
+  EXPECT_EQ(regions(), 2);
 }
 
 TEST_F(VanishedNodeTest, ItKeepsNoVersionThatIsMadeAfterwards) {
@@ -422,6 +436,24 @@ TEST_F(ClaimsTest, AnAgentThatWasPausedForLongKeepsAndFreesVersionsAfterwards) {
   publish(attach(), 400);
   let_reapers_look();
   EXPECT_EQ(read(later, 5), 305);
+}
+
+TEST_F(ClaimsTest, APausedAgentThatStaysConnectedKeepsNoLaterVersion) {
+  up();
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  EXPECT_EQ(read(reader, 0), 100);
+  set_reap_after(kMillisecond);
+  fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  restart_controller();
+  publish(attach(), 200);
+  ASSERT_TRUE(comes_to_be_listed_in(&HoldRecord::doubted));
+  for (const std::uint64_t stamp : {300, 400, 500}) publish(attach(), stamp);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 3; }));
+  cluster->signal(Role::kAgent, 1, SIGCONT);
+  EXPECT_EQ(read(reader, 5), 105);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 2; }));
 }
 
 TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
@@ -505,8 +537,8 @@ TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
 }
 
 TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
-  const ff_status status = read_after_losing({"agent-1.holds", "agent-1.roll-1"});
-  expect_known_issue([&] { EXPECT_EQ(status, FF_OK); });
+  EXPECT_EQ(read_after_losing({"agent-1.holds", "agent-1.roll-1"}), FF_OK);
+  EXPECT_TRUE(gets_a_versions_room(2 * kFew));
 }
 
 TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {
@@ -545,6 +577,52 @@ TEST_F(ClaimsTest, ARevokedReaderKeepsNoReplacedVersion) {
   EXPECT_EQ(read(*own, 5), 105);
   own.reset();
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
+}
+
+TEST_F(ClaimsTest, NorDoesItsRevocationFreeOneThatASilentNodeHasOpen) {
+  up();
+  const std::string guest = cluster->add_tenant("guest");
+  publish(attach(), 100);
+  cluster->grant("default", "table", "guest", false);
+  const fairfetch::Region own = attach(1).open("table");
+  const fairfetch::Job job(
+      {.directory = directory.c_str(), .credential = guest.c_str(), .timeout_ms = 30'000});
+  const fairfetch::Region reader = job.open("default/table");
+  cluster->stop(Role::kAgent, 1);
+  fs::rename(directory / "run/agent-1.life", directory / "aside");  // As from another host.
+  publish(attach(), 200);
+  set_reap_after(kMillisecond);
+  restart_controller();
+  OperatorClient(cluster->config()).grant("default", "table", "guest", Permission::kNone);
+  let_reapers_look();
+  fs::rename(directory / "aside", directory / "run/agent-1.life");
+  restart(Role::kAgent, 1);
+  EXPECT_EQ(read(own, 5), 105);
+}
+
+TEST_F(ClaimsTest, ADeadAgentsProgramKeepsVersionsThatAreReplacedWhileTheReaperLooks) {
+  constexpr std::size_t kNames = 200;
+  up();
+  set_reap_after(kMillisecond);
+  restart_controller();
+  const fairfetch::Job loader = attach();
+  const fairfetch::Job job = attach(1);
+  const auto replace = [&](std::size_t name) {
+    loader.create(std::to_string(name), {1, FF_REGION_SEALED, 1}).seal();
+  };
+  std::vector<fairfetch::Region> readers;
+  parallel_for(kNames, 8, replace);
+  while (readers.size() < kNames) readers.push_back(job.open(std::to_string(readers.size())));
+  cluster->stop(Role::kAgent, 1);
+  EtcdRelay relay(*cluster);
+  // So that the replacements span many looks, and one waits behind each of the reaper's commits.
+  relay.follow([](const Json&, const auto& pass_on) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    pass_on();
+  });
+  parallel_for(kNames, 4, replace);
+  EXPECT_EQ(regions(), 2 * kNames);
+  cluster->kill(Role::kController, 0);
 }
 
 TEST_F(ClaimsTest, AnIdleProgramKeepsNoVersionOfAnotherTenant) {

@@ -113,6 +113,68 @@ TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
   EXPECT_TRUE(is_refused_by(0));
 }
 
+TEST_F(OldState, ServersThatLostTheirPowerDisproveItToo) {
+  up();
+  stop_daemons();
+  const Json records = back_up();
+  cluster->revive();
+  store("a", 100);
+  kill_daemons(*cluster);
+  restore(records);
+  fs::remove(directory / "controller-0.mark");
+  for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(is_refused_by(0));
+  EXPECT_EQ(back_up(), records);
+}
+
+class TwoHistories : public OldState {
+ protected:
+  // Leaves the cluster running in the shorter. The longer has deleted the region.
+  void SetUp() override {
+    up();
+    store("a", 100);
+    stop_daemons();
+    const auto go_back = back_up_hosts();
+    cluster->revive();
+    attach().remove("a");
+    const int last = cluster->status().value("epoch", 0) + 40;
+    for (int weight = 2; cluster->status().value("epoch", 0) < last; ++weight)
+      cluster->set_weight("default", weight % 100 + 1);
+    stop_and_start();
+    stop_daemons();
+    longer = back_up();
+    go_back();
+    cluster->revive();
+  }
+  void start_controller_on(const Json& records) {
+    forget_mark();
+    restore(records);
+    cluster->start(Role::kController, 0);
+  }
+
+  Json longer;
+};
+
+TEST_F(TwoHistories, AServersSaveDisprovesTheLonger) {
+  stop_daemons();
+  for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
+  start_controller_on(longer);
+  EXPECT_TRUE(has_problem(*cluster, "not believed"));
+}
+
+TEST_F(TwoHistories, RunningServersTakeNothingOfTheLonger) {
+  for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->stop(Role::kController, 0);
+  const Json real = back_up();
+  start_controller_on(longer);
+  ASSERT_TRUE(is_refused_by(0));
+  start_controller_on(real);
+  ASSERT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 2); }));
+  cluster->revive();
+  expect_stored("a", 100);
+}
+
 TEST_F(OldState, ANewControllerAnswersNothingBeforeItsRollCall) {
   roll_back({});
   cluster->start(Role::kController, 0);
@@ -316,7 +378,40 @@ TEST_F(OldState, NorOfAWorkersWriteIfTheAgentHasLostBothItsRecords) {
     empty_shared_memory();
     ASSERT_TRUE(fs::remove(directory / "run/agent-0.life"));
   });
-  expect_known_issue([&] { expect_refused(*own); });
+  expect_refused(*own);
+}
+
+TEST_F(OldState, NorIfItsFolderWasCopiedOverInPlace) {
+  start_program();
+  std::map<fs::path, std::string> files;
+  for (const fs::path& file : fs::directory_iterator(directory / "run")) {
+    if (file.filename().string().starts_with("agent-0.")) files[file] = text_of(file);
+  }
+  back_up_and_restore_after([&] {
+    write(open_in_worker(), 0, 2);
+    empty_shared_memory();
+    for (const auto& [file, text] : files) std::ofstream(file) << text;
+  });
+  expect_refused(*own);
+}
+
+TEST_F(OldState, AControllerWhoseFolderWasPutBackHearsEveryHolder) {
+  up();
+  store("a", 100);
+  cluster->stop(Role::kController, 0);
+  cluster->stop(Role::kServer, 2);  // The others may have been paused while it took writes.
+  for (const fs::path& file :
+       std::vector<fs::path>(fs::directory_iterator(directory / "run"), {})) {
+    if (file.filename().string().starts_with("controller-0."))
+      write_private_file(file, text_of(file));
+  }
+  for (int start = 0; start < 2; ++start) {
+    if (start > 0) cluster->kill(Role::kController, 0);
+    cluster->start(Role::kController, 0);
+    ASSERT_TRUE(has_problem(*cluster, "waiting for server 2 "));
+  }
+  cluster->start(Role::kServer, 2);
+  EXPECT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 2); }));
 }
 
 TEST_F(OldState, NorIfItsAgentRanOnThroughTheBackup) {

@@ -2,6 +2,7 @@
 #include "base/pack.h"
 #include "client/c_api_regions.h"
 #include "control/control_fixture.h"
+#include "control/etcd_relay.h"
 #include "runtime/catalog_client.h"
 #include "runtime/http/admin_client.h"
 
@@ -32,6 +33,25 @@ class PublishAllTest : public ControlTest {
   static std::uint64_t generation(const fairfetch::Job& job, std::size_t at) {
     return job.open(name(at)).info().size_bytes;
   }
+  // etcd takes the intent of a second generation, and no commit after it.
+  void interrupt_an_intent() {
+    up();
+    publish_all(stage(attach(), 1, /*replace=*/1));
+    relay.emplace(*cluster);
+    const fairfetch::Job job = attach();
+    const auto regions = stage(job, 2, /*replace=*/1);
+    relay->follow([has_intent = false](const Json& request, const auto& pass_on) mutable {
+      if (!has_intent || !EtcdRelay::writes(request, "head")) pass_on();
+      has_intent |= EtcdRelay::writes(request, "intent");
+    });
+    EXPECT_THAT([&] { publish_all(regions); }, Fails(FF_UNAVAILABLE, ""));
+  }
+  void expect_second_generation() {
+    const auto catalog = make_catalog_client(cluster->config());
+    for (const RegionAnswer& answer : catalog->open(1, {name(0), name(kCount - 1)}))
+      EXPECT_EQ(answer.region.size_bytes, 2) << answer.refusal;
+    EXPECT_EQ(catalog->list(1, {.prefix = name(kCount - 1)}).names.at(0).size_bytes, 2);
+  }
   // Each name has an intent of its own, and all wait for the ledger together. Gives their answers.
   Json publish_apart(const std::vector<std::string>& names) {
     const ControllerClient controllers(cluster->config());
@@ -48,7 +68,25 @@ class PublishAllTest : public ControlTest {
     const Json reply = controllers.call("/region/publish_all", {{"each", each}}, kPatience);
     return reply.is_object() ? reply.at("reply") : reply;
   }
+
+  std::optional<EtcdRelay> relay;
 };
+
+TEST_F(PublishAllTest, LookupsShowAnIntentWholeWhileEtcdTakesNoneOfItsSteps) {
+  interrupt_an_intent();
+  expect_second_generation();
+  relay.value().follow({});
+  store("later", 100);
+  expect_second_generation();
+}
+
+TEST_F(PublishAllTest, TheNextControllerFinishesAKilledOnesIntent) {
+  interrupt_an_intent();
+  cluster->kill(Role::kController, 0);
+  restart(Role::kController, 0);
+  expect_second_generation();
+  store("later", 100);
+}
 
 TEST_F(PublishAllTest, IntentsThatComeTogetherAreAllCarriedOut) {
   up();

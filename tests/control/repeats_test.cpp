@@ -74,15 +74,22 @@ TEST_F(RepeatsTest, ARivalCreationIsRefusedTheNameAndNotTheRoom) {
   call(0, "/region/publish", {{"job", pack(JobRef{9})}, {"epoch", 1}, {"id", first.id}});
 }
 
-TEST_F(RepeatsTest, AnUnlinkThatTheCatalogRefusesFails) {
+TEST_F(RepeatsTest, AnyNumberOfOpenVersionsFollowARenamingAndOutlastAnUnlink) {
   up();
   const fairfetch::Job job = attach();
   std::vector<fairfetch::Region> versions;
-  while (versions.size() <= Catalog::kMaxEdit) {
+  while (versions.size() <= 2 * Catalog::kMaxEdit) {
     versions.push_back(job.create("model", {1, FF_REGION_SEALED, /*replace=*/1}));
     versions.back().seal();
   }
-  EXPECT_EQ(ff_unlink(job.get(), "model"), FF_LIMIT);
+  const std::string name(700, 'n');  // So that their records need several commits.
+  ASSERT_EQ(ff_rename(job.get(), "model", name.c_str(), 0), FF_OK);
+  ASSERT_EQ(ff_unlink(job.get(), name.c_str()), FF_OK);
+  const fairfetch::Job other = attach(1);
+  for (const fairfetch::Region& version : versions)
+    EXPECT_EQ(read(other.reopen(version.id(), ""), 0), 0);
+  versions.clear();
+  EXPECT_TRUE(memory_is_freed());
 }
 
 }  // namespace

@@ -323,13 +323,29 @@ TEST_F(CatalogTest, ADoubtedVersionGoesOnlyForRoomThatItWouldGive) {
   catalog.doubt_holds(0, 1, {old}, edit);
   commit();
   sweep();
-  catalog.give_up_a_version(kBob, edit, LeaseBook());
+  const auto give_up_for = [&](std::uint64_t blocks_left) {
+    catalog.give_up_versions([&] { return catalog.reserved_blocks() <= blocks_left; }, edit,
+                             LeaseBook());
+  };
+  for (const std::uint64_t blocks_left : {0, 2}) give_up_for(blocks_left);
   commit();
   EXPECT_TRUE(exists(old));
   EXPECT_FALSE(catalog.has_undecided_room(kAnn));
-  catalog.give_up_a_version(kAnn, edit, LeaseBook());
+  give_up_for(1);
   commit();
   EXPECT_FALSE(exists(old));
+}
+
+TEST_F(CatalogTest, AReturningAgentEndsNoDoubtBeforeItHasHeardOfTheReplacement) {
+  const RegionId old = new_version();
+  catalog.doubt_holds(0, 1, {old}, edit, /*commit=*/8);
+  commit();
+  new_version();
+  for (const Sequence settled : {7, 8}) {
+    hold({.node = 0, .incarnation = 1, .sequence = settled, .settled = settled});
+    sweep();
+    EXPECT_EQ(exists(old), settled < 8);
+  }
 }
 
 TEST_F(CatalogTest, ADeadAgentsHoldsFitInACommitHoweverManyProcessesItHad) {
@@ -339,6 +355,17 @@ TEST_F(CatalogTest, ADeadAgentsHoldsFitInACommitHoweverManyProcessesItHad) {
   EXPECT_LT(edit.at("holds/0").value().size(), 1 << 20);
   commit();
   EXPECT_EQ(catalog.holds().at(0).regions, versions);
+}
+
+TEST_F(CatalogTest, SoTheyDoHoweverManyVersionsItHadAndNoneIsFreed) {
+  const RegionId old = new_version();
+  std::vector<RegionId> versions(2 * kMaxRegionsPerTenant);
+  std::iota(versions.begin(), versions.end(), old);
+  catalog.add_holds(0, 1, {{kAnn, {}, versions}}, edit);
+  EXPECT_LT(edit.at("holds/0").value().size(), 1 << 20);
+  commit();
+  new_version();
+  EXPECT_TRUE(exists(old));
 }
 
 TEST_F(CatalogTest, MoreVersionsThanFitInOneEditAreSweptLater) {
@@ -518,6 +545,13 @@ TEST_F(CatalogTest, NoTenantTakesTheLastRegionIdsFromTheOthers) {
   for (int count = 0; count < 25; ++count) remove(stage({"r"}, kBob));
 }
 
+TEST_F(CatalogTest, NorDoManyTenantsInTurn) {
+  catalog.apply("counters", pack(std::tuple(3, std::numeric_limits<RegionId>::max() - (1 << 28))));
+  for (int count = 0; count < 1 << 16; ++count) remove(stage({"r"}));
+  EXPECT_THAT([&] { stage({"r"}); }, Fails(FF_LIMIT, "its share"));
+  EXPECT_TRUE(exists(stage({"r"}, kBob)));
+}
+
 TEST_F(CatalogTest, AVersionIsReopenedOnlyByWhoeverHasItsKey) {
   request = std::uint64_t{7} << 32;
   const RegionId old = new_version();
@@ -644,6 +678,40 @@ TEST_F(CatalogTest, ARenamingTakesHeldVersionsAlong) {
   EXPECT_EQ(catalog.reopen(kAnn, kJob, old).id, old);
   remove(moved);
   EXPECT_THAT(catalog.regions(), testing::IsEmpty());
+}
+
+TEST_F(CatalogTest, ARenamingLiftsNoRevocationUnlessTheNewNameIsGranted) {
+  for (const char* name : {"secret", "narrow", "shown"}) publish(stage({name}));
+  grant("*", Permission::kWrite);
+  grant("secret", Permission::kNone);
+  grant("narrow", Permission::kRead);
+  grant("shown", Permission::kRead);
+  const std::string moved(100, 'm');
+  rename("secret", moved);
+  EXPECT_THAT([&] { return catalog.open(kBob, "ann/" + moved); }, Fails(FF_DENIED, ""));
+  rename("narrow", "narrow.old");
+  EXPECT_FALSE(catalog.open(kBob, "ann/narrow.old").writable);
+  rename(moved, "shown");
+  EXPECT_FALSE(catalog.open(kBob, "ann/shown").writable);
+}
+
+TEST_F(CatalogTest, AStoredRegionWithAFoldersNameAndBytesCanBeReplaced) {
+  RegionRecord old = catalog.regions().at(publish(stage({"d", 1})));
+  old.spec.name = "d/";
+  catalog.apply(fmt::format("region/{}", old.info.id), pack(old));
+  publish(stage({"d/", 2, RegionKind::kSealed, true}));
+  EXPECT_EQ(catalog.open(kAnn, "d/").size_bytes, 2);
+}
+
+// As another release, with other rules, may have recorded it.
+TEST_F(CatalogTest, NoStepOfARecordedIntentIsRefused) {
+  const std::vector<RegionId> regions{stage({"a"}), 99, stage({"a/b"})};
+  catalog.apply("intent", pack(Intent{kJob, regions, 5}));
+  while (catalog.has_intent()) {
+    catalog.pursue_intent(edit);
+    commit();
+  }
+  EXPECT_EQ(catalog.open(kAnn, "a/b").id, regions[2]);
 }
 
 TEST_F(CatalogTest, AReceiptThatIsForgottenIsNotTakenForAChangeThatWasNeverMade) {

@@ -108,9 +108,9 @@ class RestoredCluster {
       stored_ = random_.below(2) == 0 ? backups_.back() : backups_[random_.below(backups_.size())];
       was_restored_ = true;
       for (auto& [id, region] : regions_) region.has_met_a_restore = true;
-      folder_ = uses_new_workers_ || random_.below(2) == 0
-                    ? FolderHistory{catalog().incarnation(0), true}
-                    : FolderHistory{};
+      // It is replaced by its copy, has that written over it, or is emptied.
+      const std::uint64_t way = random_.below(3);
+      folder_ = {way == 2 ? 0 : catalog().incarnation(0), way == 0};
     } else if (leaves_controllers_running_ && random_.below(2) == 0) {
       return admit_servers();
     }
@@ -126,6 +126,7 @@ class RestoredCluster {
   void start_agent() {
     ServedTerm& served = memory_[place_];
     if (served.record == 0) served.record = random_() | 1;
+    folder_.own_token = random_() | 1;
     commit([&](Edit& edit) {
       catalog().register_agent({0, ++incarnation_, random_(), served, folder_}, stored_.map, edit);
     });
@@ -136,7 +137,7 @@ class RestoredCluster {
     if (random_.below(3) == 0) return;
     note_map();
     if (random_.below(5) == 0) return;
-    folder_ = {incarnation_};
+    folder_ = {.last_start = incarnation_, .found_token = folder_.own_token};
     is_serving_ = true;
     was_restored_ = false;
   }

@@ -112,12 +112,21 @@ LocalSocket take_over_socket(const std::filesystem::path& path) {
   return listener;
 }
 
+FolderHistory examine_folder(const ClusterConfig& config, NodeId id, const LifeSign& life) {
+  const Roll roll(config.directory, id);
+  FolderHistory folder = life.history();
+  folder.lacks_holds = !HoldsFile::read(config.directory, id, 0) && !roll.shows_every_hold();
+  folder.boot = roll.boot();
+  return folder;
+}
+
 // Empty if it is told to stop first.
 std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, const LifeSign& life,
-                                           TermRecord& served, const StopSignal& stop_signal) {
+                                           const FolderHistory& folder, TermRecord& served,
+                                           const StopSignal& stop_signal) {
   while (true) {
     try {
-      Registration registration = catalog.register_agent(id, life.history(), served.found());
+      Registration registration = catalog.register_agent(id, folder, served.found());
       served.note(registration.map);
       // Its word would count for its predecessor's programs, which read on while their permit
       // lasts.
@@ -178,7 +187,8 @@ void run_agent(const ClusterConfig& config, NodeId id) {
       make_catalog_client(config, [&] { return started != nullptr ? started->map() : nullptr; });
   const LifeSign life(config.directory, id);
   TermRecord served(config.directory, id);
-  const auto registration = register_agent(*catalog, id, life, served, stop_signal);
+  const auto registration =
+      register_agent(*catalog, id, life, examine_folder(config, id, life), served, stop_signal);
   if (!registration) return;
 
   const std::filesystem::path socket_path = agent_socket(config.directory, id);

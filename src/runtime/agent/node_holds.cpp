@@ -164,11 +164,13 @@ HoldRecord NodeHolds::next_record() {
 std::vector<RegionId> NodeHolds::store() {
   is_storing_ = true;
   const absl::Cleanup end = [this] { is_storing_ = false; };
+  const Sequence settled = leases_.settled();
   const std::optional<NodeLeases::Settlement> due = leases_.begin_settlement();
   std::unique_lock lock(mutex_);
   if (due) note_replaced(due->replaced);
   std::optional<HoldRecord> record;
   if (has_changed_ || is_stale_) record = next_record();
+  if (record) record->settled = due ? due->settled : settled;
   has_changed_ = false;
   lock.unlock();
   if (!due && !record) return {};

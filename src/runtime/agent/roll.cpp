@@ -15,6 +15,7 @@ namespace {
 
 // All lie beyond every hold_byte.
 constexpr off_t kBookings = off_t{1} << 60;
+constexpr off_t kLinks = kBookings / 2;
 constexpr off_t kRegions = off_t{1} << 61;
 constexpr off_t kJobs = off_t{1} << 62;
 
@@ -22,15 +23,14 @@ off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region
 off_t byte_of(const JobRef& job) { return kJobs + static_cast<off_t>(job.key % kRegions); }
 
 off_t byte_for_more(const Owner& process) {
-  constexpr off_t kLinks = kBookings / 2;
   return kBookings + kLinks + static_cast<off_t>(process.link % kLinks);
 }
 
 constexpr off_t kAnyByte = -1;
 
-flock range(short type, off_t byte) {
+flock range(short type, off_t byte, off_t count = 1) {
   if (byte == kAnyByte) return {.l_type = type, .l_whence = SEEK_SET};
-  return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+  return {.l_type = type, .l_whence = SEEK_SET, .l_start = byte, .l_len = count};
 }
 
 void lock_byte(const FileDescriptor& file, off_t byte) {
@@ -45,8 +45,8 @@ void unlock_byte(const FileDescriptor& file, off_t byte) {
 }
 
 // An error is no proof that a process has ended.
-bool is_locked(const FileDescriptor& file, off_t byte) {
-  flock lock = range(F_WRLCK, byte);
+bool is_locked(const FileDescriptor& file, off_t byte, off_t count = 1) {
+  flock lock = range(F_WRLCK, byte, count);
   return fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
 }
 
@@ -246,6 +246,16 @@ std::set<std::pair<RegionId, TenantId>> Roll::locked_regions() const {
       all.emplace(region, tenant_of(path));
   }
   return all;
+}
+
+bool Roll::shows_every_hold() const {
+  const std::lock_guard lock(mutex_);
+  bool has_roll = false;
+  for (const auto& [id, path] : paths_) {
+    has_roll |= path.native().starts_with(stem_.native());
+    if (is_locked(open_file(path), kBookings + kLinks, kLinks)) return false;
+  }
+  return has_roll;
 }
 
 // Heirs come last, since one takes its lock while its parent still has its own.

@@ -64,6 +64,9 @@ class Roll {
   [[nodiscard]] bool is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const;
   // The regions that have a lock of their own, with the tenants whose processes or heirs have it.
   [[nodiscard]] std::set<std::pair<RegionId, TenantId>> locked_regions() const;
+  // Whether there are rolls, and those are all the sealed regions that their processes have open.
+  [[nodiscard]] bool shows_every_hold() const;
+  [[nodiscard]] const std::string& boot() const { return boot_; }
 
  private:
   [[nodiscard]] std::filesystem::path path_of(TenantId tenant) const;

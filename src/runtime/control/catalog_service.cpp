@@ -487,6 +487,12 @@ bool does_harm_if_late(Call call) {
   return std::ranges::count(kChanges, call) != 0;
 }
 
+bool is_lookup(Call call) {
+  constexpr std::array kLookups{authenticate,   open_region,  reopen_regions, page_of_regions,
+                                hidden_regions, list_tenants, list_regions,   locate_region};
+  return std::ranges::count(kLookups, call) != 0;
+}
+
 constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/agent/end", end_agent},
     {"/agent/hidden", hidden_regions},
@@ -543,79 +549,47 @@ Json answer_each(std::vector<Json> replies, std::span<const Ledger::Outcome> out
   return replies;
 }
 
-// What a creation or a growth asks for.
-struct Want {
-  TenantId tenant = 0;
-  std::uint64_t blocks = 0;
+void require_time(Nanos deadline) {
+  if (clock_now() >= deadline) fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
+}
 
-  Want(const Json& request, const Catalog& catalog) {
-    RegionInfo region;
-    std::uint64_t size_bytes = 0;
-    if (request.contains("draft")) {
-      const auto draft = packed<RegionRecord>(request, "draft");
-      tenant = draft.tenant;
-      size_bytes = draft.spec.size_bytes;
-      if (draft.spec.block_bytes != 0) region.block_bytes = draft.spec.block_bytes;
-      region.first_block_bytes = draft.spec.first_block_bytes;
-    } else {
-      tenant = request.at("tenant");
-      size_bytes = request.at("size_bytes");
-      const FullRegionId id = request.at("id");
-      region = catalog.regions().at(static_cast<RegionId>(id)).info;
-    }
-    size_bytes = std::min(size_bytes, region.layout().start_of(kMaxRegionBlocks));
-    blocks = region.layout().blocks_for(size_bytes) - region.blocks();
-  }
-
-  [[nodiscard]] bool fits_without_doubted_versions(const State& state) const {
-    const Catalog& catalog = state.catalog;
-    std::set<RegionId> doubted;
-    for (const auto& [node, record] : catalog.holds())
-      doubted.insert(record.doubted.begin(), record.doubted.end());
-    if (doubted.empty()) return false;
-    for (const auto& [node, record] : catalog.holds()) {
-      for (const RegionId id : record.regions) doubted.erase(id);
-    }
-    std::uint64_t all = catalog.reserved_blocks() + blocks;
-    std::uint64_t own = catalog.used_bytes(tenant) / kBlockBytes + blocks;
-    for (const RegionId id : doubted) {
-      if (!catalog.is_replaced(id)) continue;
-      const RegionRecord& version = catalog.regions().at(id);
-      all -= version.info.blocks();
-      if (version.tenant == tenant) own -= version.info.blocks();
-    }
-    const std::uint64_t quota_bytes = catalog.tenant(tenant).quota_bytes;
-    return all <= room_blocks(*state.map) && (quota_bytes == 0 || own * kBlockBytes <= quota_bytes);
-  }
-};
-
-// Why a region was refused its room.
+// Why a creation or a growth was refused its room.
 struct Shortage {
-  TenantId owner = 0;  // Whose room would help. 0: anybody's.
+  const Json* request = nullptr;
   bool may_pass = false;
-  bool versions_would_help = false;
+  bool has_doubted_versions = false;
 
   static std::optional<Shortage> behind(const Error& error, const Json& request,
                                         const State& state) {
     if (error.status() != FF_FULL && error.status() != FF_LIMIT) return std::nullopt;
-    const Want want(request, state.catalog);
-    const bool is_own =
-        error.status() == FF_LIMIT || dynamic_cast<const OverQuota*>(&error) != nullptr;
-    const TenantId owner = is_own ? want.tenant : 0;
-    return Shortage{owner, error.status() == FF_FULL && state.catalog.has_undecided_room(owner),
-                    want.fits_without_doubted_versions(state)};
+    TenantId owner = 0;  // Whose room would help. 0: anybody's.
+    if (dynamic_cast<const OverQuota*>(&error) != nullptr) {
+      owner = request.contains("draft") ? packed<RegionRecord>(request, "draft").tenant
+                                        : request.at("tenant").get<TenantId>();
+    }
+    return Shortage{&request, error.status() == FF_FULL && state.catalog.has_undecided_room(owner),
+                    state.catalog.has_doubted_versions()};
   }
 
   // False if it is no use to ask again.
-  bool relieve(Ledger& ledger, Nanos patient_until) const {
+  bool relieve(Call call, Ledger& ledger, Nanos patient_until, Nanos deadline) const {
     if (may_pass && clock_now() < patient_until) {
       std::this_thread::sleep_for(std::chrono::milliseconds(5));
       return true;
     }
-    if (!versions_would_help) return false;
-    return ledger.update([&](const State& state, Edit& edit) {
-      state.catalog.give_up_a_version(owner, edit, *state.leases);
+    if (!has_doubted_versions) return false;
+    return ledger.update_by_trial([&](State& state, Edit& edit) {
+      require_time(deadline);
+      state.catalog.give_up_versions([&] { return succeeds(call, state); }, edit, *state.leases);
     });
+  }
+
+  [[nodiscard]] bool succeeds(Call call, const State& state) const try {
+    Edit trial;
+    call(*request, state, trial);
+    return true;
+  } catch (const Error&) {
+    return false;
   }
 };
 
@@ -637,9 +611,7 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
     }
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
-    if (!edit.empty() && clock_now() >= deadline) {
-      fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
-    }
+    if (!edit.empty()) require_time(deadline);
   };
   std::vector<Ledger::Decision> decisions;
   decisions.reserve(calls.size());
@@ -649,9 +621,10 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
   std::vector<Ledger::Outcome> outcomes;
   do {
     shortage.reset();
-    outcomes = ledger.update_each(decisions, does_harm_if_late(call));
+    outcomes = is_lookup(call) ? ledger.look_up_each(decisions)
+                               : ledger.update_each(decisions, does_harm_if_late(call));
     if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
-  } while (shortage && shortage->relieve(ledger, patient_until));
+  } while (shortage && shortage->relieve(call, ledger, patient_until, deadline));
   const bool is_single = !request.contains("each");
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
   return is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);

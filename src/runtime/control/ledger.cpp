@@ -1,5 +1,7 @@
 #include "runtime/control/ledger.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/clock.h"
 #include "controller/catalog_keys.h"
 #include "controller/transitions.h"
@@ -67,6 +69,12 @@ void take_step_of_intent(const Ledger::State& state, Edit& edit) {
   state.catalog.pursue_intent(edit);
 }
 
+// How many of the first calls need not wait for the commit.
+std::size_t count_unchanged(const auto& calls, bool must_commit) {
+  const auto first = std::ranges::find_if(calls, [](const auto* call) { return call->changed; });
+  return must_commit ? 0 : first - calls.begin();
+}
+
 void refuse_all(const auto& calls, const char* reason) {
   for (auto* call : calls) call->error = std::make_exception_ptr(Error(FF_UNAVAILABLE, reason));
 }
@@ -85,17 +93,31 @@ bool Ledger::update(const Decision& decide, bool is_announced) {
   return submit({decide, is_announced});
 }
 
+bool Ledger::update_by_trial(const std::function<void(State&, Edit&)>& decide) {
+  return update([&](const State& /*same*/, Edit& edit) { decide(state_, edit); });
+}
+
 void Ledger::update_before_roll_call(const Decision& decide) {
   submit({.decide = decide, .is_announced = true, .needs_roll_call = false});
 }
 
 std::vector<Ledger::Outcome> Ledger::update_each(std::span<const Decision> decisions,
                                                  bool is_announced) {
+  return submit_each(decisions, is_announced, /*is_lookup=*/false);
+}
+
+std::vector<Ledger::Outcome> Ledger::look_up_each(std::span<const Decision> decisions) {
+  return submit_each(decisions, /*is_announced=*/false, /*is_lookup=*/true);
+}
+
+std::vector<Ledger::Outcome> Ledger::submit_each(std::span<const Decision> decisions,
+                                                 bool is_announced, bool is_lookup) {
   std::vector<Call> calls;
   std::vector<Outcome> outcomes;
   calls.reserve(decisions.size());
   outcomes.reserve(decisions.size());
-  for (const Decision& decide : decisions) calls.push_back({decide, is_announced});
+  for (const Decision& decide : decisions)
+    calls.push_back({.decide = decide, .is_announced = is_announced, .is_lookup = is_lookup});
   if (!calls.empty()) await(calls);
   for (const Call& call : calls) outcomes.push_back({call.changed, call.error});
   return outcomes;
@@ -148,11 +170,11 @@ std::size_t Ledger::serve(const Calls& calls) {
       at_stake = nullptr;
       check_roll_call(needs_roll_call, state_.map, provenance_, [&] { refresh(); });
       at_stake = &read_problem_;
-      pursue_intent(needs_roll_call);
+      if (!pursue_intent(calls)) return calls.size();
       const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
       Edit edit;
       const std::size_t count = decide_all(calls, edit);
-      while (!must_commit && settled < count && !calls[settled]->changed) ++settled;
+      settled = count_unchanged(std::span(calls).first(count), must_commit);
       at_stake = &commit_problem_;
       const auto needs_one = [](const Call* call) { return call->is_announced && call->changed; };
       if (!has_announcement() && std::ranges::any_of(std::span(calls).first(count), needs_one)) {
@@ -173,7 +195,9 @@ std::size_t Ledger::serve(const Calls& calls) {
 }
 
 // What comes before the roll call concerns no name. Other controllers may take some of the steps.
-void Ledger::pursue_intent(bool needs_roll_call) {
+// False if etcd takes none, and the calls have been settled.
+bool Ledger::pursue_intent(const Calls& calls) {
+  const bool needs_roll_call = calls.front()->needs_roll_call;
   constexpr std::size_t kMostSteps = 1024;
   const Decision decide = take_step_of_intent;
   Nanos deadline = clock_now() + timeout_ns_;
@@ -184,9 +208,46 @@ void Ledger::pursue_intent(bool needs_roll_call) {
     Edit edit;
     decide_all(Calls(kMostSteps, &step), edit);
     if (step.error) std::rethrow_exception(step.error);
-    if (!commit(std::move(edit), needs_roll_call)) refresh();
+    bool is_committed = false;
+    try {
+      is_committed = commit(std::move(edit), needs_roll_call);
+    } catch (const Error& error) {
+      note_problem(commit_problem_, error.what());
+      answer_ahead(calls, error.what());
+      return false;
+    }
+    if (!is_committed) refresh();
     if (state_.sequence != before) deadline = clock_now() + timeout_ns_;
   }
+  return true;
+}
+
+// Nothing can come between an intent and its steps, so it is known what they will leave.
+void Ledger::answer_ahead(const Calls& calls, const char* problem) {
+  refuse_all(calls, problem);
+  if (std::ranges::none_of(calls, &Call::is_lookup)) return;
+  const std::lock_guard lock(peek_);
+  Edit steps;
+  const absl::Cleanup undo_steps = [&] { undo(steps); };
+  while (state_.catalog.has_intent()) {
+    Edit step;
+    state_.catalog.pursue_intent(step);
+    for (const auto& [key, value] : step) state_.apply(key, steps[key] = value);
+  }
+  for (Call* call : calls) {
+    if (!call->is_lookup) continue;
+    try {
+      Edit edit;
+      call->decide(state_, edit);
+      if (edit.empty()) call->error = nullptr;
+    } catch (const std::exception&) {
+      call->error = std::current_exception();
+    }
+  }
+}
+
+void Ledger::undo(const Edit& edit) {
+  for (const auto& [key, value] : edit) state_.catalog.apply(key, records_.find(key));
 }
 
 bool Ledger::has_announcement() const { return records_.find(kAnnouncementKey) == "1"; }
@@ -238,7 +299,7 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
   }
   state_.stored_map = stored_map;
   state_.map = stored_map.get();
-  for (const auto& [key, value] : merged) state_.catalog.apply(key, records_.find(key));
+  undo(merged);
   return count;
 }
 

@@ -8,7 +8,8 @@
 // controller answers from an announcement before the head has changed.
 //
 // A change that may outgrow a commit is recorded as an Intent. Whichever controller finds one
-// carries it out before it decides anything else.
+// carries it out before it decides anything else. While etcd takes no commit, it answers lookups as
+// if it had.
 #pragma once
 
 #include <condition_variable>
@@ -54,8 +55,12 @@ class Ledger {
   // wait together share one exchange with etcd.
   // If it `is_announced`, it can't take effect after any later call has been answered without it.
   bool update(const Decision& decide, bool is_announced = false);
+  // The same for a decision that tries changes out on the state, and undoes them.
+  bool update_by_trial(const std::function<void(State& state, Edit& edit)>& decide);
   // The same for several, in order. Each takes effect, or fails, by itself.
   std::vector<Outcome> update_each(std::span<const Decision> decisions, bool is_announced);
+  // The same for some that seldom change anything, and whose answers put no change in force.
+  std::vector<Outcome> look_up_each(std::span<const Decision> decisions);
   // An announced update that does not wait for the servers that must answer after a full stop. It
   // is for the operator's word that some never will.
   void update_before_roll_call(const Decision& decide);
@@ -93,6 +98,7 @@ class Ledger {
     const Decision& decide;
     bool is_announced = false;
     bool needs_roll_call = true;
+    bool is_lookup = false;
     std::exception_ptr error;
     bool changed = false;
     bool done = false;
@@ -100,10 +106,14 @@ class Ledger {
   using Calls = std::vector<Call*>;
 
   bool submit(Call call);
+  std::vector<Outcome> submit_each(std::span<const Decision> decisions, bool is_announced,
+                                   bool is_lookup);
   void await(std::span<Call> own);
   std::size_t serve(const Calls& calls);
   std::size_t decide_all(const Calls& calls, Edit& merged);
-  void pursue_intent(bool needs_roll_call);
+  bool pursue_intent(const Calls& calls);
+  void answer_ahead(const Calls& calls, const char* problem);
+  void undo(const Edit& edit);
   void refresh();
   [[nodiscard]] bool has_announcement() const;
   bool outwait_announcement();

@@ -65,11 +65,11 @@ bool Reaper::look(Nanos now) {
   std::optional<std::set<NodeId>> elsewhere;
   const auto may_be_linked = [&](NodeId node) {
     if (!std::exchange(has_asked, true)) elsewhere = linked_elsewhere();
-    return !elsewhere || elsewhere->contains(node);
+    return !elsewhere || elsewhere->contains(node) || hearing_.is_linked(node);
   };
   note_deaths(now);
   bool changed = reap_unreadable(step);
-  for (const Start& agent : unlinked_agents()) {
+  for (const Start& agent : silent_agents()) {
     const auto& [node, incarnation] = agent;
     const Stake stake = stake_of(node);
     const Life life = LifeSign::of(config_.directory, node, incarnation);
@@ -79,9 +79,9 @@ bool Reaper::look(Nanos now) {
       if (has_lasted(agent, ended_before, ended_for_)) changed |= reap_dead(agent, stake);
     } else if (life == Life::kAlive && stake.is_absent) {
       changed |= settle();
-    } else if (hears_well && (stake.has_replaced ? !may_be_linked(node) : stake.is_absent) &&
+    } else if (hears_well && (stake.is_absent || (stake.has_replaced && !may_be_linked(node))) &&
                has_lasted(agent, unlinked_before, unlinked_for_) && stake.has_replaced) {
-      changed |= life == Life::kAlive ? settle() : doubt_holds(agent, /*has_vanished=*/true);
+      changed |= life == Life::kAlive ? settle() : doubt_silent(agent, stake, may_be_linked(node));
     }
   }
   note_returns(elsewhere.value_or(std::set<NodeId>{}));
@@ -95,7 +95,7 @@ void Reaper::note_returns(const std::set<NodeId>& linked_elsewhere) {
     const auto end_leases = [&](const Catalog& catalog, Edit& edit) {
       catalog.set_lease_token(node, 0, edit);
     };
-    return (hearing_.is_linked(node) || linked_elsewhere.contains(node)) &&
+    return (hearing_.is_linked(node) || linked_elsewhere.contains(node)) && !is_absent(node) &&
            reap(fmt::format("agent {} is back: asking what it holds", node), end_leases);
   });
 }
@@ -134,6 +134,8 @@ bool Reaper::reap_unreadable(Nanos step) {
   });
   const auto remove = [&](const Catalog& catalog, Edit& edit) {
     for (const RegionId id : catalog.unreadable_versions()) {
+      // Another node may have it open, and not have said so.
+      if (catalog.is_doubted(id) || ledger_.feed()->leases.may_be_held(id)) continue;
       if (due.contains(id) && edit.size() < Catalog::kMaxEdit) catalog.remove(id, edit);
     }
   };
@@ -147,7 +149,7 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   const Roll roll(config_.directory, agent.first);
   std::vector<HiddenRegion> left;
   std::vector<Holder> holders;
-  std::set<RegionId> unnamed;  // The record had no room for their processes.
+  std::set<RegionId> listed;
   ledger_.peek([&](const Ledger::State& state) {
     // A later start's regions may not be on the roll yet.
     if (state.catalog.incarnation(agent.first) != agent.second) return;
@@ -156,7 +158,7 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
     if (!holds.contains(agent.first)) return;
     const HoldRecord& record = holds.at(agent.first);
     holders = record.holders;
-    if (holders.empty()) unnamed.insert(record.regions.begin(), record.regions.end());
+    listed.insert(record.regions.begin(), record.regions.end());
   });
   std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region); });
   left.resize(std::min(left.size(), Catalog::kMaxEdit));
@@ -173,11 +175,12 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   if (!stake.has_replaced) return changed;
   const auto entries = read_holds(agent.first);
   if (!entries && stake.is_unsettled) return doubt_holds(agent, /*has_vanished=*/false) || changed;
+  const bool lacks_processes = holders.empty();  // The record had no room for them.
   for (const auto& [slot, entry] : entries.value_or(HoldsFile::Entries{})) {
-    if (unnamed.contains(entry.region))
+    if (lacks_processes && listed.contains(entry.region))
       holders.push_back({entry.tenant, entry.process, {entry.region}});
   }
-  return lapse_holds(agent, still_held(holders, roll)) || changed;
+  return lapse_holds(agent, listed, still_held(holders, roll)) || changed;
 } catch (const std::runtime_error& error) {
   spdlog::debug("can't read the roll of agent {}: {}", agent.first, error.what());
   return false;
@@ -201,6 +204,11 @@ bool Reaper::answer_for(NodeId silent) {
   return true;
 }
 
+// One that is only paused keeps its links, and with them the versions that it is known to hold.
+bool Reaper::doubt_silent(const Start& agent, const Stake& stake, bool may_be_linked) {
+  return (stake.is_unsettled || !may_be_linked) && doubt_holds(agent, !may_be_linked);
+}
+
 bool Reaper::doubt_holds(const Start& agent, bool has_vanished) {
   return settle(agent, [&](const Ledger::State& state, Edit& edit) {
     const Catalog& catalog = state.catalog;
@@ -210,7 +218,7 @@ bool Reaper::doubt_holds(const Start& agent, bool has_vanished) {
     if (const auto record = catalog.holds().find(agent.first);
         has_vanished && record != catalog.holds().end())
       versions.insert(record->second.regions.begin(), record->second.regions.end());
-    catalog.doubt_holds(agent.first, agent.second, std::move(versions), edit);
+    catalog.doubt_holds(agent.first, agent.second, std::move(versions), edit, state.sequence + 1);
   });
 }
 
@@ -232,15 +240,17 @@ bool Reaper::settle_for(const Start& agent) {
   });
 }
 
-bool Reaper::lapse_holds(const Start& agent, const std::set<RegionId>& spared) {
-  bool has_lapsed = false;
-  const bool is_settled = settle(agent, [&](const Ledger::State& state, Edit& edit) {
-    state.catalog.lapse_holds(agent.first, agent.second, edit, spared);
-    has_lapsed = !edit.empty();
-  });
-  if (is_settled && has_lapsed)
-    spdlog::info("agent {} is gone: letting go of replaced regions", agent.first);
-  return is_settled;
+// It says nothing of versions that have been replaced, or listed, since the record was read.
+bool Reaper::lapse_holds(const Start& agent, const std::set<RegionId>& listed,
+                         std::set<RegionId> spared) {
+  const auto lapse = [&](const Catalog& catalog, Edit& edit) {
+    for (const RegionId id : catalog.holds().at(agent.first).regions) {
+      if (!listed.contains(id)) spared.insert(id);
+    }
+    catalog.lapse_holds(agent.first, agent.second, edit, spared);
+  };
+  return !listed.empty() &&
+         reap(fmt::format("agent {} is gone: letting go of replaced regions", agent.first), lapse);
 }
 
 bool Reaper::settle(const Start& agent, const Ledger::Decision& decide) try {
@@ -257,13 +267,21 @@ bool Reaper::settle(const Start& agent, const Ledger::Decision& decide) try {
   return false;
 }
 
-std::vector<Reaper::Start> Reaper::unlinked_agents() const {
+bool Reaper::is_absent(NodeId node) const {
+  bool is_listed = false;
+  ledger_.peek([&](const Ledger::State& state) { is_listed = state.map->is_absent(node); });
+  return is_listed;
+}
+
+std::vector<Reaper::Start> Reaper::silent_agents() const {
   std::vector<Start> agents;
   ledger_.peek([&](const Ledger::State& state) {
     for (const auto& [node, agent] : state.catalog.agents())
       agents.emplace_back(node, agent.incarnation);
   });
-  std::erase_if(agents, [&](const Start& agent) { return hearing_.is_linked(agent.first); });
+  std::erase_if(agents, [&](const Start& agent) {
+    return hearing_.is_linked(agent.first) && !is_absent(agent.first);
+  });
   return agents;
 }
 

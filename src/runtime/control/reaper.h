@@ -47,7 +47,9 @@ class Reaper {
     bool is_absent = false;
   };
 
-  [[nodiscard]] std::vector<Start> unlinked_agents() const;
+  [[nodiscard]] bool is_absent(NodeId node) const;
+  // Those with no link to this controller, and those that no daemon has heard for long.
+  [[nodiscard]] std::vector<Start> silent_agents() const;
   [[nodiscard]] Stake stake_of(NodeId node) const;
   // With those that have been added to the file since, if that is needed to have `count`.
   [[nodiscard]] std::vector<ServerConfig> listed_servers(std::size_t count) const;
@@ -62,8 +64,9 @@ class Reaper {
   [[nodiscard]] std::optional<HoldsFile::Entries> read_holds(NodeId node) const;
   // Doubts the versions that the node may hold, and those that it is known to if it `has_vanished`.
   bool doubt_holds(const Start& agent, bool has_vanished);
+  bool doubt_silent(const Start& agent, const Stake& stake, bool may_be_linked);
   bool reap_dead(const Start& agent, const Stake& stake);
-  bool lapse_holds(const Start& agent, const std::set<RegionId>& spared);
+  bool lapse_holds(const Start& agent, const std::set<RegionId>& listed, std::set<RegionId> spared);
   // Once the decision is committed, the node's record counts as complete. False if that fails.
   bool settle(const Start& agent, const Ledger::Decision& decide);
   bool reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit);
