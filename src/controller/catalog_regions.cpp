@@ -20,16 +20,28 @@ bool is_plain_file(const RegionRecord& region) {
          spec.pinned_server == kNoServer;
 }
 
+// The one that decides, or null.
+const RegionGrant* grant_on(const std::string& name, TenantId grantee, const TenantRecord& owner) {
+  const RegionGrant* best = nullptr;
+  for (const RegionGrant& grant : owner.grants) {
+    const bool fits = grant.region == name || (!best && grant.region == kEveryRegion);
+    if (grant.grantee == grantee && fits) best = &grant;
+  }
+  return best;
+}
+
 }  // namespace
 
 Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::string& name) const {
   if (tenant_id == owner) return Permission::kWrite;
-  const RegionGrant* best = nullptr;
-  for (const RegionGrant& grant : tenant(owner).grants) {
-    const bool fits = grant.region == name || (!best && grant.region == kEveryRegion);
-    if (grant.grantee == tenant_id && fits) best = &grant;
-  }
-  return best ? best->permission : Permission::kNone;
+  const RegionGrant* best = grant_on(name, tenant_id, tenant(owner));
+  if (best == nullptr) return Permission::kNone;
+  // An optimizer's state is part of its table, so a grant on all regions gives no more of it.
+  const RegionRecord* region = best->region == kEveryRegion ? named(owner, name) : nullptr;
+  const auto table = regions_.find(region != nullptr ? region->info.state_of : 0);
+  if (table == regions_.end() || table->second.tenant != owner) return best->permission;
+  return std::min(best->permission,
+                  grant_on(table->second.spec.name, tenant_id, tenant(owner))->permission);
 }
 
 RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, FullRegionId id) const {

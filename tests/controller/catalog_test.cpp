@@ -695,6 +695,17 @@ TEST_F(CatalogTest, ARenamingLiftsNoRevocationUnlessTheNewNameIsGranted) {
   EXPECT_FALSE(catalog.open(kBob, "ann/shown").writable);
 }
 
+TEST_F(CatalogTest, AGrantOnAllGivesNoMoreOfAStateThanOfItsTable) {
+  const FullRegionId table = catalog.regions().at(publish(stage({"table", 1}))).info.full_id();
+  publish(stage({.name = "state", .size_bytes = 1, .like = {.region = table, .state_of = table}}));
+  grant("*", Permission::kWrite);
+  EXPECT_TRUE(catalog.open(kBob, "ann/state").writable);
+  grant("table", Permission::kRead);
+  EXPECT_FALSE(catalog.open(kBob, "ann/state").writable);
+  grant("table", Permission::kNone);
+  EXPECT_THAT([&] { return catalog.open(kBob, "ann/state"); }, Fails(FF_DENIED, ""));
+}
+
 TEST_F(CatalogTest, AStoredRegionWithAFoldersNameAndBytesCanBeReplaced) {
   RegionRecord old = catalog.regions().at(publish(stage({"d", 1})));
   old.spec.name = "d/";
