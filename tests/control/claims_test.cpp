@@ -11,6 +11,7 @@
 #include "runtime/agent/node_holds.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/http/admin_server.h"
 #include "runtime/http/message.h"
 #include "runtime/life_sign.h"
 
@@ -623,6 +624,26 @@ TEST_F(ClaimsTest, ADeadAgentsProgramKeepsVersionsThatAreReplacedWhileTheReaperL
   parallel_for(kNames, 4, replace);
   EXPECT_EQ(regions(), 2 * kNames);
   cluster->kill(Role::kController, 0);
+}
+
+TEST_F(ClaimsTest, NoControllerDoubtsANodeThatSharesAnothersHost) {
+  up(3);
+  publish(attach(), 100);
+  const fairfetch::Region reader = attach(1).open("table");
+  publish(attach(), 200);
+  ASSERT_TRUE(comes_to_be_listed_in(&HoldRecord::regions));
+  cluster->kill(Role::kController, 1);
+  std::atomic<int> questions = 0;
+  AdminServer neighbour({cluster->config().controllers[1].admin, cluster->config().secret, "test"});
+  neighbour.handle("/agent/hosted", [&](const Json&) { return ++questions > 0; });
+  neighbour.start([] { return true; }, [] { return Json(); });
+  fs::remove(directory / "run" / "agent-1.life");  // As from another host.
+  cluster->kill(Role::kAgent, 1);
+  set_reap_after(kMillisecond);
+  restart_controller();
+  ASSERT_TRUE(wait_until(kPatience, [&] { return questions >= 2; }));
+  OperatorClient(cluster->config()).set_tenant("default", {.quota_bytes = 2 * kFew * kBlockBytes});
+  EXPECT_THAT([&] { return attach().create("more", {1}); }, Fails(FF_FULL, "quota"));
 }
 
 TEST_F(ClaimsTest, AnIdleProgramKeepsNoVersionOfAnotherTenant) {

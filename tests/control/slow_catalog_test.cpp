@@ -1,6 +1,8 @@
 // Controllers that work, but take long.
+#include "base/pack.h"
 #include "control/deployment_fixture.h"
 #include "control/etcd_relay.h"
+#include "controller/catalog.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/local/ports.h"
@@ -24,6 +26,22 @@ TEST(BusyController, IsWaitedForUntilTheCallersDeadline) {
   });
   controller.start([] { return true; }, [] { return Json(); });
   EXPECT_EQ(ControllerClient(config).change("/change", {}, clock_now() + 2 * kPatience), true);
+}
+
+using LaggingController = DeploymentTest;
+
+TEST_F(LaggingController, ReadsEtcdBeforeItGivesAStatus) {
+  up(3);
+  const ControllerClient first(cluster->config());
+  for (std::uint64_t count = 1; count <= 5; ++count) {
+    const NewRegion spec{"", 1, RegionKind::kPrivate};
+    const RegionRecord draft{.spec = spec, .tenant = 1, .creator = {9}, .request = count};
+    first.call("/region/create", {{"draft", pack(draft)}}, kPatience);
+    const Nanos asked_at = clock_now();
+    const Json status = cluster->call(Role::kController, 1, "/status", {});
+    const bool has_waited = clock_now() - asked_at >= call_timeout_ns(cluster->config().timing) / 2;
+    EXPECT_TRUE(status["regions"] == count || has_waited || !status["problems"].empty());
+  }
 }
 
 using SlowEtcd = DeploymentTest;

@@ -15,10 +15,12 @@
 #include "runtime/control/map_keeper.h"
 #include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
+#include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/http/metrics.h"
+#include "runtime/life_sign.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -49,7 +51,8 @@ class ControllerDaemon {
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
     serve_catalog(*admin_, ledger_, keeper_, enforcer_);
     serve_forget(*admin_, ledger_, keeper_, [this] { return reports(); });
-    admin_->handle("/status", [this](const Json&) { return status(); });
+    admin_->handle("/status", [this](const Json&) { return fresh_status(); });
+    admin_->handle("/agent/hosted", [this](const Json& node) { return shares_host_with(node); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_nodes(); });
     marks_.serve(*admin_);
   }
@@ -92,6 +95,12 @@ class ControllerDaemon {
     ledger_.peek([&](const Ledger::State& state) { nodes = state.catalog.nodes(); });
     std::erase_if(nodes, [&](NodeId node) { return !is_linked(node); });
     return nodes;
+  }
+
+  bool shares_host_with(NodeId node) const {
+    std::uint32_t start = 0;
+    ledger_.peek([&](const Ledger::State& state) { start = state.catalog.incarnation(node); });
+    return LifeSign::of(config_.directory, node, start) != Life::kUnknown;
   }
 
   std::vector<ServerReport> reports() {
@@ -190,6 +199,22 @@ class ControllerDaemon {
     }
     status["problems"] = std::move(problems);
     return status;
+  }
+
+  // An operator acts on it, and other controllers may have gone on while this one was paused.
+  Json fresh_status() {
+    const Nanos asked_at = clock_now();
+    const Nanos timeout_ns = call_timeout_ns(config_.timing);
+    const auto has_read_since = [&](Nanos time) {
+      return !founded_ || !ledger_.problem().empty() || keeper_.reading()->began_at >= time;
+    };
+    keeper_.check_etcd();
+    std::ignore = wait_until(timeout_ns / 2, [&] { return has_read_since(asked_at); });
+    const bool is_recent = has_read_since(asked_at - timeout_ns);
+    Json all = status();
+    if (!is_recent)
+      all["problems"].push_back(fmt::format("controller {} has not read etcd lately", id_));
+    return all;
   }
 
   // The status, arranged for metrics.

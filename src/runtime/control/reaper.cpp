@@ -206,7 +206,10 @@ bool Reaper::answer_for(NodeId silent) {
 
 // One that is only paused keeps its links, and with them the versions that it is known to hold.
 bool Reaper::doubt_silent(const Start& agent, const Stake& stake, bool may_be_linked) {
-  return (stake.is_unsettled || !may_be_linked) && doubt_holds(agent, !may_be_linked);
+  if (may_be_linked && !stake.is_unsettled) return false;
+  // A controller on its host can see what it holds.
+  const std::vector<Json> answers = ask_other_controllers("/agent/hosted", agent.first);
+  return std::ranges::count(answers, Json(true)) == 0 && doubt_holds(agent, !may_be_linked);
 }
 
 bool Reaper::doubt_holds(const Start& agent, bool has_vanished) {
@@ -341,17 +344,25 @@ std::optional<std::set<NodeId>> Reaper::linked_to_servers() const {
 
 std::optional<std::set<NodeId>> Reaper::linked_elsewhere() const {
   std::optional<std::set<NodeId>> nodes = linked_to_servers();
-  for (std::size_t id = 0; nodes && id < config_.controllers.size(); ++id) {
+  if (!nodes) return nodes;
+  for (const Json& linked : ask_other_controllers("/agent/linked", {}))
+    nodes->merge(linked.get<std::set<NodeId>>());
+  return nodes;
+}
+
+std::vector<Json> Reaper::ask_other_controllers(const std::string& path,
+                                                const Json& request) const {
+  std::vector<Json> answers;
+  for (std::size_t id = 0; id < config_.controllers.size(); ++id) {
     if (id == controller_) continue;
     try {
-      nodes->merge(admin_call(config_.controllers[id].admin, config_.secret, "/agent/linked", {},
-                              call_timeout_ns(config_.timing))
-                       .get<std::set<NodeId>>());
+      answers.push_back(admin_call(config_.controllers[id].admin, config_.secret, path, request,
+                                   call_timeout_ns(config_.timing)));
     } catch (const Error& error) {
       spdlog::debug("{}", error.what());
     }
   }
-  return nodes;
+  return answers;
 }
 
 bool Reaper::reap(const std::string& what, const std::function<void(const Catalog&, Edit&)>& edit) {

@@ -56,6 +56,9 @@ class Reaper {
   // Empty if too few servers answer to tell.
   [[nodiscard]] std::optional<std::set<NodeId>> linked_elsewhere() const;
   [[nodiscard]] std::optional<std::set<NodeId>> linked_to_servers() const;
+  // The answers of those that give one.
+  [[nodiscard]] std::vector<nlohmann::json> ask_other_controllers(
+      const std::string& path, const nlohmann::json& request) const;
   void note_deaths(Nanos now);
   void note_returns(const std::set<NodeId>& linked_elsewhere);
   bool reap_unreadable(Nanos step);
