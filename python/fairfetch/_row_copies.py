@@ -1,9 +1,12 @@
 """What a lookup gives where NumPy would give a view, since a write to a copy would be lost."""
 
-from typing import Any
+import operator
+from typing import Any, Callable
 
 import numpy as np
 from numpy.typing import NDArray
+
+_OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor lt le eq ne gt ge"
 
 
 def _plain(value: Any) -> Any:
@@ -14,6 +17,8 @@ def _plain(value: Any) -> Any:
 
 class RowCopy(np.ndarray):  # type: ignore[type-arg]
     """While it is read-only, it refuses the calls that would ignore that flag."""
+
+    _baseclass = np.ndarray  # What a masked array keeps its values in.
 
     def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
         if method == "at" and isinstance(inputs[0], RowCopy) and not inputs[0].flags.writeable:
@@ -39,6 +44,18 @@ class RowCopy(np.ndarray):  # type: ignore[type-arg]
 
     def __repr__(self) -> str:
         return repr(np.asarray(self))
+
+
+def _of_plain(operation: Callable[[Any, Any], Any]) -> Callable[[RowCopy, Any], Any]:
+    return lambda rows, other: operation(np.asarray(rows), other)
+
+
+# An operand such as np.matrix decides what an operator does only if the left is of its base class.
+for _name in map("__{}__".format, _OPERATORS.split()):
+    setattr(RowCopy, _name, _of_plain(getattr(operator, _name)))
+
+# Some libraries know an array by these alone, as a DataLoader does when it makes tensors.
+RowCopy.__module__, RowCopy.__name__ = "numpy", "ndarray"
 
 
 def read_only(rows: NDArray[Any]) -> NDArray[Any]:

@@ -294,3 +294,15 @@ def test_a_read_only_row_is_an_ndarray_in_all_else(job):
     np.add.at(own, row, row)
     assert own is same and repr(own) == "array([2., 4.])"
     assert row.sum(where=row.astype(bool)) == 2
+
+
+@pytest.mark.filterwarnings("ignore:the matrix subclass")
+def test_another_kind_of_array_decides_what_an_operator_does_with_read_only_rows(job):
+    square, words = np.array([[1, 2], [3, 4]]), np.array(["a ", "b"])
+    assert (job.store("square", square)[:] * np.matrix(square) == square @ square).all()
+    assert (job.store("words", words)[:] == np.char.array(["a", "b"])).all()
+
+
+def test_read_only_rows_can_be_masked_and_pickled(job):
+    masked = np.ma.masked_less(job.store("rows", np.arange(3))[:], 1)
+    assert repr(pickle.loads(pickle.dumps(masked))) == repr(np.ma.masked_less(np.arange(3), 1))

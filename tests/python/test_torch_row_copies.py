@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 import torch
+from torch.utils.data import DataLoader
 
 import fairfetch
 
@@ -20,3 +21,11 @@ def test_a_write_by_pytorch_to_a_row_is_stored_or_refused(way):
         with contextlib.suppress(BufferError):
             getattr(torch, way)(table[3]).add_(1)
             assert table[3].all()
+
+
+@pytest.mark.filterwarnings("ignore:The given NumPy array is not writable")
+def test_a_loader_that_makes_no_batches_converts_rows_as_it_does_arrays():
+    with fairfetch.Job() as job:
+        numbers, words = job.store("numbers", [[1, 2]]), job.store("words", ["a"])
+        (batch,) = DataLoader([(numbers[0], numbers[:], words[:])], batch_size=None)
+    assert list(map(torch.is_tensor, batch)) == [True, True, False]
