@@ -6,7 +6,7 @@
 
 **Cause.** The sizes were read only after the marks.
 
-**Fix.** They are read before the marks too, and a try in which one has changed begins again. So a state's copy also always fits its table's.
+**Fix.** They are read before the marks too, and the marks are made again if one has changed. So a state's copy also always fits its table's.
 
 **Test.** `test_it_has_the_size_of_its_moment`.
 

@@ -58,6 +58,15 @@ CutId Snapshots::mark(TenantId tenant, std::vector<RegionId> regions,
   return id;
 }
 
+void Snapshots::mark_again(CutId cut, Nanos now) {
+  Snapshot& snapshot = snapshots_.at(cut);
+  if (snapshot.stage != Stage::kMarked || snapshot.parts.empty()) return;
+  snapshot.stage = Stage::kMarking;
+  plan_turn(snapshot, now);
+}
+
+void Snapshots::keep(CutId cut) { tell_all(snapshots_.at(cut), CutStep::kKeep); }
+
 void Snapshots::copy(CutId cut, const std::vector<RegionCopy>& copies,
                      std::span<const ShardId> changing, std::span<const ShardId> all, Nanos now) {
   Snapshot& snapshot = snapshots_.at(cut);
@@ -65,6 +74,7 @@ void Snapshots::copy(CutId cut, const std::vector<RegionCopy>& copies,
   if (!std::ranges::includes(snapshot.marked_shards, changing)) {
     return end(snapshot, FF_UNAVAILABLE, "its regions keep growing");
   }
+  keep(cut);
   if (!divide(snapshot, all, now)) return;
   if (snapshot.parts.empty()) return end(snapshot, FF_OK, {});
   snapshot.stage = Stage::kCopying;
@@ -138,17 +148,17 @@ void Snapshots::end_turn(Snapshot& snapshot, Nanos now) {
     const bool is_still = before.count == part.report.count;
     is_one_moment = is_one_moment && is_still && before.is_clear && part.report.is_clear;
   }
-  if (!is_one_moment) {
-    // After a round, the writers get as long again to themselves.
-    const Nanos lasts_ns = snapshot.order.round.lasts_ns;
-    if (now < snapshot.round_at + lasts_ns) return begin_turn(snapshot, now);
-    snapshot.next_turn = snapshot.round_at + 2 * lasts_ns;
-    return;
-  }
+  if (!is_one_moment) return plan_turn(snapshot, now);
   // As for a read, the leases show that no other server has served these shards meanwhile.
   if (!divide(snapshot, snapshot.marked_shards, now)) return;
   snapshot.stage = Stage::kMarked;
-  tell_all(snapshot, CutStep::kKeep);
+}
+
+// After a round, the writers get as long again to themselves.
+void Snapshots::plan_turn(Snapshot& snapshot, Nanos now) {
+  const Nanos lasts_ns = snapshot.order.round.lasts_ns;
+  if (now < snapshot.round_at + lasts_ns) return begin_turn(snapshot, now);
+  snapshot.next_turn = snapshot.round_at + 2 * lasts_ns;
 }
 
 void Snapshots::tell_all(const Snapshot& snapshot, CutStep step) {

@@ -18,6 +18,10 @@ class Snapshots {
   // `shards` are those of the regions, which are the sources that are not sealed.
   CutId mark(TenantId tenant, std::vector<RegionId> regions, std::span<const ShardId> shards,
              Nanos now);
+  // A mark that has succeeded still holds writers back. This looks for a moment from now on,
+  void mark_again(CutId cut, Nanos now);
+  // and this lets them go on, as `copy` does.
+  void keep(CutId cut);
   // Once the mark has succeeded. The shards are those of the marked regions' targets, and of all.
   void copy(CutId cut, const std::vector<RegionCopy>& copies, std::span<const ShardId> changing,
             std::span<const ShardId> all, Nanos now);
@@ -58,6 +62,7 @@ class Snapshots {
   bool divide(Snapshot& snapshot, std::span<const ShardId> shards, Nanos now);
   void begin_turn(Snapshot& snapshot, Nanos now);
   void end_turn(Snapshot& snapshot, Nanos now);
+  void plan_turn(Snapshot& snapshot, Nanos now);
   void tell_all(const Snapshot& snapshot, CutStep step);
   void end(Snapshot& snapshot, ff_status status, std::string reason);
 

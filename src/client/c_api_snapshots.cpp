@@ -149,11 +149,24 @@ class Snapshot {
     ask({.step = CutStep::kMark, .sources = handles_of(joined(tables_, opened_states_))});
   }
 
+  // What the catalog says both before and after the marks was true at their moment. Otherwise they
+  // are made again while the writers are held back, since a new try would wait for another step.
+  bool keep_marks(const std::vector<std::uint64_t>& sizes) {
+    const bool has_grown = std::exchange(sizes_, sizes) != sizes;
+    stage_ = Stage::kMarking;
+    ask({has_grown ? CutStep::kMark : CutStep::kKeep, cut_});
+    if (has_grown && stage_ != Stage::kIdle) {
+      stage_ = Stage::kMarking;
+      obstacle_ = "its regions keep growing";
+    }
+    return stage_ == Stage::kMarked;
+  }
+
   void copy() {
-    // What the catalog says both before and after the marks was true at their moment.
     const std::vector<const RegionInfo*> sources = describe_anew(joined(tables_, opened_states_));
-    if (const bool has_grown = sizes_of(sources) != sizes_; has_grown || list_states() != states_) {
-      obstacle_ = has_grown ? "its regions keep growing" : "its tables keep getting new optimizers";
+    if (!keep_marks(sizes_of(sources))) return;
+    if (list_states() != states_) {
+      obstacle_ = "its tables keep getting new optimizers";
       stage_ = Stage::kIdle;
       return;
     }

@@ -1,6 +1,7 @@
 """A snapshot waits for no writer whose call has ended, or who may write no more."""
 
 import contextlib
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -102,3 +103,34 @@ def test_a_step_outlasts_its_timeout_though_it_has_closed_its_table():
                 fairfetch.Table(region)[0] = 1
             time.sleep(10)  # A claim that is not renewed lasts for the timeout and two leases.
             writer.table("closed")[1] = 1
+
+
+def test_a_region_may_grow_all_the_while_that_it_waits_for_a_step():
+    def append():
+        log.grow(log.size_bytes + 8)
+        log.scatter(log.size_bytes - 8, np.ones(1))
+
+    def step():
+        with writer.step():
+            weights[0] = 1
+            has_begun.set()
+            time.sleep(0.5)  # So it outlasts the longest round.
+
+    def repeat(act):
+        while not is_saved.is_set():
+            act()
+
+    has_begun, is_saved = threading.Event(), threading.Event()
+    writer, keeper = fairfetch.Job(timeout_ms=60_000), fairfetch.Job(node=1, timeout_ms=20_000)
+    with writer, keeper, ThreadPoolExecutor(2) as threads:
+        weights, log = writer.empty("weights", 1, "f8"), writer.create("growing", 8)
+        sources = keeper.table("weights"), keeper.table("growing", "f8")
+        ends = threads.map(repeat, (append, step))
+        try:
+            assert has_begun.wait(60)
+            for number in range(10):  # One might fall between two steps by chance.
+                keeper.snapshot(dict(zip((f"{number}/weights", f"{number}/log"), sources)))
+                assert keeper.table(f"{number}/log", "f8")[1:-1].all()
+        finally:
+            is_saved.set()
+        list(ends)

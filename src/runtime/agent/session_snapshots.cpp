@@ -53,12 +53,15 @@ SnapshotProgress SessionSnapshots::answer(const SnapshotCall& call,
   if (!may_read && !sources.empty()) {
     return {call.cut, FF_UNAVAILABLE, "the node is cut off from the cluster"};
   }
-  const CutId cut = call.step == CutStep::kMark ? mark(sources) : call.cut;
+  const CutId cut = call.step == CutStep::kMark && call.cut == 0 ? mark(sources) : call.cut;
   if (call.step == CutStep::kDrop && cuts_.contains(cut)) drop(cut);
   if (!cuts_.contains(cut)) return {0, FF_UNAVAILABLE, "the agent has started again"};
   if (call.step == CutStep::kCopy) copy(cut, sources, targets);
-  return job_.threads->locked(
-      [&](Agent& agent, Nanos now) { return agent.snapshots().progress(cut, now); });
+  return job_.threads->locked([&](Agent& agent, Nanos now) {
+    if (call.step == CutStep::kMark && call.cut != 0) agent.snapshots().mark_again(cut, now);
+    if (call.step == CutStep::kKeep) agent.snapshots().keep(cut);
+    return agent.snapshots().progress(cut, now);
+  });
 }
 
 CutId SessionSnapshots::mark(std::span<const RegionInfo> sources) {
