@@ -1,4 +1,4 @@
-# Adagrad's decay ignored the steps before it was set
+# Adagrad's decay ignored the steps before it was set (partly open)
 
 **Found by.** Independent testing of the Python package.
 
@@ -10,4 +10,7 @@
 
 **Test.** `test_a_decay_that_is_set_later_goes_by_all_the_steps`.
 
-**Cost.** None. The steps of a trainer that never has a decay stay out of the shared count.
+**Cost.** None.
+
+**What stays.** The steps of a trainer that never has a decay stay out of the shared count, and so out of snapshots. An optimizer that takes over without its `state_dict` begins the decay at step 1.
+To count each step would take a second round trip, where one is promised. That has not been tried. `test_so_it_does_for_an_optimizer_that_takes_over` is expected to fail.

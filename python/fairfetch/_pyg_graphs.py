@@ -281,7 +281,7 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         given += map(as_numpy, self._weights.values())
         given += (each.graph.weights for each in self.store._relations.values())
         given += map(as_numpy, features.values())
-        arrays = [each for each in given if isinstance(each, np.ndarray)]
+        arrays = [np.asarray(each) for each in given if isinstance(each, np.ndarray)]
         shapes = tuple((each.dtype, each.shape) for each in arrays)
         tables = tuple(each if isinstance(each, Table) else None for each in given)
         form = repr(self.store.get_all_edge_attrs()), self._least_nodes, shapes, tables, *features

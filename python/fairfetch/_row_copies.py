@@ -6,7 +6,8 @@ from typing import Any, Callable
 import numpy as np
 from numpy.typing import NDArray
 
-_OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor lt le eq ne gt ge"
+_OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor".split()
+_COMPARISONS = "lt le eq ne gt ge".split()
 
 
 def _plain(value: Any) -> Any:
@@ -51,7 +52,7 @@ def _of_plain(operation: Callable[[Any, Any], Any]) -> Callable[[RowCopy, Any], 
 
 
 # An operand such as np.matrix decides what an operator does only if the left is of its base class.
-for _name in map("__{}__".format, _OPERATORS.split()):
+for _name in map("__{}__".format, _OPERATORS + _COMPARISONS):
     setattr(RowCopy, _name, _of_plain(getattr(operator, _name)))
 
 # Some libraries know an array by these alone, as a DataLoader does when it makes tensors.

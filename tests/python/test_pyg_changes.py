@@ -254,3 +254,11 @@ def test_a_feature_that_names_nodes_is_never_read_by_edge(name):
     graph = Graph(np.array([0, 2, 3]), np.array([0, 1, 0]))  # The third node is not in it.
     (batch,) = NeighborLoader(FeatureStore({"x": np.eye(3), name: np.arange(3)}), graph, [-1], [1])
     assert batch[name].tolist() == [1, 0]
+
+
+@pytest.mark.filterwarnings("ignore:the matrix subclass")
+def test_persistent_workers_read_features_of_any_class_of_array():
+    store, graph = FeatureStore({"x": np.matrix([[7.0]])}), Graph(np.array([0, 1]), np.array([0]))
+    workers = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "fork"}
+    (batch,) = NeighborLoader(store, graph, [-1], [0], filter_per_worker=True, **workers)
+    assert batch.x.tolist() == [[7]]

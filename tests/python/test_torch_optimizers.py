@@ -477,3 +477,12 @@ def test_a_decay_that_is_set_later_goes_by_all_the_steps(job):
         for _, optimizer in pair:
             optimizer.param_groups[0]["lr_decay"] = decay
         pair.train(2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its optimizer knows of them")
+def test_so_it_does_for_an_optimizer_that_takes_over(job):
+    pair = Pair(job, far.Adagrad)
+    pair.train()
+    pair.optimizer = far.Adagrad([pair.far], lr=0.1, lr_decay=1)
+    pair.reference.param_groups[0]["lr_decay"] = 1
+    pair.train()
