@@ -37,8 +37,10 @@ std::chrono::system_clock::time_point Patience::next_check() {
 
 bool Patience::has_met_outage() { return pauses != pauses_before_request; }
 
+void Patience::note_outage() { ++pauses; }
+
 void Patience::pause_for_outage() {
-  ++pauses;
+  note_outage();
   std::this_thread::sleep_until(next_check());
 }
 

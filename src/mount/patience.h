@@ -28,6 +28,7 @@ class Patience {
   static std::chrono::system_clock::time_point next_check();
   // Whether any request has had to wait for the cluster since this thread's began.
   static bool has_met_outage();
+  static void note_outage();
   static void pause_for_outage();
   // Returns after a pause if the error is an outage's, and else throws it.
   static void outwait(const fairfetch::Error& error, bool is_first);

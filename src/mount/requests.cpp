@@ -1,6 +1,7 @@
 #include "mount/requests.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/fixed_array.h>
 
 #include "mount/callers.h"
 
@@ -166,7 +167,7 @@ void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
 void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                const char* new_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
-  tree(request).rename(parent, name, new_parent, new_name, flags == 0);
+  tree(request).rename(parent, name, new_parent, new_name, flags == 0, caller(request));
   fuse_reply_err(request, 0);
 }
 
@@ -197,11 +198,16 @@ bool is_vain_advice(OpenFile& file, bool is_for_cache, std::size_t size) {
   return is_for_cache && file.has_read && !file.has_faulted && file.version;
 }
 
+// It is left unwritten, so that a read takes no memory while it waits for its turn.
+std::span<std::byte> read_buffer(std::size_t size) {
+  thread_local std::optional<absl::FixedArray<std::byte, 0>> buffer;
+  if (!buffer || buffer->size() < size) buffer.emplace(size);
+  return {buffer->data(), size};
+}
+
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
              fuse_file_info* info) {
-  thread_local std::vector<std::byte> buffer;
-  buffer.resize(std::max(buffer.size(), size));
-  const std::span out = std::span(buffer).first(size);
+  const std::span out = read_buffer(size);
   OpenFile& file = file_of(info);
   ff_set_stream(file.stream);
   // The kernel names an owner unless it reads for its own cache.

@@ -6,6 +6,7 @@
 
 #include "client/c_api_versions.h"
 #include "client/state_names.h"
+#include "mount/transfer_turns.h"
 
 namespace ff::mount {
 namespace {
@@ -33,13 +34,23 @@ bool succeeds(std::initializer_list<ff_status> failures, const std::function<voi
   }
 }
 
+void read_range(const fairfetch::Region& version, std::uint64_t offset,
+                std::span<std::byte> out) try {
+  static TransferTurns turns;
+  turns.run(out.size(), [&] { version.gather({&offset, 1}, out.size(), out); });
+} catch (const fairfetch::Error& error) {
+  // So that signals end the waits of those behind it.
+  if (error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE) Patience::note_outage();
+  throw;
+}
+
 }  // namespace
 
 std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
                          std::span<std::byte> out) try {
   const std::size_t head = head_bytes(version);
   const std::size_t first = std::min(head - std::min(head, offset), out.size());
-  if (first != 0) version.gather({&offset, 1}, first, out.first(first));
+  if (first != 0) read_range(version, offset, out.first(first));
   offset += first;
   out = out.subspan(first);
   if (version.info().kind != FF_REGION_SEALED && offset + out.size() > version.info().size_bytes) {
@@ -47,7 +58,7 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
   }
   const std::uint64_t size = version.info().size_bytes;
   const std::size_t length = std::min(out.size(), size - std::min(size, offset));
-  version.gather({&offset, 1}, length, out.first(length));
+  read_range(version, offset, out.first(length));
   return first + length;
 } catch (const fairfetch::Error& error) {
   if (error.status() != FF_NOT_FOUND) throw;
@@ -100,7 +111,7 @@ std::vector<Entry> Store::list(const std::string& folder) const {
   return patiently([&] { return list_names(reads_, folder, Listed::kByFolder); });
 }
 
-bool Store::has_trained_table(const std::string& folder) const {
+std::vector<Entry> Store::trained_tables(const std::string& folder) const {
   const auto all_below = [&](const std::string& prefix) {
     return patiently([&] { return list_names(reads_, prefix, Listed::kAllBelow); });
   };
@@ -110,7 +121,10 @@ bool Store::has_trained_table(const std::string& folder) const {
     const auto found = std::ranges::lower_bound(states, prefix, {}, &Entry::path);
     return found != states.end() && found->path.starts_with(prefix);
   };
-  return !states.empty() && std::ranges::any_of(all_below(folder), has_state);
+  if (states.empty()) return {};
+  std::vector<Entry> tables = all_below(folder);
+  std::erase_if(tables, std::not_fn(has_state));
+  return tables;
 }
 
 void Store::sync(const std::string& folder) const {
@@ -163,13 +177,15 @@ void Store::reserve(Room& room, const std::string& path, std::uint64_t size_byte
 // A load that has failed may have writes in doubt, so the next try is on a new region.
 void Store::load(Room& room, const std::string& path, std::uint64_t size_bytes,
                  const ByteSource& source) {
+  static TransferTurns turns;  // Apart from those of reads, which are short.
   const auto try_once = [&] {
     with_freed_room([&] {
       const bool fits = room.path == path && room.region->info().size_bytes <= size_bytes;
       fits ? grow(room, path, size_bytes) : exchange(room, path, size_bytes, /*replaces=*/true);
     });
     room.path.clear();
-    return succeeds({FF_NOT_FOUND}, [&] { load_region(*room.region, source); });
+    const auto transfer = [&] { load_region(*room.region, source); };
+    return succeeds({FF_NOT_FOUND}, [&] { turns.run(size_bytes, transfer); });
   };
   while (!patiently(try_once)) Patience::pause_for_outage();
 }

@@ -61,8 +61,8 @@ class Store {
   // What lies directly in the folder, and the folder itself if it has a name of its own.
   [[nodiscard]] std::vector<Entry> list(const std::string& folder) const;
 
-  // Whether any table in it, or below, has an optimizer's state.
-  [[nodiscard]] bool has_trained_table(const std::string& folder) const;
+  // The tables in it, or below, that have an optimizer's state.
+  [[nodiscard]] std::vector<Entry> trained_tables(const std::string& folder) const;
 
   // Returns once the files that lie directly in it are on the servers' disks.
   void sync(const std::string& folder) const;

@@ -315,6 +315,7 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
 
 Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
   const std::string path = find(parent).path + name;
+  refuse_barred_copy(path, file.opener);
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
   finish_opening(path, flags, file);
   const Facts made = refer_to_draft(path, file.draft);
@@ -408,22 +409,31 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   identities_.erase(path);
 }
 
-// After EXDEV, programs copy its files and remove them.
-void Tree::refuse_to_rename_folder(const std::string& path) {
-  if (!is_folder(path)) refuse(ENOENT);
-  if (!store_.has_trained_table(path)) refuse(EXDEV);
-  report("a copy of '" + path + "' would lack an optimizer's state, so move its files one by one");
+// After EXDEV, programs copy its files and remove them. Python's shutil.move does after any error.
+void Tree::refuse_to_rename_folder(const std::string& from, const std::string& to, pid_t caller) {
+  if (!is_folder(from)) refuse(ENOENT);
+  const std::vector<Entry> tables = store_.trained_tables(from);
+  if (tables.empty()) refuse(EXDEV);
+  report("a copy of '" + from + "' would lack an optimizer's state, so move its files one by one");
+  const std::scoped_lock lock(mutex_);
+  for (const Entry& table : tables) barred_copies_[to + table.path.substr(from.size())] = caller;
   refuse(EPERM);
 }
 
+void Tree::refuse_barred_copy(const std::string& path, pid_t caller) {
+  const std::scoped_lock lock(mutex_);
+  const auto barred = barred_copies_.extract(path);
+  if (barred && barred.mapped() == caller) refuse(EPERM);
+}
+
 void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
-                  const std::string& new_name, bool replaces) {
+                  const std::string& new_name, bool replaces, pid_t caller) {
   const std::string folder = find(parent).path;
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
   if (const auto draft = draft_of(from); draft && draft->has_changes()) draft->publish();
-  if (!store_.find(from)) refuse_to_rename_folder(from + '/');
+  if (!store_.find(from)) refuse_to_rename_folder(from + '/', to + '/', caller);
   if (replaces) refuse_to_end_open_region(to);
   if (parent != new_parent) keep_folder(folder);
   const std::scoped_lock naming(naming_);

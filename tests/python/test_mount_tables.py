@@ -4,6 +4,7 @@ import concurrent.futures
 import errno
 import io
 import os
+import shutil
 
 import fairfetch
 import numpy as np
@@ -46,6 +47,15 @@ def test_a_folder_is_not_left_to_be_copied_without_an_optimizers_state(here, job
     assert error_of(os.rename, here / "epoch", here / "best") == errno.EXDEV
     job.create(f".state/{table._id}.adam", 9, "shared")
     assert error_of(os.rename, here / "epoch", here / "best") == errno.EPERM
+
+
+def test_nor_is_it_by_a_program_that_copies_after_any_error(here, job):
+    table = job.create(f"{here.name}/epoch/model/items", 9, "shared")
+    job.create(f".state/{table._id}.adam", 9, "shared")
+    with pytest.raises(OSError, match="not permitted"):
+        shutil.move(here / "epoch", here / "best")
+    os.rename(here / "epoch/model/items", here / "best/model/items")
+    assert job.open(f"{here.name}/best/model/items")._id == table._id
 
 
 @pytest.mark.parametrize("way", ["get", "mount", "file"])

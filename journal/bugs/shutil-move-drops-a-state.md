@@ -1,0 +1,13 @@
+# `shutil.move` of a checkpoint's folder deleted its optimizer's state
+
+**Found by.** Independent testing of the fix for `mv`.
+
+**How it showed.** The move returned, and Adam then started afresh from that checkpoint.
+
+**Cause.** `shutil.move` copies and unlinks after any error of `rename`, so `EPERM` didn't stop it.
+
+**Fix.** The thread whose renaming was refused is also refused, once, when it creates such a table's copy at the destination. So the move raises before it removes anything. Refusing every `unlink` of a trained table was rejected, since `rm -r` of old checkpoints must work.
+
+**Test.** `test_nor_is_it_by_a_program_that_copies_after_any_error`, in tests/python/test_mount_tables.py.
+
+**Cost.** The failed move leaves copies of the folder's other files. The mount keeps one name for each such table until that name is created.
