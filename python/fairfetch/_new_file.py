@@ -7,7 +7,9 @@ import io
 import os
 import sys
 import tempfile
+import threading
 import warnings
+import weakref
 from typing import IO, Any, Callable, Optional, cast
 
 from fsspec.compression import compr
@@ -146,6 +148,30 @@ class NewFile(_Closing, io.RawIOBase):
 
 class NewFiles(Transaction):  # type: ignore[misc]
     """A transaction that publishes none of its files unless the cluster has taken them all."""
+
+    _of_thread = threading.local()
+
+    def __init__(self, filesystem: Any) -> None:
+        super().__init__(filesystem)
+        self._process = os.getpid()
+        self._of_thread.made = [weakref.ref(each) for each in (self, *self._made_here())]
+
+    @classmethod
+    def _made_here(cls) -> list["NewFiles"]:
+        """By this thread, from the latest."""
+        return [each for made in getattr(cls._of_thread, "made", ()) if (each := made())]
+
+    @classmethod
+    def innermost(cls, job: object) -> Optional["NewFiles"]:
+        """Of those that this thread has open on that job."""
+        found = (each for each in cls._made_here() if each.is_open and each.fs.job is job)
+        return next(found, None)
+
+    @property
+    def is_open(self) -> bool:
+        """A forked child can't add to its parent's."""
+        is_current = self.fs is not None and self.fs._intrans and self.fs._transaction is self
+        return is_current and self._process == os.getpid()
 
     def complete(self, commit: bool = True) -> None:
         # A caching filesystem adds files of its own.

@@ -127,6 +127,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     protocol = "fairfetch"
     cachable = False  # Each reader gets its own versions.
     _transaction: object
+    _made_within: Optional[NewFiles] = None
     _listed_by_url = ""  # The last such folder.
 
     def __init__(
@@ -138,11 +139,12 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if job is None:
             job = _shared_jobs.shared_job(keywords) if shares_job else Job(**keywords)
         self.__setstate__({"job": job, "_versions": {}, "_token": tokenize(job._handle._token)})
+        self._made_within = NewFiles.innermost(job) if shares_job else None
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Keeps the job and the versions, whatever the environment is where it is loaded."""
         state = dict(vars(self), _open_versions=None, _footers=None, _duckdbs_files=None)
-        state["_versions"] = self._versions.copy()
+        state.update(_versions=self._versions.copy(), _made_within=None)
         return object.__new__, (type(self),), state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -152,6 +154,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self._open_versions: dict[str, weakref.ref[_Version]] = {}
         self._footers = Footers()
         self._duckdbs_files: MutableMapping[str, NewFile] = weakref.WeakValueDictionary()
+        self._unpublished_copies: set[str] = set()  # The names of those, and of failed ones.
 
     @property
     def transaction(self) -> NewFiles:
@@ -159,6 +162,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if not isinstance(self._transaction, NewFiles):
             self._transaction = NewFiles(self)
         return self._transaction
+
+    @property
+    def _outer_transaction(self) -> Optional[NewFiles]:
+        """With other protocols, `fsspec.open` gets the very filesystem that has the transaction."""
+        return self._made_within if self._made_within and self._made_within.is_open else None
 
     @property
     def _fs_token(self) -> str:
@@ -257,9 +265,13 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             raise _refusal(errno.EEXIST, name)
         adapt_codecs()
         is_duckdbs = by_url and is_duckdb_calling()
-        file = NewFile(self._new_version(name, "w" in mode), autocommit, is_duckdbs)
+        outer = self._outer_transaction if autocommit else None
+        file = NewFile(self._new_version(name, "w" in mode), autocommit and not outer, is_duckdbs)
+        if outer:
+            outer.files.append(file)
         if is_duckdbs:
             self._duckdbs_files[name] = file
+            self._unpublished_copies.add(name)
         return file
 
     def _unfinished_copy(self, name: str) -> Optional[NewFile]:
@@ -273,6 +285,9 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def _forget(self, name: str) -> None:
         self._versions.pop(unrooted(name), None)
+        self._unpublished_copies.discard(name)
+        if outer := self._outer_transaction:
+            outer.fs._forget(name)
 
     def cat_ranges(
         self,
@@ -477,8 +492,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self._unlink(f"{self._strip_protocol(path)}/")
 
     def _unlink(self, name: str) -> None:
-        if unfinished := self._unfinished_copy(name):
-            return unfinished.discard()
+        if name in self._unpublished_copies and is_duckdb_calling():  # It means its own file.
+            self._unpublished_copies.discard(name)
+            if unfinished := self._duckdbs_files.get(name):
+                unfinished.discard()
+            return
         with as_os_errors(name):
             self.job.unlink(name)
         self._forget(name)
@@ -562,7 +580,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if self.isdir(path1):
             return self.makedirs(path2, exist_ok=True)
         with self.open(path1, by_url=False) as source:
-            if not self._intrans:
+            if not self._intrans and not self._outer_transaction:
                 return self._new_version(self._strip_protocol(path2)).publish(source)
             with self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, STEP_BYTES)

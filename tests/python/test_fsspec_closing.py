@@ -1,9 +1,11 @@
 """A file that is written through fsspec appears only if its program has finished it."""
 
+import concurrent.futures
 import contextlib
 import errno
 import gc
 import io
+import pickle
 
 import duckdb
 import fsspec
@@ -230,3 +232,87 @@ def test_duckdb_learns_the_size_of_a_file_that_it_is_writing(files):
         database.register_filesystem(files)
         database.execute("copy (from range(50000)) to 'fairfetch://a' (file_size_bytes 100000)")
         assert database.execute("select count(*) from 'fairfetch://a/*.csv'").fetchone() == (50000,)
+
+
+@contextlib.contextmanager
+def swallow_in_a_generator(files):
+    file = files.open("file", "w")
+    with contextlib.suppress(KeyError):
+        yield file
+    file.close()
+
+
+@contextlib.contextmanager
+def swallow_in_a_stack(files):
+    with contextlib.ExitStack() as stack:
+        file = stack.enter_context(OpenFile(files, "file", "w"))
+        stack.enter_context(contextlib.suppress(KeyError))
+        yield file
+
+
+@contextlib.contextmanager
+def pass_on_in_a_generator(files):
+    file = files.open("file", "w")
+    try:
+        yield file
+    finally:
+        file.close()
+
+
+@pytest.mark.parametrize("manager, content", [
+    (swallow_in_a_generator, b"half"),
+    (swallow_in_a_stack, b"half"),
+    (pass_on_in_a_generator, b"whole"),
+])
+def test_a_close_publishes_once_the_blocks_exception_is_swallowed(files, manager, content):
+    with contextlib.suppress(KeyError), manager(files) as file:
+        write_half(file)
+        raise KeyError
+    assert files.cat("file") == content
+
+
+@pytest.mark.xfail(strict=True, reason="a close can't know that the exception will be swallowed")
+def test_so_does_one_before_it_is_swallowed(files):
+    @contextlib.contextmanager
+    def manager():
+        file = files.open("file", "w")
+        try:
+            yield file
+        except KeyError:
+            file.close()
+
+    with manager() as file:
+        write_half(file)
+        raise KeyError
+    assert files.cat("file") == b"half"
+
+
+@pytest.mark.parametrize("name", ["a/out.csv", "a/out.csv.gz", "a/out.parquet"])
+def test_duckdbs_refused_copy_leaves_the_version_before(files, name):
+    files.pipe(name, b"whole")
+    rows = "select random() from range(400000)"
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(files)
+        with pytest.raises(duckdb.Error, match="quota"):
+            database.execute(f"copy ({rows}) to 'fairfetch://{name}' (use_tmp_file false)")
+    assert files.cat(name) == b"whole"
+
+
+def test_a_transaction_covers_the_urls_that_are_opened_in_it(files):
+    def write(name):
+        with fsspec.open(f"fairfetch://{name}", "w", job=files.job) as file:
+            write_half(file)
+
+    with pytest.raises(KeyError), files.transaction:
+        write("file")
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            threads.submit(write, "anothers").result()
+        raise KeyError
+    assert files.cat("*") == {"file": b"whole", "anothers": b"half"}
+    with files.transaction:
+        write("file")
+        inner = fsspec.filesystem("fairfetch", job=files.job)
+        inner.copy("anothers", "copy")
+        assert not pickle.loads(pickle.dumps(inner)).exists("copy")
+    inner.pipe("later", b"half")
+    assert files.cat("*") == dict.fromkeys(["file", "anothers", "copy", "later"], b"half")
