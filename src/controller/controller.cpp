@@ -5,6 +5,7 @@
 
 #include "controller/complaints.h"
 #include "controller/cooling.h"
+#include "controller/disk_relapses.h"
 #include "controller/failure_detector.h"
 #include "controller/forgetting.h"
 #include "controller/stalls.h"
@@ -30,6 +31,7 @@ class ControllerMachine final : public Controller {
         detector_(options.timing),
         complaints_(options.timing),
         stalls_(options.timing),
+        relapses_(options.timing),
         enforcement_(options.timing),
         thermometer_(options.timing.suspect_ns) {}
 
@@ -416,11 +418,27 @@ class ControllerMachine final : public Controller {
     if (!is_named(last) || last.map_epoch < epoch()) news.behind.insert(id);
   }
 
+  // Of the servers that are up.
+  template <typename Test>
+  [[nodiscard]] bool does_any_disk(const Test& test) const {
+    for (ServerId id = 0; id < static_cast<ServerId>(map_->servers.size()); ++id) {
+      if (map_->servers[id].up && may_be_up(id) && test(servers_[id].last.disk)) return true;
+    }
+    return false;
+  }
+
+  ServerId server_to_keep_out(Nanos now) {
+    const auto is_candidate = [this](ServerId id) { return may_be_up(id); };
+    const Stalls::Needs needs{store_.reserved_blocks(), does_any_disk([](const DiskReport& disk) {
+                                return !disk.stranded.empty();
+                              })};
+    const ServerId slow = stalls_.culprit(*map_, is_candidate, needs);
+    return complaints_.culprit(*map_, is_candidate, slow, now);
+  }
+
   [[nodiscard]] News gather_news(Nanos now) {
     News news;
-    const auto is_candidate = [this](ServerId id) { return may_be_up(id); };
-    const ServerId culprit =
-        complaints_.culprit(*map_, is_candidate, stalls_.culprit(*map_, is_candidate), now);
+    const ServerId culprit = server_to_keep_out(now);
     for (const ServerId id : detector_.suspects(map_->servers)) news.up[id] = false;
     for (ServerId id = 0; id < kMaxServers; ++id) {
       note_if_behind(id, news);
@@ -449,6 +467,8 @@ class ControllerMachine final : public Controller {
       std::ranges::copy_if(last.recoveries, std::inserter(news.recoveries, news.recoveries.end()),
                            is_new);
     }
+    const auto fails = [](const DiskReport& disk) { return disk.state.is_failing; };
+    relapses_.hold_back(news.disks, *map_, does_any_disk(fails), now);
     return news;
   }
 
@@ -528,6 +548,7 @@ class ControllerMachine final : public Controller {
   FailureDetector detector_;
   Complaints complaints_;
   Stalls stalls_;
+  DiskRelapses relapses_;
   Enforcement enforcement_;
   Thermometer thermometer_;
   std::map<LinkId, Peer> peers_;

@@ -1,6 +1,7 @@
 #include "controller/stalls.h"
 
 #include "controller/capacity.h"
+#include "protocol/keepers.h"
 
 namespace ff {
 namespace {
@@ -11,9 +12,10 @@ constexpr Nanos kTakenOut = 10;
 constexpr Nanos kKeptOut = 5;
 constexpr Nanos kMost = 20;
 
-// Regions are admitted so that they fit after one loss, and this must be that one.
+// Regions are admitted so that they fit after one loss, and this must be that one. A drain may have
+// used up that room.
 bool can_spare(const ClusterMap& map, ServerId server,
-               const std::function<bool(ServerId)>& is_candidate) {
+               const std::function<bool(ServerId)>& is_candidate, std::uint64_t reserved_blocks) {
   std::size_t others = 0;
   for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
     const ServerEntry& other = map.servers[id];
@@ -24,7 +26,16 @@ bool can_spare(const ClusterMap& map, ServerId server,
   ClusterMap rest{.servers = map.servers};
   rest.servers[server].draining = true;
   return map.copies > 1 && others >= map.copies && spans_hosts(rest) == spans_hosts(map) &&
-         spans_racks(rest) == spans_racks(map);
+         spans_racks(rest) == spans_racks(map) &&
+         room_for_two_copies(rest.servers) >= reserved_blocks;
+}
+
+bool can_spare_disk(const ClusterMap& map, ServerId server) {
+  const auto is_usable = [&](const ServerEntry& other) {
+    return &other != &map.servers[server] && stays(other) && !other.disk.is_failing;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(map.servers, is_usable),
+                                Keepers(map).wanted());
 }
 
 }  // namespace
@@ -34,6 +45,7 @@ void Stalls::heard(ServerId server, Nanos silence_ns) {
   const Nanos change_ns = has_missed_one ? std::min(silence_ns, timing_.suspect_ns) : -silence_ns;
   excess_ns_[server] =
       std::clamp<Nanos>(excess_ns_[server] + change_ns, 0, kMost * timing_.suspect_ns);
+  if (excess_ns_[server] == 0) is_disk_needed_[server] = false;
 }
 
 bool Stalls::stalls(const ClusterMap& map, ServerId server) const {
@@ -41,8 +53,8 @@ bool Stalls::stalls(const ClusterMap& map, ServerId server) const {
          excess_ns_[server] >= (map.servers[server].up ? kTakenOut : kKeptOut) * timing_.suspect_ns;
 }
 
-ServerId Stalls::culprit(const ClusterMap& map,
-                         const std::function<bool(ServerId)>& is_candidate) const {
+ServerId Stalls::culprit(const ClusterMap& map, const std::function<bool(ServerId)>& is_candidate,
+                         const Needs& needs) {
   std::size_t candidates = 0;
   std::size_t steady = 0;
   ServerId found = kNoServer;
@@ -58,9 +70,12 @@ ServerId Stalls::culprit(const ClusterMap& map,
     const bool has_two_copies = shard.backup != kNoServer && !shard.filling;
     return (shard.primary == found && !has_two_copies) || (shard.merging && shard.has_role(found));
   };
-  return std::ranges::none_of(map.shards, needs_it) && can_spare(map, found, is_candidate)
-             ? found
-             : kNoServer;
+  if (std::ranges::any_of(map.shards, needs_it) ||
+      !can_spare(map, found, is_candidate, needs.reserved_blocks)) {
+    return kNoServer;
+  }
+  if (needs.is_segment_stranded || !can_spare_disk(map, found)) is_disk_needed_[found] = true;
+  return is_disk_needed_[found] ? kNoServer : found;
 }
 
 }  // namespace ff

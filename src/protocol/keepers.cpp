@@ -15,7 +15,7 @@ int closeness(const ServerEntry& one, const ServerEntry& other) {
 
 }  // namespace
 
-Keepers::Keepers(const ClusterMap& map, ServerId mended) : map_(map), mended_(mended) {
+Keepers::Keepers(const ClusterMap& map, Disks disks) : map_(map), disks_(disks) {
   std::size_t members = 0;
   std::size_t staying = 0;
   for (std::size_t id = 0; id < map.servers.size(); ++id) {

@@ -11,8 +11,10 @@ class Keepers {
   // Even a server that is nearly full may take so much room to stand in: a few segments.
   static constexpr std::uint64_t kStandInBlocks = 4096;
 
-  // The map must outlive it. The disk of `mended` counts as sound, whatever the map says.
-  explicit Keepers(const ClusterMap& map, ServerId mended = kNoServer);
+  enum class Disks : std::uint8_t { kAsInMap, kAllSound };
+
+  // The map must outlive it.
+  explicit Keepers(const ClusterMap& map, Disks disks = Disks::kAsInMap);
 
   // How many disks each segment belongs on.
   [[nodiscard]] std::size_t wanted() const { return wanted_; }
@@ -27,11 +29,11 @@ class Keepers {
  private:
   [[nodiscard]] const std::vector<ServerId>& candidates(GroupId group) const;
   [[nodiscard]] bool is_failing(ServerId server) const {
-    return server != mended_ && map_.servers[server].disk.is_failing;
+    return disks_ == Disks::kAsInMap && map_.servers[server].disk.is_failing;
   }
 
   const ClusterMap& map_;
-  const ServerId mended_;
+  const Disks disks_;
   std::size_t wanted_ = 0;
   std::vector<ServerId> all_;                    // Up, and not draining.
   std::vector<std::vector<ServerId>> by_group_;  // Empty if too few of its disks are sound.

@@ -121,9 +121,9 @@ void Archive::on_map(const ClusterMap& old) {
   if (is_joining && map.servers[replica_.options.id].came_empty) {
     residence_.remove_regions(0, std::numeric_limits<RegionId>::max());
   }
-  loader_.on_map(old, Keepers(map));
-  // A failing disk goes on trying to write its share, since only that shows when it is mended.
-  duties_.on_map(old, Keepers(map, replica_.options.id));
+  const Keepers keepers(map);
+  loader_.on_map(old, keepers);
+  duties_.on_map(old, keepers);
   finder_.on_map();
   disk_.cancel_writes_if([&](const Segment& segment) { return !duties_.keeps(segment.shard); });
 }

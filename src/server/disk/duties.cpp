@@ -45,9 +45,14 @@ void Duties::on_map(const ClusterMap& old, const Keepers& keepers) {
     remove_regions(0, std::numeric_limits<RegionId>::max());
     heard_ = 0;
   }
+  // A failing disk goes on trying to write its own share, since only that shows when it is mended.
+  // It may have failed for want of room for other disks' shares, so it gives those up.
+  const bool is_failing = self < map.servers.size() && map.servers[self].disk.is_failing;
+  const Keepers usual(map, Keepers::Disks::kAllSound);
   for (std::size_t index = 0; index < map.shards.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
-    const bool is_kept = keepers.includes(shard, self);
+    const bool is_kept =
+        keepers.includes(shard, self) || (is_failing && usual.includes(shard, self));
     const bool has_changed = is_kept ? kept_.insert(shard).second : kept_.erase(shard) != 0;
     if ((is_kept || map.shards[shard].has_role(self)) && bands_.insert(band_of(shard)).second) {
       heard_ = 0;

@@ -17,7 +17,9 @@ void Surplus::advance(Nanos now) {
   unanswered_.clear();
   const Keepers keepers(map);
   std::map<ServerId, std::vector<Segment>> questions;
-  for (int count = 0; count < kFilesPerRound && map.servers[replica_.options.id].up; ++count) {
+  // One that is only marked down will need its files again.
+  const ServerEntry& self = map.servers[replica_.options.id];
+  for (int count = 0; count < kFilesPerRound && (self.up || self.draining); ++count) {
     const auto segment = disk_.after(last_seen_);
     last_seen_ = segment.value_or(Segment{});
     if (!segment) break;

@@ -1,0 +1,24 @@
+#include "controller/stalls.h"
+
+#include <gtest/gtest.h>
+
+namespace ff {
+namespace {
+
+TEST(Stalls, TakeNoServerOutWhoseRoomIsNeededSinceADrain) {
+  constexpr ServerId kSlow = 3;
+  ClusterMap map;
+  map.copies = 2;
+  map.servers.assign(5, {.incarnation = 1, .capacity_blocks = 1000, .up = true});
+  map.servers[4].draining = true;
+  map.servers[4].up = false;
+  const Timing timing;
+  Stalls stalls(timing);
+  for (int count = 0; count < 20; ++count) stalls.heard(kSlow, timing.suspect_ns);
+  const auto is_up = [&](ServerId id) { return map.servers[id].up; };
+  EXPECT_EQ(stalls.culprit(map, is_up, {.reserved_blocks = 1700}), kNoServer);
+  EXPECT_EQ(stalls.culprit(map, is_up, {.reserved_blocks = 1300}), kSlow);
+}
+
+}  // namespace
+}  // namespace ff
