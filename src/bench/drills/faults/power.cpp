@@ -166,14 +166,11 @@ class PowerDrill {
   void await_syncs() {
     seals_left_ = kMostSealsPerRound;
     is_calm_ = true;
-    for (std::size_t count = 1; count <= kSyncsPerRound; ++count) {
-      const auto has_synced = [&] {
-        throw_if_interrupted();
-        return seals_left_ + count <= kMostSealsPerRound;
-      };
-      if (!wait_until(60 * kSecond * slowdown_, has_synced))
-        fail(FF_TIMEOUT, "no region is synced");
-    }
+    const auto has_synced = [&] {
+      throw_if_interrupted();
+      return seals_left_ + kSyncsPerRound <= kMostSealsPerRound;
+    };
+    if (!wait_until(60 * kSecond * slowdown_, has_synced)) fail(FF_TIMEOUT, "no region is synced");
     is_calm_ = false;
   }
 
