@@ -35,6 +35,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [stamps](stamps.md): Ending the rows that programs have cached
 - [snapshots](snapshots.md): Snapshots of tables that are being written
 - [disks](disks.md): Sealed regions on disk
+- [promises-of-the-control-plane](promises-of-the-control-plane.md): Which narrowed promises of the control plane can be restored
 
 ## Sharing a link
 
@@ -120,6 +121,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [appends](appends.md): Appending to a table from several nodes
 - [ragged-tables](ragged-tables.md): Strings and lists
 - [pyg-loader](pyg-loader.md): Typed graphs, and one read for a batch's features
+- [limits-of-tables-that-stay](limits-of-tables-that-stay.md): Three limits of graphs and optimizers that stay
 
 ## Measuring
 
@@ -149,4 +151,5 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [standalone-wheel](standalone-wheel.md): A wheel that needs only the C and C++ runtimes
 - [local-ports](local-ports.md): Ports for clusters that share a machine
 - [daemon-logs](daemon-logs.md): What daemons log
+- [weakened-promises](weakened-promises.md): The promises that 0.3.0 weakened, and where each stands
 - [work-after-0.3.0](work-after-0.3.0.md): The work that followed 0.3.0 and never landed

@@ -34,3 +34,5 @@ A revocation used to concern every node on which the tenant had any sealed regio
 
 **A map that came through a server** also passed for a revocation in force. The agent now reports the count that it has enforced, and the command waits for that, for two calls' time and one more for each controller.
 The test is `UnaskedTest.ARevocationDoesNotSucceedBecauseAServerHasPassedOnTheMap`.
+
+**Since then** [an agent serves only under a permit](../ending-rights.md).

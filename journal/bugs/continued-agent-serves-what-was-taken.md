@@ -19,3 +19,5 @@ The warden now looks ten times a second, and still checks at most once a second.
 **Cost.** One more reading of the clock for each miss or write. After a pause of over 4.8 s, calls wait for one or two watches of 0.1 s, or for 3 s if no server answers, or if there was a revocation and no controller does.
 
 **Left.** An agent that wakes cut off serves on after those 3 s, like any that is [cut off](revocation-leaves-open-handles.md).
+
+**Since then** [an agent serves only under a permit](../ending-rights.md).

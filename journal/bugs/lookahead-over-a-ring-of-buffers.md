@@ -43,3 +43,5 @@ and one more. Some sound programs now raise, and need `reuses_memory=False`: tho
 
 Only arrays, tensors, buffers and lists of numbers are watched in this way. A thread that puts new members in a ring of dicts or objects, or refills memory that Arrow or pandas wraps, still gives wrong batches
 with no error. To raise there would refuse a request that is cancelled while it waits, or a record that comes twice. `test_so_does_a_ring_of_containers` is the expected failure.
+
+**Since then** [`Lookahead` decides by the iterable's type](../lookahead-by-type.md), and doesn't read such a loader ahead.

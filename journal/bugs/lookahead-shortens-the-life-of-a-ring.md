@@ -1,4 +1,4 @@
-# `Lookahead` lets a ring's loader overwrite an earlier batch too soon (open)
+# `Lookahead` lets a ring's loader overwrite an earlier batch too soon
 
 **Found by.** Independent testing of the Python package.
 
@@ -16,3 +16,5 @@ What remains is to act at the refill. These were reasoned, and not built:
 | Write the old bytes back, and the new ones again in their turn | That writes to a loader's memory, which its threads or processes may be reading. |
 
 **Test.** `test_a_batch_of_a_ring_lasts_as_long_as_in_a_plain_loop`, in tests/python/test_lookahead.py, is an expected failure.
+
+**Since then** [`Lookahead` decides by the iterable's type](../lookahead-by-type.md), and doesn't read such a loader ahead.

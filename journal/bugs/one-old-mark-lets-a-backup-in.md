@@ -30,3 +30,5 @@ and save it.
 **Not chosen.** Waiting for the absent controllers would end the promise that one is enough.
 
 **Left.** A controller that has just started answers lookups from the backup until the first heartbeat, though it commits nothing. If no server keeps its memory or its save, no witness is left.
+
+**Since then** a new controller [answers nothing before its roll call](a-new-controller-answered-from-a-backup.md).

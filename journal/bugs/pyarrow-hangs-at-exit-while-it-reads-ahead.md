@@ -7,3 +7,5 @@
 **Cause.** The wait in `_exit_wait.py` ends after 0.5 s. It counts frees that are under way, but not reads. Python then parks a thread that pyarrow's pool waits for.
 
 **Open.** No fix has been tried, and it has no test.
+
+**Since then** a program's end [waits for Arrow's threads](../ending-beside-pyarrow.md).

@@ -38,3 +38,5 @@ require that reads succeed, with the backup's bytes. In the second those bytes a
 | The age of the save, or a boot id | Both histories have the same. |
 | Ask the agents | Those that went on are down too. One that is running follows no restored map. |
 | A counter that no restore sets back, as in a TPM or an outside service | It would tell them apart, but the cluster has none. A member of etcd or a controller that is not restored is such a witness, and is believed. |
+
+**Since then** controllers [wait for every holder](../forgetting.md), and that test passes.

@@ -29,3 +29,5 @@ failed by chance for a reason of its own: it asked for the status with the secre
 In the third, A gets just the messages that it gets in the first, and B those of the second. So B acknowledges a write, and A later serves the older bytes. No timeout helps, since A must go on for ever.
 Leases from the controllers give up the first promise. Refusing an id whose last address is silent gives up the second, and a flag that overrides the refusal only moves the operator's word from the start of the process to the flag.
 A majority of servers can't decide either, since B's are new processes with no memory. So the guarantees assume one process for each id.
+
+**Since then** [a replaced server is fenced](replaced-servers-went-on-serving.md), and that test passes.

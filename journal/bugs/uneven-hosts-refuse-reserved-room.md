@@ -17,3 +17,5 @@ failed with the new conditions disabled.
 
 **Left open.** A repair after a death chooses by what servers hold, not by what was promised, so it may still crowd a host that was too small when it
 joined.
+
+**Since then** [that repair has been fixed](repair-crowded-a-small-host.md).
