@@ -128,6 +128,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [whole-programs](whole-programs.md): Whole programs as the yardstick
 - [read-path-figures](read-path-figures.md): What the new read path gained
 - [full-scale-figures](full-scale-figures.md): The four programs at full scale, on an idle machine
+- [figures-of-0.3.0](figures-of-0.3.0.md): The figures in the manual of 0.3.0
 - [earlier-figures](earlier-figures.md): Figures of earlier releases
 - [first-working](first-working.md): The baseline for speed work
 - [workloads](workloads.md): Workloads: what the predictors are judged on

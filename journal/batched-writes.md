@@ -38,5 +38,5 @@ I first left them out of the tenant's window, which `WriteFlow.ATenantHasAWindow
 
 A sharer gets one invalidation for each section. Adding 16 rows to each of 26 tables from Python fell from 1,618 to 259 µs, and 1,024 rows from 6.2 to 3.9 ms.
 
-**Left.** Batches of 256 rows, and longer ones of 128 bytes, miss the target: see [performance.md](../docs/performance.md#writes). The floor has a thread for each copy, forwards before it applies, and keeps no record for a block.
+**Left.** Batches of 256 rows, and longer ones of 128 bytes, miss the target: see [figures-of-0.3.0](figures-of-0.3.0.md#writes). The floor has a thread for each copy, forwards before it applies, and keeps no record for a block.
 A server applies both copies' patches under one lock. Applying them outside it, on several threads, is the next step.

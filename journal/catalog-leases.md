@@ -34,4 +34,4 @@ The roll's locks could not serve for that at this size: the kernel walks all of 
 - With 128 threads for calls, the controller took 250 MiB for 80,000 regions. With 8 arenas for malloc it takes 112.
 - The random histories did not catch an agent that ignores the map's floor. That has a scripted test.
 
-`spec/leases.pml` fails without each of ten rules, and `spec/regions.pml` without the rule for servers. [performance.md](../docs/performance.md#the-catalog) has the rates.
+`spec/leases.pml` fails without each of ten rules, and `spec/regions.pml` without the rule for servers. [figures-of-0.3.0](figures-of-0.3.0.md#the-catalog) has the rates.

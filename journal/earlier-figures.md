@@ -11,7 +11,7 @@ alternating runs, and means are geometric. [benchmarks.md](../docs/benchmarks.md
 ![Times as fast as the best alternative, by class](headline.svg)
 
 The aim of twice as fast is **missed** in every class. The two bars for rows are that release's time in read calls, over loopback, in eight cases with
-rows of 96 and 384 bytes. [performance.md](../docs/performance.md#rows) has the present figures for rows.
+rows of 96 and 384 bytes. [figures-of-0.3.0](figures-of-0.3.0.md#rows) has the present figures for rows.
 
     ./dev build && tools/measure.sh results headline    # about 6 minutes
 
@@ -74,7 +74,7 @@ Real processes over loopback, with no emulated link. Each figure is the median o
 | batched writes from one thread (`job_costs write 4`, two servers) | 187k/s (185k to 190k) | 200k/s: **missed** |
 | an idle server; an idle agent | 0.6% and 0.3% of a core | 1%: met |
 
-That table is from before the present read path, and has not been measured again. [performance.md](../docs/performance.md#rows) has the present figures for a miss, for scans and for batches of rows.
+That table is from before the present read path, and has not been measured again. [figures-of-0.3.0](figures-of-0.3.0.md#rows) has the present figures for a miss, for scans and for batches of rows.
 
 ## Simulated Tarnwell
 
@@ -173,3 +173,8 @@ The table includes batches, of up to 256 blocks or 4,096 rows. With an agent cut
 
 On hosts with several times more busy threads than cores, no answer was wrong either, but hints stopped for seconds and one server's fault
 [made calls time out](independent-check.md#rows-workers-and-attaching-again).
+
+## The fault simulator
+
+As recorded at aca604ea, none of seeds 1 to 100,000 failed. They checked 436 million operations, and reached 242,562 resets.
+As recorded at f1575c96, nor did 4,000 from 1,000,000,000, or 4,000 from 2,000,000,000, in which every damaged block must be mended.
