@@ -12,6 +12,9 @@
 
 **Cost.** Such a call gives `FF_WRITE_UNKNOWN`, and the snapshot may have a part of it, as of any call that fails. So does a grantee's step that spans a restart of its agent, since the next agent can't know.
 
+**A short timeout.** A snapshot whose job has a timeout of under 4 s gives up before those 5 s, so a grantee still stops it. The patience would have to travel with `Cut` and `Hold`, which has not been tried.
+`test_nor_does_a_snapshot_with_a_short_timeout` is expected to fail.
+
 **Why the owner's own step still holds it up.** Let a step write row A and stop. Another program reads A, writes it to row B, and returns. A later snapshot must have B, since that call has ended, and so A, since it shows one moment. It then has half of the step.
 So either the snapshot waits, or the step fails. Within one tenant the snapshot gives way, since a timeout loses nothing and half a step spoils a checkpoint. `test_an_owner_that_stops_in_a_step_fails_no_snapshot` is expected to fail.
 

@@ -87,6 +87,19 @@ def test_a_grantee_that_stops_in_a_step_fails_and_the_snapshot_does_not(job, res
     assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN and saved[0][3].all()
 
 
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="a grantee always gets 5 s")
+def test_nor_does_a_snapshot_with_a_short_timeout(job):
+    job.store("table", np.zeros((1000, 16)), writable=True)
+    credential = output(FAIRFETCH, "tenant", "add", "slow").split()[-1]
+    output(FAIRFETCH, "region", "grant", "default/table", "slow", "--write")
+    grantee, hasty = fairfetch.Job(credential=credential), fairfetch.Job(timeout_ms=1000)
+    with grantee, hasty:
+        step = grantee.step()
+        step.__enter__()  # It ends with its job.
+        grantee.table("default/table")[3] = 1
+        hasty.snapshot({"saved": hasty.table("table")})
+
+
 @pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="no moment has the whole step")
 def test_an_owner_that_stops_in_a_step_fails_no_snapshot(job):
     table = job.store("table", np.zeros((1000, 16)), writable=True)
