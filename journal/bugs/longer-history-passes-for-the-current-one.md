@@ -8,6 +8,8 @@
 
 **Fix.** Controllers refuse an etcd that disowns the first map that a server reports. A server that has joined takes no such map and none of its deletions, since no restore leaves a member running. It is sent no mark with them.
 
-**Test.** `TwoHistories.AServersSaveDisprovesTheLonger` and `RunningServersTakeNothingOfTheLonger`.
+That alone did not stop the paused controller. It woke to heartbeats that had waited for it, from when the servers still had the backup's map, which both histories share. So a mark goes only to a process that the controller's map names. Deletions say which term of the server's they were judged by, and a server that has moved on waits for them to be sent again.
 
-**Cost.** None.
+**Test.** `TwoHistories.AServersSaveDisprovesTheLonger` and `RunningServersTakeNothingOfTheLonger`, and `OldState.AControllerThatWasPausedThroughARestoreLeavesNoTrace`.
+
+**Cost.** `Deletions` has one more member. Controllers that have heard the paused one still refuse etcd, until it is stopped and they are restarted.

@@ -245,6 +245,7 @@ class ControllerMachine final : public Controller {
     message.map = SendersMap::of(*map_);
     message.follows_a_restore = std::exchange(peer.was_restored, false);
     message.is_awaited = is_awaited;
+    message.heard_term = peer.map.term;
     peer.deletions = count;
     network_.send(link, Lane::kDemand, std::move(message));
   }
@@ -306,9 +307,9 @@ class ControllerMachine final : public Controller {
     enforcement_.heard(heartbeat, now);
     Peer& peer = peers_[link];
     peer.server = id;
-    // If it had joined by then, it has not taken the deletions that it was sent.
-    if (is_disowned(std::exchange(peer.map, {heartbeat.map_epoch, heartbeat.term})))
-      peer.deletions = 0;
+    const ServedMap before = std::exchange(peer.map, {heartbeat.map_epoch, heartbeat.term});
+    // It may have turned down deletions that were meant for its earlier term, and so a map.
+    if (before.term != heartbeat.term) peer.has = peer.deletions = 0;
     if (is_disowned(peer.map)) {
       peer.was_restored = true;
       peer.has = 0;
@@ -317,7 +318,7 @@ class ControllerMachine final : public Controller {
     }
     update(link, peer, heartbeat.map_epoch);
     if (!peer.was_restored) tell_deletions(link, peer, /*is_awaited=*/false);
-    if (mark_.replaces(heartbeat.mark) && map_ && !peer.map.is_undone_in(*map_))
+    if (mark_.replaces(heartbeat.mark) && is_named(heartbeat) && !peer.map.is_undone_in(*map_))
       network_.send(link, Lane::kDemand, mark_);
     Server& server = servers_[id];
     server.has_crashed = false;

@@ -42,8 +42,9 @@ struct Deletions {
   IdRuns runs;
   bool follows_a_restore = false;  // What the server knew is of another history.
   bool is_awaited = false;         // A new region waits for the server's heartbeat.
+  std::uint64_t heard_term = 0;    // Of the server's map, when the sender last heard it.
 
-  FF_FIELDS(map, after, runs, follows_a_restore, is_awaited)
+  FF_FIELDS(map, after, runs, follows_a_restore, is_awaited, heard_term)
 };
 
 }  // namespace ff

@@ -4,6 +4,16 @@
 #include "server/server.h"
 
 namespace ff {
+namespace {
+
+// Only the sender can tell if its map is the newer, and it may have gone by an old heartbeat.
+bool may_be_of_another_history(const Deletions& message, const ClusterMap& own) {
+  return message.follows_a_restore ||
+         (message.map.epoch > own.epoch && message.map.term != own.term() &&
+          message.heard_term != own.term());
+}
+
+}  // namespace
 
 // The first server with a new map is asked for it by hundreds of peers, and their copies would hold
 // up its reads. Those that get none have the controller's in a moment, or ask again.
@@ -21,7 +31,8 @@ void Server::on_map_query(LinkId link, const MapQuery& query, Nanos now) {
 void Server::on_deletions(const Deletions& message, Nanos now) {
   const ClusterMap& own = replica_.map();
   if (!message.map.fits(own) || message.after > own.deleted.size()) return;
-  if (message.follows_a_restore && has_joined_) return;  // No restore leaves a member running.
+  // No restore leaves a member running.
+  if (has_joined_ && may_be_of_another_history(message, own)) return;
   if (message.is_awaited) next_heartbeat_ = now;
   const bool starts_anew =
       message.follows_a_restore && message.map.epoch > std::max(own.epoch, deletions_epoch_);

@@ -175,6 +175,37 @@ TEST_F(TwoHistories, RunningServersTakeNothingOfTheLonger) {
   expect_stored("a", 100);
 }
 
+TEST_F(OldState, AControllerThatWasPausedThroughARestoreLeavesNoTrace) {
+  up(3);
+  store("a", 100);
+  for (const std::size_t id : {1, 2}) cluster->stop(Role::kController, id);
+  stop_daemons();
+  const auto put_back = back_up_hosts();
+  cluster->revive();
+  attach().remove("a");
+  const int last = cluster->status().value("epoch", 0) + 20;
+  for (int weight = 2; cluster->status().value("epoch", 0) < last; ++weight)
+    cluster->set_weight("default", weight % 100 + 1);
+  std::ignore = cluster->call(Role::kController, 2, "/tenant/list", {});
+  cluster->stop(Role::kController, 1);
+  for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->signal(Role::kController, 2, SIGSTOP);
+  stop_daemons();
+  put_back();
+
+  // Their first heartbeats wait for it, and name a map that both histories have.
+  for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
+  restart(Role::kController, 0);
+  for (const ServerId id : {0, 1, 2}) cluster->wait_ready(Role::kServer, id);
+  cluster->signal(Role::kController, 2, SIGCONT);
+  ASSERT_TRUE(is_refused_by(2));
+  ASSERT_TRUE(is_refused_by(0));
+  for (const std::size_t id : {2, 0}) cluster->kill(Role::kController, id);
+  restart(Role::kController, 0);
+  restart(Role::kAgent, 1);
+  expect_stored("a", 100);
+}
+
 TEST_F(OldState, ANewControllerAnswersNothingBeforeItsRollCall) {
   roll_back({});
   cluster->start(Role::kController, 0);
