@@ -5,6 +5,7 @@ import os
 import signal
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -51,6 +52,41 @@ def test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old(lo
             finally:
                 os.kill(agent, signal.SIGCONT)
                 renaming.join()
+
+
+@pytest.mark.parametrize("look, crowd", [("opening", 4), ("listing", 140)])
+def test_those_that_wait_for_it_hold_up_no_other_tenant(look, crowd):
+    def wait_in_a_look(job):
+        with contextlib.suppress(fairfetch.Error):
+            job.open("none") if look == "opening" else list(job.entries("none"))
+
+    def overtakes_them():
+        name = f"{look}-{time.monotonic_ns()}"
+        writer.store(name, np.zeros(9))
+        silent.open(name)
+        pause(agent)
+        try:
+            with ThreadPoolExecutor(crowd + 1) as pool:
+                pool.submit(writer.rename, name, f"new-{name}")
+                time.sleep(0.2)
+                looks = [pool.submit(wait_in_a_look, job) for job in jobs]
+                time.sleep(0.3)
+                with pytest.raises(fairfetch.Error, match="no region"):
+                    other.open("none")
+                time.sleep(0.1)
+                return not any(each.done() for each in looks)
+        finally:
+            os.kill(agent, signal.SIGCONT)
+
+    agent, credential = first("agent"), output(FAIRFETCH, "tenant", "add", look).split()[-1]
+    with contextlib.ExitStack() as stack:
+        silent = stack.enter_context(fairfetch.Job())
+        other = stack.enter_context(fairfetch.Job(node=1, credential=credential))
+        writer, *jobs = [
+            stack.enter_context(fairfetch.Job(node=1, local_bytes=1 << 20))
+            for _ in range(crowd + 1)
+        ]
+        wait_for(overtakes_them)  # A busy machine can spoil a try.
 
 
 @pytest.mark.parametrize("writable", [False, True])

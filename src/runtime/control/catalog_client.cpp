@@ -79,7 +79,7 @@ class RemoteCatalog final : public CatalogClient {
   RegionAnswers open(TenantId tenant, const std::vector<std::string>& names) override {
     Json calls = each_with("name", names);
     for (Json& one : calls) one["tenant"] = tenant;
-    return answers_in(openings_.call(std::move(calls)));
+    return answers_in(openings_of(tenant)->call(std::move(calls)));
   }
 
   RegionAnswers reopen(TenantId tenant, const JobRef& job,
@@ -267,13 +267,24 @@ class RemoteCatalog final : public CatalogClient {
     }
   }
 
+  // One tenant's openings may wait for a silent node, so they travel apart from others'.
+  std::shared_ptr<Combiner> openings_of(TenantId tenant) {
+    const std::lock_guard lock(openings_mutex_);
+    std::erase_if(openings_, [](const auto& each) { return each.second.expired(); });
+    if (auto combiner = openings_[tenant].lock()) return combiner;
+    auto combiner = std::make_shared<Combiner>([this](Json calls) {
+      return call("/region/open", {{"each", std::move(calls)}});
+    });
+    openings_[tenant] = combiner;
+    return combiner;
+  }
+
   ControllerClient controllers_;
   const std::function<MapPtr()> node_map_;
   Registration start_;
   std::mutex creating_;
-  Combiner openings_{[this](Json calls) {
-    return call("/region/open", {{"each", std::move(calls)}});
-  }};
+  std::mutex openings_mutex_;
+  std::map<TenantId, std::weak_ptr<Combiner>> openings_;
 };
 
 }  // namespace

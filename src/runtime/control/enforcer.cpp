@@ -1,5 +1,6 @@
 #include "runtime/control/enforcer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include "controller/forgetting.h"
@@ -39,7 +40,23 @@ std::optional<Silence> Enforcer::await_names(std::set<TenantId> owners) const {
   LeaseBook& leases = ledger_.feed()->leases;
   Concerns concerns{.up_to = leases.sequence(), .owners = std::move(owners)};
   if (leases.pursue(concerns, clock_now()).names.empty()) return std::nullopt;
-  return await_nodes(std::move(concerns), /*needs_map=*/false);
+  // A crowd would take all threads. It gives a sound node time to answer, and waits elsewhere.
+  constexpr int kMostPatientLooks = 32;
+  constexpr Nanos kBriefWait = 50 * kMillisecond;
+  const bool is_in_a_crowd = ++waiting_looks_ > kMostPatientLooks;
+  const absl::Cleanup leave = [&] { --waiting_looks_; };
+  Debts debts;
+  const auto have_all_heard = [&] {
+    const Host::Guard guard(host_);
+    debts = controller_.pursue(concerns, guard.now());
+    return debts.names.empty();
+  };
+  if (wait_until(is_in_a_crowd ? kBriefWait : timing_.suspect_ns + timing_.lease_ns,
+                 have_all_heard))
+    return std::nullopt;
+  const auto [node, names_end] =
+      *std::ranges::max_element(debts.names, {}, [](const auto& debt) { return debt.second; });
+  return Silence{node, names_end - clock_now()};
 }
 
 void Enforcer::recall(Pursuit& pursuit) const {

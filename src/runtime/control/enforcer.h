@@ -1,6 +1,8 @@
 // Makes a call wait until the daemons act on what it has changed.
 #pragma once
 
+#include <atomic>
+
 #include "controller/pursuit.h"
 #include "runtime/control/ledger.h"
 #include "runtime/host.h"
@@ -42,6 +44,7 @@ class Enforcer {
   Controller& controller_;
   Ledger& ledger_;
   const Timing timing_;
+  mutable std::atomic<int> waiting_looks_ = 0;  // Threads in await_names.
 };
 
 }  // namespace ff
