@@ -232,6 +232,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_scatter_before": (c_int, c_void_p, ctypes.c_int64, c_uint64, c_size_t, c_void_p),
     "ff_compare_swap": (c_int, c_void_p, c_uint64, c_size_t, c_char_p, c_char_p),
     "ff_hint": (c_int, c_void_p, c_char_p, c_size_t),
+    "ff_hint_ranges": (c_int, c_void_p, c_char_p, c_size_t, c_size_t),
     "ff_pin": (c_int, c_void_p),
     "ff_unpin": (c_int, c_void_p),
     "ff_declare_index": (c_int, c_void_p, c_size_t, c_void_p, c_size_t),

@@ -134,16 +134,17 @@ class Region:
         return int(lib.ff_region_id(self._handle))
 
     def _private_copy(self) -> "Region":
-        # A region that ends with a full block gets the same padding, for rows as long as a block.
-        beyond_first = self.size_bytes - self.first_block_bytes
-        if beyond_first >= 0:
-            size, row_bytes = self.size_bytes - beyond_first % self.block_bytes, self.block_bytes
-        else:
-            size, row_bytes = self.size_bytes, math.gcd(self.block_bytes, beyond_first)
-        twin = blank_copy(self._job, self.name, size, row_bytes)
         first = self.gather(0, min(self.size_bytes, self.first_block_bytes))
-        self.refresh()  # A table's header may count rows that others have appended.
-        if (size := self.size_bytes) > twin.size_bytes:
+        self._reaches(1 << 62)  # A table's header may count rows that others have appended.
+        size = self.size_bytes
+        # A region that ends with a full block gets the same padding, for rows as long as a block.
+        beyond_first = size - self.first_block_bytes
+        if beyond_first >= 0:
+            whole, row_bytes = size - beyond_first % self.block_bytes, self.block_bytes
+        else:
+            whole, row_bytes = size, math.gcd(self.block_bytes, beyond_first)
+        twin = blank_copy(self._job, self.name, whole, row_bytes)
+        if size > twin.size_bytes:
             twin.grow(size)
         twin.scatter(0, first)
         step = STEP_BYTES // BLOCK_SIZE * self.block_bytes
@@ -254,7 +255,8 @@ class Region:
         """Like `holds`, but a growth counts though its call has yet to return."""
         try:
             if size_bytes > self.size_bytes:
-                self.gather(size_bytes - 1, 1)
+                last = _as_positions(size_bytes - 1).tobytes()
+                check(lib.ff_hint_ranges(self._handle, last, 1, 1))  # It needs no server.
         except Error as error:
             if error.status != Status.OUT_OF_RANGE:
                 raise

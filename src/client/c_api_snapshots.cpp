@@ -10,6 +10,7 @@
 
 #include "client/c_api_regions.h"
 #include "client/forks.h"
+#include "client/many_calls.h"
 #include "client/state_names.h"
 
 namespace ff {
@@ -48,6 +49,26 @@ std::vector<const RegionInfo*> describe_anew(const Regions& regions) {
     infos.push_back(&region->handle->info());
   }
   return infos;
+}
+
+// Another node may be using a growth that this one has yet to hear of. Refreshes that are sent
+// together make the agent ask a controller.
+std::vector<const RegionInfo*> describe_surely(ff_job& job, const Regions& regions) {
+  Regions shared = regions;
+  std::erase_if(shared, [](const auto* each) { return each->handle->kind != RegionKind::kShared; });
+  const ff_status status = ManyCalls(shared.size(), nullptr).run([&](ManyCalls& many) {
+    many.send(
+        [&](std::size_t at) {
+          return JobCall{.verb = JobVerb::kRefresh, .handle = shared[at]->handle->number};
+        },
+        [&](std::span<const std::size_t> /*places*/, std::vector<JobCall> calls) {
+          const JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
+          return job.client.link().call(call, job.client.call_deadline()).parts;
+        });
+  });
+  if (status == FF_INVALID) describe_anew(regions);  // It tells why a new agent has refused one.
+  check(status);
+  return describe_anew(regions);
 }
 
 std::vector<std::uint64_t> sizes_of(const std::vector<const RegionInfo*>& infos) {
@@ -163,7 +184,7 @@ class Snapshot {
   }
 
   void copy() {
-    const std::vector<const RegionInfo*> sources = describe_anew(joined(tables_, opened_states_));
+    const auto sources = describe_surely(job_, joined(tables_, opened_states_));
     if (!keep_marks(sizes_of(sources))) return;
     if (list_states() != states_) {
       obstacle_ = "its tables keep getting new optimizers";

@@ -70,11 +70,19 @@ def pause(pid: int) -> None:
     wait_for(lambda: all(map(has_stopped, Path(f"/proc/{pid}/task").iterdir())))
 
 
+def tcp_sockets(pid: int) -> list[list[str]]:
+    """The process's rows of /proc/net/tcp."""
+    own = set()
+    for descriptor in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            own.add(os.readlink(descriptor))
+    sockets = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:])
+    return [each for each in sockets if f"socket:[{each[9]}]" in own]
+
+
 def has_a_block_waiting(pid: int) -> bool:
     """Whether one of a paused process's TCP sockets holds a block that it has yet to read."""
-    own = {os.readlink(each) for each in Path(f"/proc/{pid}/fd").iterdir()}
-    sockets = map(str.split, Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:])
-    return any(f"socket:[{each[9]}]" in own and int(each[4][-8:], 16) >= 4096 for each in sockets)
+    return any(int(each[4][-8:], 16) >= 4096 for each in tcp_sockets(pid))
 
 
 def is_first_agent_stopping() -> bool:

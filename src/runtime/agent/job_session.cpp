@@ -233,6 +233,7 @@ class JobSession {
       fail(FF_INVALID, "a call has from 1 to {} parts, all of one kind", kMaxParts);
     }
     if (calls[0].verb == JobVerb::kSync) return ask_about_disks(calls, whole.sync_up_to);
+    if (calls[0].verb == JobVerb::kRefresh) return learn_sizes(calls);
     Replies replies;
     for (auto& [status, refusal, region, is_replaced] : answer_each(calls, whole)) {
       replies.push_back(status == FF_OK ? describe(std::move(region))
@@ -575,6 +576,16 @@ class JobSession {
       if (const auto known = known_size(own); suffices(known)) return describe(*known);
       throw;
     }
+  }
+
+  Replies learn_sizes(Calls calls) {
+    std::vector<FullRegionId> ids;
+    for (const JobCall& call : calls) ids.push_back(handle(call.handle).full_id);
+    for (const RegionAnswer& found : node_.catalog.reopen(tenant_.id, name_, ids)) {
+      found.check();
+      update(found.region);
+    }
+    return Replies(calls.size());
   }
 
   JobReply snapshot(const SnapshotCall& call) {
