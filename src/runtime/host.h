@@ -30,6 +30,9 @@ class WorkSource {
   [[nodiscard]] virtual bool serves_programs() const { return false; }
 };
 
+// Answers a request without the lock, on any thread. Null if that request needs the machine.
+using Bypass = std::function<std::unique_ptr<Chore>(LinkId, const Message&, Nanos now)>;
+
 class Host;
 
 struct HostOptions {
@@ -54,6 +57,8 @@ struct HostOptions {
   Host* demand_lines_to = nullptr;
   bool only_serves_reads = false;                                   // It is that other host.
   std::array<std::string, 2> thread_names{"ff-demand", "ff-bulk"};  // By lane.
+  // For the demand lane's threads, while the lock is held by one that has lost its core.
+  Bypass bypass;
   Nanos lease_ns = 0;  // The cluster's, which sets how long a peer may be silent.
 };
 

@@ -8,6 +8,7 @@ DemandReads::DemandReads(ReadAccess& access, Network& network, SharedWire& wire,
                          TrafficCounts& counts, bool is_apart)
     : access_(access),
       network_(network),
+      wire_(wire),
       scheduler_(make_link_scheduler(access.options.link,
                                      {&wire, SharedWire::Side::kDemandReads,
                                       [this](LinkId /*link*/) { return last_single_; }})),
@@ -34,6 +35,12 @@ void DemandReads::on_gather(Asker asker, const Gather& gather, Nanos now) {
   queue_.take(asker, gather, /*is_machines=*/false, now);
 }
 
+std::unique_ptr<Chore> DemandReads::bypass(LinkId link, const Message& message, Nanos now) {
+  const auto* gather = std::get_if<Gather>(&message);
+  if (gather == nullptr || gather->urgency != Urgency::kSingle) return nullptr;
+  return queue_.bypass({link, Lane::kDemand, is_apart_}, *gather, wire_, now);
+}
+
 // Maps come to the server's machine, which has another lock.
 void DemandReads::follow_weights() {
   const Grace::Visit visit = access_.store.grace().visit();
@@ -49,6 +56,7 @@ void DemandReads::on_closed(LinkId link, Nanos /*now*/) {
 }
 
 void DemandReads::advance(Lane lane, Nanos now) {
+  queue_.count_bypassed();
   // They have had their turn on the link.
   for (Reply& reply : replies_.take_all()) {
     if (Payload* payload = payload_of(reply.message)) *payload = {reply.payload};
@@ -64,7 +72,7 @@ void DemandReads::advance(Lane lane, Nanos now) {
 }
 
 Nanos DemandReads::next_due(Lane lane) const {
-  return lane == Lane::kDemand && !(replies_.empty() && relayed_.empty())
+  return lane == Lane::kDemand && !(replies_.empty() && relayed_.empty() && queue_.is_all_counted())
              ? 0
              : scheduler_->next_due(lane);
 }

@@ -24,7 +24,9 @@ class DemandReads final : public Machine {
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
-  // These need no lock.
+  // These need no lock. The first answers a single read outside the scheduler's order, for a thread
+  // that can't get the lock. It gives null for anything else, and once the link is full.
+  std::unique_ptr<Chore> bypass(LinkId link, const Message& message, Nanos now);
   Mailbox<OrderPtr>& relayed() { return relayed_; }
   Mailbox<Reply>& replies() { return replies_; }
   [[nodiscard]] const LinkScheduler& scheduler() const { return *scheduler_; }
@@ -37,6 +39,7 @@ class DemandReads final : public Machine {
   Mailbox<OrderPtr> relayed_;
   ReadAccess& access_;
   Network& network_;
+  SharedWire& wire_;
   const std::unique_ptr<LinkScheduler> scheduler_;
   ReadQueue queue_;
   std::vector<Transfer> picked_;

@@ -79,6 +79,30 @@ void ReadQueue::take(Asker asker, const Gather& gather, bool is_machines, Nanos 
   needs_relay(*order) ? access_.relayed.post({order, is_machines}) : push(order, now);
 }
 
+std::unique_ptr<Chore> ReadQueue::bypass(Asker asker, const Gather& gather, SharedWire& wire,
+                                         Nanos now) {
+  const Grace::Visit visit = access_.store.grace().visit();
+  const ClusterMap& map = *access_.view().map;
+  if (map.epoch < gather.epoch || gather.place != kRootPlace ||
+      gather.answer_bytes > kMostFragmentBytes) {
+    return nullptr;
+  }
+  Run run{.order = ReadOrder::from(gather, asker, access_.options, map.shards.size(), now),
+          .total = {whole_range(gather)}};
+  if (!run.order) return nullptr;
+  for (const ReadOrder::Slice& slice : run.order->slices) {
+    run.total.link_bytes += slice.link_bytes;
+    run.total.whole_blocks += slice.whole_blocks;
+  }
+  if (!wire.try_take(run.total.link_bytes, access_.options.link.gbps, now)) return nullptr;
+  bypassed_.push(run);
+  return std::make_unique<ReadChore>(access_, std::move(run.order), run.total.range, false, 0);
+}
+
+void ReadQueue::count_bypassed() {
+  bypassed_.drain([&](const Run& run) { count(run); });
+}
+
 // The answer is small, so it does not wait for a turn, and the link stays free for others.
 OrderPtr ReadQueue::send_away(OrderPtr order, Nanos now) {
   if (order->slices.size() != order->pieces.size()) return order;
@@ -217,15 +241,19 @@ void ReadQueue::flush() {
   hand_out(std::move(run));
 }
 
-void ReadQueue::hand_out(Run run) {
+void ReadQueue::count(const Run& run) {
   const auto& [range, link_bytes, whole_blocks] = run.total;
   TenantTraffic& traffic = counts_[run.order->head.tenant];
   traffic.pieces += range.pieces - whole_blocks;
   (run.is_prefetch ? traffic.prefetch : traffic.demand) += whole_blocks;
   (run.is_prefetch ? traffic.prefetch_bytes : traffic.demand_bytes) += link_bytes;
+}
+
+void ReadQueue::hand_out(Run run) {
+  count(run);
   const Asker asker = run.order->asker;
   network_.hand_out(asker.link, asker.lane,
-                    std::make_unique<ReadChore>(access_, std::move(run.order), range,
+                    std::make_unique<ReadChore>(access_, std::move(run.order), run.total.range,
                                                 run.is_prefetch, run.waited_us));
 }
 

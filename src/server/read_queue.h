@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/chute.h"
 #include "link/scheduler/link_scheduler.h"
 #include "server/counters.h"
 #include "server/crowd_watch.h"
@@ -20,6 +21,11 @@ class ReadQueue {
   void take(Asker asker, const Gather& gather, bool is_machines, Nanos now);
   void push(const OrderPtr& order, Nanos now);
   void on_expedite(LinkId link, const Expedite& expedite, Nanos now);
+  // In place of `take`, with no lock. Null unless it can be answered as it stands, and the wire has
+  // room. What it has answered is counted later, under the lock.
+  std::unique_ptr<Chore> bypass(Asker asker, const Gather& gather, SharedWire& wire, Nanos now);
+  void count_bypassed();
+  [[nodiscard]] bool is_all_counted() const { return bypassed_.empty(); }
 
   // For its transfers, in their turn or when they are dropped. Neighbours are joined, so `flush`
   // must follow.
@@ -53,9 +59,11 @@ class ReadQueue {
   void push_slice(std::uint64_t serial, const ReadOrder& order, std::size_t slice, Urgency urgency,
                   Nanos now);
   void add_to_run(const Transfer& transfer, std::optional<Reason> refusal);
+  void count(const Run& run);
   void hand_out(Run run);
   void send_gap(Asker asker, std::uint64_t id, AnswerRange range, Reason reason);
 
+  Chute<Run> bypassed_;
   ReadAccess& access_;
   Network& network_;
   LinkScheduler& scheduler_;

@@ -221,5 +221,31 @@ TEST_F(ServerThreads, DemandIsServedWhileAnotherThreadHoldsTheMachinesLock) {
   }).join();
 }
 
+// As when a thread that serves a flood of batches does.
+TEST_F(ServerThreads, SingleReadsAreServedWhileAnotherThreadHoldsTheLockOfReads) {
+  write(0);
+  Caller line(address_, Urgency::kSingle);
+  const auto read = [&] {
+    std::map<std::pair<RegionId, std::size_t>, Seen> kept;
+    read_all(line, Urgency::kSingle, false, kept);
+    EXPECT_EQ((kept[{1, 0}].write), 1);
+  };
+  const auto counted_bytes = [&] {
+    const Host::Guard main(hosts_.main());
+    const Host::Guard demand(hosts_.demand());
+    server_.collect_counts();
+    return server_.counters().tenants.at(0).demand_bytes;
+  };
+  const std::uint64_t before = counted_bytes();
+  read();
+  const std::uint64_t each = counted_bytes() - before;
+  {
+    const Host::Guard guard(hosts_.demand());
+    std::jthread(read).join();
+  }
+  read();
+  EXPECT_EQ(counted_bytes() - before, 3 * each);
+}
+
 }  // namespace
 }  // namespace ff

@@ -30,6 +30,14 @@ class SharedWire {
         old, std::max(old, static_cast<double>(from)) + duration_ns, std::memory_order_relaxed)) {
     }
   }
+  // Takes room for what no scheduler can pick at present. False if a burst is queued already.
+  bool try_take(std::uint32_t bytes, double gbps, Nanos now) {
+    const double ns_per_byte = 8 / gbps;
+    if (idle_at() > static_cast<double>(now) + 2 * kWireBurstBytes * ns_per_byte) return false;
+    hold(now, bytes * ns_per_byte);
+    picked_bytes += bytes;
+    return true;
+  }
 
   Backlog& backlog_of(Side side) { return backlogs_[static_cast<std::size_t>(side)]; }
   Backlog& backlog_beside(Side side) { return backlogs_[1 - static_cast<std::size_t>(side)]; }

@@ -18,9 +18,9 @@ inline thread_local Nanos spin_limit_ns = kSharedCoreSpinNs;
 // Whether `done` came true within the time that a running thread keeps a lock. If not, that thread
 // has probably lost its core, and the caller should give up its own.
 template <typename Done>
-bool spin_briefly(const Done& done) {
+bool spin_briefly(const Done& done, Nanos limit_ns = spin_limit_ns) {
   if (done()) return true;
-  for (const Nanos start = clock_now(); clock_now() - start < spin_limit_ns; relax_cpu()) {
+  for (const Nanos start = clock_now(); clock_now() - start < limit_ns; relax_cpu()) {
     if (done()) return true;
   }
   return false;
@@ -57,6 +57,13 @@ class alignas(64) PriorityLock {
     wanted_.fetch_add(1, std::memory_order_relaxed);
     mutex_.lock();
     wanted_.fetch_sub(1, std::memory_order_relaxed);
+  }
+  bool try_lock_urgently(Nanos patience_ns) {
+    if (mutex_.try_lock()) return true;
+    wanted_.fetch_add(1, std::memory_order_relaxed);
+    const bool is_locked = spin_briefly([this] { return mutex_.try_lock(); }, patience_ns);
+    wanted_.fetch_sub(1, std::memory_order_relaxed);
+    return is_locked;
   }
   void lock() {
     if (spin_briefly([this] { return !is_wanted() && mutex_.try_lock(); })) return;

@@ -30,6 +30,11 @@ Nanos Switchboard::lock(bool urgently) {
   return now_;
 }
 
+std::optional<Nanos> Switchboard::try_lock() {
+  if (!lock_.try_lock_urgently(kSharedCoreSpinNs)) return std::nullopt;
+  return now_ = std::max(now_, clock_now());
+}
+
 void Switchboard::unlock(Errands& errands) {
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
     const Nanos before = due(lane);

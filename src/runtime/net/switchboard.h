@@ -19,8 +19,8 @@ struct Errands {
   bool moved_data = false;    // Something other than leases, heartbeats and maps.
 };
 
-// Makes no system call unless memory is short. Every call but lock(), do_chores() and due() needs
-// the lock.
+// Makes no system call unless memory is short. Every call but those that take the lock,
+// do_chores() and due() needs it.
 class Switchboard {
  public:
   using Lanes = std::array<ConnectionPtr, 2>;
@@ -28,6 +28,8 @@ class Switchboard {
   Switchboard(Wire& wire, Connector& connector) : wire_(wire), connector_(connector) {}
 
   Nanos lock(bool urgently);
+  // Urgently. Empty if the holder seems to have lost its core.
+  std::optional<Nanos> try_lock();
   void unlock(Errands& errands);
   // Turns the chores into flushes.
   void do_chores(Errands& errands);

@@ -31,6 +31,7 @@ class TcpHost final : public Host {
     demand.name = options.thread_names[0];
     demand.lanes = {Lane::kDemand};
     demand.is_urgent = true;
+    demand.bypass = options.bypass;
     demand.takes_in_first = false;
     demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
     demand.hands_over_bulk = cpu.bulk_threads > 0;

@@ -26,6 +26,7 @@ constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 // A bulk thread takes in what is at hand for up to this long before it sends again.
 constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
+constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
 
@@ -177,8 +178,7 @@ void Worker::poll_sources(Nanos& now) {
 }
 
 void Worker::send_due(Nanos now) {
-  if (machine_due() <= now) {
-    enter();
+  if (machine_due() <= now && try_enter()) {
     advance_and_leave();
   } else if (!errands_.flushes.empty() || taking_since_ != kNever) {
     do_errands();
@@ -306,12 +306,15 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
       end(connection, error);
     }
     if (messages_.empty()) continue;
-    const Nanos now = enter();
+    const std::optional<Nanos> entered_at = try_enter();
+    if (!entered_at) bypass_lock(connection);
+    if (messages_.empty()) continue;
+    const Nanos now = entered_at ? *entered_at : enter();
     taking_since_ = std::min(taking_since_, now);
     for (const Message& message : messages_) {
       if (options_.naps && is_part_of_a_write(message)) writes_window_.note_work(now);
       board_.deliver(connection, message);
-      if (board_.is_wanted()) {
+      if (should_give_way()) {
         board_.unlock(errands_);
         enter();
       }
@@ -325,6 +328,28 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
   connection.inbox.trim();
 }
 
+std::optional<Nanos> Worker::try_enter() {
+  if (!options_.bypass) return enter();
+  const std::optional<Nanos> now = board_.try_lock();
+  const Nanos until = now ? 0 : clock_now() + kLockedOutNs;
+  if (locked_out_until_ != until) locked_out_until_ = until;
+  return now;
+}
+
+// Leaves the messages that need the machine.
+void Worker::bypass_lock(Connection& connection) {
+  std::erase_if(messages_, [&](const Message& message) {
+    auto chore = options_.bypass(connection.link, message, clock_now());
+    if (!chore) return false;
+    errands_.chores.push_back({connection.shared_from_this(), std::move(chore)});
+    return true;
+  });
+  do_errands();
+}
+
+// One with a bypass might not get the lock back.
+bool Worker::should_give_way() const { return !options_.bypass && board_.is_wanted(); }
+
 void Worker::advance_and_leave() {
   const auto advance = [&] {
     for (const Lane lane : options_.lanes) {
@@ -332,7 +357,7 @@ void Worker::advance_and_leave() {
     }
   };
   advance();
-  if (board_.is_wanted()) {  // Work that stopped for the demand thread still shares one send.
+  if (should_give_way()) {  // Work that stopped for the demand thread still shares one send.
     board_.unlock(errands_);
     enter();
     advance();
@@ -386,7 +411,7 @@ void Worker::forget_ended() {
 Nanos Worker::machine_due() const {
   Nanos due = kNever;
   for (const Lane lane : options_.lanes) due = std::min(due, board_.due(lane));
-  return due;
+  return std::max<Nanos>(due, locked_out_until_);
 }
 
 bool Worker::should_poll(Nanos now) const {

@@ -32,6 +32,7 @@ class Worker {
     // scheduler's order and not in that of their sockets.
     bool takes_in_first = true;
     Place place = Place::kOwnCore;
+    Bypass bypass;
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
   };
@@ -72,6 +73,10 @@ class Worker {
   void receive(Connection& connection, bool more_follow);
   void release_held(Nanos now);
   void deliver(Connection& connection, std::size_t frames, bool more_follow);
+  // With a bypass, it does not wait for a holder that has lost its core.
+  std::optional<Nanos> try_enter();
+  void bypass_lock(Connection& connection);
+  [[nodiscard]] bool should_give_way() const;
   void advance_and_leave();
   void do_errands();
   void end(Connection& connection);
@@ -109,6 +114,7 @@ class Worker {
 
   static constexpr Nanos kAwake = 0;
   alignas(64) std::atomic<Nanos> asleep_until_ = kAwake;
+  std::atomic<Nanos> locked_out_until_ = 0;  // It leaves the due work alone until then.
   std::atomic<bool> woken_ = false;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> has_adopted_ = false;

@@ -5,7 +5,8 @@ namespace {
 
 // Batches take the link from prefetches, and so get as many threads. More would share cores, and
 // stop single reads whenever one lost its core with their lock.
-HostOptions for_demand(HostOptions options) {
+HostOptions for_demand(HostOptions options, DemandReads* const& reads) {
+  options.bypass = [&reads](const auto&... request) { return reads->bypass(request...); };
   options.listen.clear();
   options.only_serves_reads = true;
   options.thread_names = {"ff-demand", "ff-batch"};
@@ -23,7 +24,8 @@ HostOptions beside(Host& demand, HostOptions options) {
 }  // namespace
 
 ServerHosts::ServerHosts(const HostOptions& options)
-    : demand_(make_host(for_demand(options))), main_(make_host(beside(*demand_, options))) {}
+    : demand_(make_host(for_demand(options, reads_))),
+      main_(make_host(beside(*demand_, options))) {}
 
 void ServerHosts::start(Server& server) {
   {

@@ -24,9 +24,9 @@ class ServerHosts {
   void resume(Server& server);
 
  private:
+  DemandReads* reads_ = nullptr;
   const std::unique_ptr<Host> demand_;
   const std::unique_ptr<Host> main_;
-  DemandReads* reads_ = nullptr;
   std::optional<MailSource<Referral>> referrals_;
   std::optional<MailSource<DemandReads::Reply>> replies_;
   std::optional<MailSource<RelayedOrder>> to_relay_;
