@@ -10,6 +10,7 @@ class SendOrder : public testing::Test {
  protected:
   static constexpr Nanos kSendNs = 20 * kMicrosecond;
   static constexpr TenantId kFlooder = 1;
+  static constexpr TenantId kQuiet = 2;
   static constexpr LinkId kNodes = 8;
 
   // Eight reads from each node, which come mixed.
@@ -35,11 +36,32 @@ class SendOrder : public testing::Test {
   Nanos now_ = kSecond;
 };
 
+TEST_F(SendOrder, AQuietTenantsReadWaitsForOneSendOfAFloodFromManyNodes) {
+  flood(TrafficClass::kDemand);
+  const Nanos came_at = now_;
+  take_turn(Lane::kDemand);
+  scheduler_->push(TrafficClass::kDemand, {.link = kNodes + 1, .tenant = kQuiet}, now_);
+  EXPECT_EQ(take_turn(Lane::kDemand).at(0).tenant, kQuiet);
+  EXPECT_EQ(now_ - came_at, 2 * kSendNs);
+}
+
+TEST_F(SendOrder, ReadsThatOnlyWaitForTheirSendStopNoPrefetch) {
+  flood(TrafficClass::kDemand);
+  take_turn(Lane::kDemand);
+  const auto rest = make_link_scheduler({}, {&wire_, SharedWire::Side::kRest});
+  rest->push(TrafficClass::kPrefetch, {.link = 1, .tenant = kQuiet}, now_);
+  std::vector<Transfer> picked;
+  rest->pick(Lane::kBulk, now_, {}, picked, picked);
+  EXPECT_EQ(picked.size(), 1);
+}
+
 TEST_F(SendOrder, OneTenantsReadsForANodeShareASend) {
-  flood(TrafficClass::kBatch);
-  const Nanos began_at = now_;
-  while (scheduler_->next_due(Lane::kBulk) != kNever) take_turn(Lane::kBulk);
-  EXPECT_LE(now_ - began_at, 2 * kNodes * kSendNs);
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+    flood(lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch);
+    const Nanos began_at = now_;
+    while (scheduler_->next_due(lane) != kNever) take_turn(lane);
+    EXPECT_LE(now_ - began_at, 2 * kNodes * kSendNs);
+  }
 }
 
 }  // namespace

@@ -162,10 +162,11 @@ class FairScheduler final : public LinkScheduler {
   void tell_neighbour(Lane lane, Nanos now) {
     if (!neighbour_) return;
     had_batches_ = !batch_.order.empty();
-    if (is_demand_in_line()) picked_.weights[0] = demand_.order.waiting_weight();
+    const bool needs_link = is_demand_in_line() && !is_between_sends_;
+    if (needs_link) picked_.weights[0] = demand_.order.waiting_weight();
     if (had_batches_) picked_.weights[1] = batch_.order.waiting_weight();
-    if (is_demand_in_line() || had_batches_) {
-      picked_.next_turn = std::max(is_demand_in_line() ? next_due(Lane::kDemand) : bulk_due(), now);
+    if (needs_link || had_batches_) {
+      picked_.next_turn = std::max(needs_link ? next_due(Lane::kDemand) : bulk_due(), now);
     }
     neighbour_->after_pick(pacer_, lane, picked_, now);
   }
@@ -209,6 +210,9 @@ class FairScheduler final : public LinkScheduler {
 
   // On a full link, a long queue of demand waits for room for a batch. Sent block by block, it
   // would keep the demand thread so busy that other tenants' reads queued for that instead.
+  //
+  // What has been picked can no longer be passed. So a thread of reads picks what shares one send,
+  // and looks for new requests before it picks again.
   void pick_demand(Nanos now, std::vector<Transfer>& send) {
     const bool fits_batch = now >= demand_waits_until(Lane::kDemand) &&
                             pacer_.demand_room() + kWireBlockBytes >
@@ -217,6 +221,13 @@ class FairScheduler final : public LinkScheduler {
            (fits_batch || light_demand_ > 0)) {
       const Flow flow = demand_.order.front();
       TransferQueue& queue = demand_.waiting[flow];
+      if (neighbour_ && neighbour_->is_reads()) {
+        if (picked_.singles == 0) {
+          queue.gather_for_front(kDemandBatchBytes);
+        } else if (queue.front().link != send.back().link || picked_.bytes >= kDemandBatchBytes) {
+          break;
+        }
+      }
       light_demand_ -= std::min(light_demand_, 1U);
       const std::uint32_t bytes = send_front(queue, send, Lane::kDemand);
       --all_demand_;
@@ -226,6 +237,7 @@ class FairScheduler final : public LinkScheduler {
       demand_.order.served(flow, bytes, !queue.empty());
     }
     if (demand_.order.empty()) light_demand_ = 0;
+    is_between_sends_ = picked_.singles > 0 && next_due(Lane::kDemand) <= now;
   }
 
   // Bulk traffic leaves room for one read. More may need more room than a bulk turn does, and would
@@ -385,6 +397,7 @@ class FairScheduler final : public LinkScheduler {
   TenantQueues demand_;
   std::uint32_t all_demand_ = 0;    // Waiting.
   std::uint32_t light_demand_ = 0;  // Those of them that found their tenant's queue short.
+  bool is_between_sends_ = false;   // Those that wait have room, so they need not stop prefetches.
   TenantQueues batch_;
   std::uint32_t singles_since_batch_ = 0;  // Sent while a batch waited.
   Nanos batch_floor_at_ = 0;               // From then on, batches are below their floor.

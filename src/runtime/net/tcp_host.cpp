@@ -32,7 +32,7 @@ class TcpHost final : public Host {
     demand.lanes = {Lane::kDemand};
     demand.is_urgent = true;
     demand.bypass = options.bypass;
-    demand.takes_in_first = false;
+    demand.takes_in_first = options.only_serves_reads;
     demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
     demand.hands_over_bulk = cpu.bulk_threads > 0;
     if (!bulk_threads_work && cpu.planner_threads == 0) demand.lanes.push_back(Lane::kBulk);

@@ -286,7 +286,7 @@ void Worker::receive(Connection& connection, bool more_follow) {
 void Worker::release_held(Nanos now) {
   while (delay_line_.next_due() <= now) {
     const DelayLine::Release run = delay_line_.release(now);
-    if (run.frames > 0) deliver(*run.connection, run.frames, delay_line_.next_due() <= now);
+    if (run.frames > 0) deliver(*run.connection, run.frames, /*more_follow=*/true);
     take_flushes();
   }
 }
