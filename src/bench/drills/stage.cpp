@@ -83,6 +83,8 @@ LocalOptions cluster_options(const DrillOptions& options, const StagePlan& plan,
   } else if (usable_cores() >= 20) {
     // A node that takes in the whole link needs threads for that.
     local.agent_cpu = {.bulk_threads = plan.nodes == 1 ? 2 : 0};
+    // By default each agent would take threads as if it had the machine to itself.
+    if (plan.nodes > 1) local.agent_cpu->partitions = 1;
     // Two bulk threads fill 80% of 25 Gb/s towards many nodes.
     if (usable_cores() >= 12 + 8 * plan.servers) local.server_cpu = {.bulk_threads = 3};
     if (usable_cores() >= 20 + 5 * plan.servers) local.server_cpu = kFullRateServer;
