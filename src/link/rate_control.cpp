@@ -35,6 +35,7 @@ constexpr double kLeastGain = 0.15;
 constexpr double kMostGain = 0.4;
 constexpr double kTrialWeight = 0.25;  // Of one try's measure of a rate that is known.
 constexpr double kTrialCut = 0.88;
+constexpr Nanos kLongestTrialQueue = 8;  // In tolerances.
 constexpr double kLargestBurstBytes = 512 << 10;
 constexpr double kHopGoneBytes = 4 * kLargestBurstBytes;  // Beyond its rate.
 constexpr double kCheapRefillNs = 100 * kMicrosecond;
@@ -66,14 +67,18 @@ struct Train {
       to = std::ranges::min(run.last(ends), {}, delay_ns);
     }
   }
+  // As they left the queue.
+  [[nodiscard]] Nanos apart_ns() const {
+    return to.sent_at + to.lag_ns - from.sent_at - from.lag_ns;
+  }
   [[nodiscard]] double served() const {
-    const Nanos apart_ns = std::max<Nanos>(to.sent_at + to.lag_ns - from.sent_at - from.lag_ns, 1);
-    return std::max((to.bytes - from.bytes) / static_cast<double>(apart_ns), kLeastBytesPerNs);
+    return std::max((to.bytes - from.bytes) / std::max(static_cast<double>(apart_ns()), 1.0),
+                    kLeastBytesPerNs);
   }
 
   // Faster than it was filled, as after a stall.
   [[nodiscard]] bool is_clearing() const {
-    return kAlike * static_cast<double>(to.sent_at + to.lag_ns - from.sent_at - from.lag_ns) <
+    return kAlike * static_cast<double>(apart_ns()) <
            static_cast<double>(to.sent_at - from.sent_at);
   }
 
@@ -152,6 +157,7 @@ void RateControl::pass_time(const PathSample& sample) {
   const auto gap_ns = static_cast<double>(sample.sent_at - last_.sent_at);
   hop_.excess_bytes =
       std::max(hop_.excess_bytes + sample.bytes - last_.bytes - hop_.rate * gap_ns, 0.0);
+  hop_.excess_ns = hop_.excess_bytes > 0 ? hop_.excess_ns + sample.sent_at - last_.sent_at : 0;
 }
 
 void RateControl::judge(Nanos now) {
@@ -218,10 +224,16 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   const Train train(late_);
   hop_ = queue_.before;
   paused_until_ = pause_ends_by_ = now;
-  // A try's queue is short, and is believed when noise steepens it.
-  const double least = hop_.is_tried() ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
-  const double served = std::max(train.served(), least);
+  // A try's queue is short, and is believed when noise steepens it. A long one means that the hop
+  // has slowed meanwhile.
+  const bool is_of_try =
+      hop_.is_tried() && train.to.lag_ns - train.from.lag_ns <= kLongestTrialQueue * tolerance_ns();
+  const double least = is_of_try ? hop_.rate * kTrialCut : kDeepestCut * limit_of(hop_);
+  double served = std::max(train.served(), least);
   if (train.is_clearing() || served > kAlike * limit_of(hop_)) return;
+  if (hop_.is_tried() && limit_of(hop_) < ceiling_ && train.apart_ns() < kHiccupNs) {
+    served = borne_out(served);
+  }
   // The try got through long ago, so this queue is the hop's return, and no measure of a try's
   // cost.
   const bool was_gone = hop_.excess_bytes > kHopGoneBytes && limit_of(hop_) > 2 * former_.rate;
@@ -237,14 +249,32 @@ void RateControl::measure_queue(double sent_bytes, Nanos now) {
   }
   if (are_alike(served, former_.rate)) former_.calm_ns = 0;
 
+  // The limit falls only so far at once, but the queue drains no faster for that. Nor does it show
+  // that a queue is another's if it comes back under such a limit.
+  const double draining = is_of_try ? served : std::min(served, train.served());
+  if (!are_alike(served, draining) && floor_ns_ != kNever) has_paused_ = false;
   const auto drained_at = train.to.sent_at + train.to.lag_ns +
-                          static_cast<Nanos>((sent_bytes - train.to.bytes) / served);
+                          static_cast<Nanos>((sent_bytes - train.to.bytes) / draining);
   // A wrong rate must not make a pause much longer than the queue that was seen.
   const Nanos pause_ns =
       std::clamp<Nanos>(drained_at - now, 0, 2 * late_.back().lag_ns) + refill_ns(served);
   const Nanos longest_ns = queue_.believed_at + kLongestPauseNs - now;
   paused_until_ += std::min(pause_ns, longest_ns);
   pause_ends_by_ += std::min(3 * pause_ns, longest_ns);
+}
+
+// Late threads can put the rate of a brief queue a third off, and a hold at too high a rate is a
+// standing queue. The whole try is many times as long, so the rate moves only as far as that
+// agrees. What is still in the hop's queue has not got through, and the hop may or may not absorb a
+// burst.
+double RateControl::borne_out(double served) const {
+  const auto queue_ns = static_cast<double>(own_part(peak_ns_));
+  const auto carried = [&](double burst_bytes) {
+    return hop_.rate + (hop_.excess_bytes - burst_bytes - hop_.rate * queue_ns) /
+                           (static_cast<double>(hop_.excess_ns + 1) + queue_ns);
+  };
+  return std::clamp(served, std::min(hop_.rate, carried(0)),
+                    std::max(hop_.rate, carried(kWireBurstBytes)));
 }
 
 // Until a hop's burst has filled again, each read waits a block's time. Where noise hides that, a

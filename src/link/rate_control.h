@@ -62,6 +62,7 @@ class RateControl {
     Nanos calm_ns = 0;        // Time with traffic since that queue.
     double excess_bytes = 0;  // What a try has got through beyond that rate.
     Nanos age_ns = 0;         // Time with traffic since it was found.
+    Nanos excess_ns = 0;      // In which those excess bytes were sent.
 
     [[nodiscard]] bool is_tried() const { return rate > 0 && calm_ns >= hold_ns; }
   };
@@ -76,6 +77,7 @@ class RateControl {
   void judge(Nanos now);  // The last sample of late_.
   [[nodiscard]] bool is_queue();
   void measure_queue(double sent_bytes, Nanos now);
+  [[nodiscard]] double borne_out(double served) const;
   [[nodiscard]] Nanos refill_ns(double rate) const;
   [[nodiscard]] Hop revised(Hop hop, double served) const;
   [[nodiscard]] double limit_of(const Hop& hop) const;

@@ -57,6 +57,15 @@ TEST(Dips, OnANarrowPathKeepP99AtTwelveOtherSeeds) {
   }
 }
 
+// See journal/bugs/tries-overshoot-a-slow-hop.md.
+TEST(Dips, OnANarrowPathKeepP99AtAHundredSeeds) {
+  expect_known_issue([] {
+    for (std::uint64_t seed = 14; seed <= 100; ++seed)
+      ASSERT_LE(judge({kPaths.back(), Hop::kSlow, Trial().burst_bytes, seed}).p99_ratio, 1.5)
+          << seed;
+  });
+}
+
 TEST(Dips, LeaveBatchesAQuarterOfTheConfiguredRateWhateverLimitRemains) {
   RivalRig rig(kPath);
   rig.server_hop(0).limit(kPath.gbps / 8, kWireBurstBytes);

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
+#include <random>
 
 #include "link/rate_control.h"
 
@@ -60,6 +62,59 @@ TEST_F(Tries, ThatNoiseEndsEarlyLeaveTheLimitUnderTheHopsRate) {
   for (const Nanos noise_us : {20, 23, 26}) step(kSlow, noise_us * kMicrosecond);
   ASSERT_FALSE(control_.is_trying());
   EXPECT_LT(control_.limit(), kSlow);
+}
+
+TEST_F(Tries, ThatMeetASharpDropFollowItAtOnce) {
+  while (!control_.is_trying()) step(kSlow);
+  // These are all on their way before the first is answered. Three show the try's own queue.
+  constexpr Nanos kSamples = 10;
+  const double sent = control_.bytes_per_ns() * kStepNs;
+  for (Nanos sample = 1; sample <= kSamples; ++sample) {
+    const Nanos lag_ns = sample * kStepNs / 7 + 2 * std::max<Nanos>(sample - 3, 0) * kStepNs;
+    control_.add({now_ + sample * kStepNs, bytes_ + static_cast<double>(sample) * sent, lag_ns,
+                  50 * kMicrosecond},
+                 bytes_ + kSamples * sent, now_ + (kSamples + 3 * sample) * kStepNs);
+  }
+  EXPECT_LT(control_.limit(), sent / kStepNs / 2);
+}
+
+// A third of 25 Gb/s. Late threads add to a sample's lag, and what is taken off for them may be too
+// much. Returns the part of the time, after the first queue, in which a read would wait 100 us.
+double queued_part(std::uint64_t seed) {
+  constexpr double kServed = 1.04;
+  constexpr Nanos kTickNs = 10 * kMicrosecond;
+  RateControl control(3 * kServed);
+  std::mt19937_64 random(seed);
+  const auto noise_ns = [&] { return std::exponential_distribution<>(1 / 12e3)(random); };
+  std::deque<PathSample> asked;
+  double level = 0;
+  double bytes = 0;
+  Nanos queued_ns = 0;
+  for (Nanos now = kSecond, next_at = 0; now < 8 * kSecond; now += kTickNs) {
+    for (; !asked.empty() && asked[0].sent_at + asked[0].lag_ns + 80 * kMicrosecond <= now;
+         asked.pop_front()) {
+      control.witness(asked[0].lag_ns);
+      control.add(asked[0], bytes, now);
+    }
+    level = std::max(level - kServed * kTickNs, 0.0);
+    const double lag_ns = std::max(level - kWireBurstBytes, 0.0) / kServed;
+    if (now > 2 * kSecond && lag_ns > 100 * kMicrosecond) queued_ns += kTickNs;
+    if (now < control.paused_until()) continue;
+    if (now >= next_at) {
+      next_at = now + control.sample_gap_ns();
+      const double excused_ns = random() % 3 == 0 ? 3 * noise_ns() : 0;
+      const auto seen_ns = static_cast<Nanos>(std::max(lag_ns + noise_ns() - excused_ns, 0.0));
+      asked.push_back({now, bytes, seen_ns, 40 * kMicrosecond});
+    }
+    level += control.bytes_per_ns() * kTickNs;
+    bytes += control.bytes_per_ns() * kTickNs;
+  }
+  EXPECT_GT(bytes, 0.9 * kServed * 7 * kSecond);
+  return static_cast<double>(queued_ns) / (6 * kSecond);
+}
+
+TEST(NoisyTries, LeaveNoQueueStanding) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) EXPECT_LT(queued_part(seed), 0.005) << seed;
 }
 
 }  // namespace
