@@ -103,5 +103,29 @@ TEST_F(DeadlineTest, ALargeBatchOnASlowLinkOutlastsItsTimeout) {
   EXPECT_GT(time_of([&] { read_all(region); }), kTimeout * 3 / 2);
 }
 
+// Two timeouts' worth are under way at once, and only the first is ever answered.
+TEST_F(DeadlineTest, BlocksThatQueueBehindATimeoutsWorthOutlastIt) {
+  constexpr std::size_t kWorth = 256 * kBlockBytes;
+  const auto wide = attach(0, {.cache_blocks = 65536,
+                               .prefetch = FF_PREFETCH_OFF,
+                               .timeout_ms = 3 * kTimeout / kMillisecond});
+  auto region = wide.create("data", {.size_bytes = 2 * kWorth, .kind = FF_REGION_SEALED});
+  region.seal();
+  auto later = wide.create("later", {.size_bytes = kBlockBytes, .kind = FF_REGION_SEALED});
+  later.seal();
+  read_all(later);  // So the agent has heard of both seals.
+  pause_agent();
+  Nanos answered_at = 0;
+  std::jthread agent([&] {
+    sleep(kTimeout);
+    answered_at = clock_now();
+    answer_parcels(attachment_of(wide), kWorth + kWorth / 4);
+  });
+  EXPECT_THAT([&] { read_all(region); }, Fails(FF_TIMEOUT, "did not answer"));
+  const Nanos failed_at = clock_now();
+  agent.join();
+  EXPECT_GE(failed_at - answered_at, 3 * kTimeout);
+}
+
 }  // namespace
 }  // namespace ff
