@@ -9,7 +9,7 @@ namespace ff {
 namespace {
 
 constexpr Nanos kLookAgainNs = 20 * kMillisecond;  // A look takes a system call for each core.
-constexpr int kCoresPerSpare = 8;
+constexpr int kCoresPerSpare = 4;
 
 FileDescriptor make_socket() {
   return FileDescriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));

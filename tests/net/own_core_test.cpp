@@ -60,8 +60,8 @@ TEST(OwnCore, ThreadsForBatchesLeaveTheLastCoresFreeAndKeepOffTheOthers) {
       sched_setaffinity(0, sizeof all, &all);
       threads.emplace_back().want_if_spare(true, kSecond);
     }
-    EXPECT_EQ(threads.size() - 1, cores - cores / 8);
-    EXPECT_EQ(usable_cores(), cores / 8);
+    EXPECT_EQ(threads.size() - 1, cores - cores / 4);
+    EXPECT_EQ(usable_cores(), cores / 4);
     threads.back().want_if_spare(false, kSecond);
     EXPECT_EQ(usable_cores(), cores);
     OwnCore for_single_reads;
