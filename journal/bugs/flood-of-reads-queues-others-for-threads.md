@@ -10,7 +10,7 @@
 2. The server's five threads for batches claimed no cores, and were woken onto polling threads. They share a lock with the threads for single reads.
 
 **Fix.** Reads that were passed on count too, so a flood stays a batch until it ebbs. A program with over sixteen parcels under way posts to the courier of batches itself.
-A server has as many threads for batches as for prefetches. They claim cores while more than an eighth are free, and else keep off the claimed ones. A tenant's turn gathers its reads for one node into one send.
+A server has as many threads for batches as for prefetches. They claim cores while more than a quarter are free, and else keep off the claimed ones. A tenant's turn gathers its reads for one node into one send.
 
 Each row adds to the one above. They are single runs of `--slowdown 2 --length 0.3`, at 12.5 Gb/s on a 32-core EPYC VM that ran nothing else, with the tracing on.
 

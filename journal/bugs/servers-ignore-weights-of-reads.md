@@ -12,6 +12,6 @@ I first suspected the node's admission, and then the routing between two busy co
 
 **Fix.** `DemandReads` takes the weights from the map that the server has published, before it queues a read.
 
-**Test.** `DemandWeights.ReadsThatFillTheLinkShareItByTheMapsWeights` got 0.97 to 1 without the fix. On an idle 32-core VM the real case went from 1.16 to 2.87, with both servers limited throughout.
+**Test.** `DemandWeights.ReadsThatFillTheLinkShareItByTheMapsWeights` got 0.97 to 1 without the fix. On an idle 32-core VM the real case went from 1.16 to 2.87, with both servers limited throughout. A second run gave 3.10.
 
 **Cost.** A look at the map's epoch for each request.
