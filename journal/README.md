@@ -53,6 +53,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [relays](relays.md): Relays for crowded extents
 - [late-threads](late-threads.md): Late threads that passed for a slow path
 - [one-window](one-window.md): One window in place of the rate control
+- [drills-after-the-link-fixes](drills-after-the-link-fixes.md): Every run made while mending floods, weights and tries
 
 ## The data path
 
