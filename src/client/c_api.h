@@ -11,6 +11,7 @@ struct ff_region {
   ff_job* job;
   std::shared_ptr<ff::RegionHandle> handle;  // Pending operations share it.
   bool has_pinned = false;                   // A ForkGuard guards it.
+  std::list<ff_region>::iterator place;      // Among its job's.
 };
 
 struct ff_job {

@@ -26,6 +26,7 @@ void refresh_size(const ff_region& region, std::uint64_t needed_bytes = 0) {
 // Nothing may fail once the region has been made, so it takes the first of the `spares`.
 ff_region* enlist(std::list<ff_region>& spares, std::shared_ptr<ff::RegionHandle> handle) {
   ff_region* region = &spares.front();
+  region->place = spares.begin();
   region->handle = std::move(handle);
   const ff::ForkGuard guard;
   if (region->handle->info().sealed_epoch == 0) {  // Any other may have several users.
@@ -226,7 +227,7 @@ void close_by(ff_region* region, ff::Nanos deadline) {
   ff_job* job = region->job;
   job->client.close(*region->handle, deadline);
   const ff::ForkGuard guard;
-  job->regions.remove_if([&](const ff_region& open) { return &open == region; });
+  job->regions.erase(region->place);
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ Nanos RowReading::advance(ReadingDriver& driver, RowSink& sink) {
   // Answers wait until the hits are confirmed, since caching them could push those out.
   if (!runs_.empty()) return 0;
   const Nanos due = advance_legs(driver, sink);
-  if (is_done()) report_counts();
+  if (is_done()) report_counts(driver);
   return may_look_up() ? 0 : due;
 }
 
@@ -96,9 +96,11 @@ Urgency RowReading::urgency() const {
   return is_small ? Urgency::kSingle : Urgency::kBatch;
 }
 
-void RowReading::report_counts() {
+// The agent counts a watched call's reads by their events.
+void RowReading::report_counts(const ReadingDriver& driver) {
   ReadCounts& counts = desk_->agent().desks->counts();
   if (used_hint_bytes_ != 0) counts.used_prefetch_bytes += std::exchange(used_hint_bytes_, 0);
+  if (driver.watches_hits()) return;
   if (missed_pieces_ == 0 && unreported_reads_ < kReadsPerReport) return;
   counts.reads += std::exchange(unreported_reads_, 0);
   counts.misses += missed_pieces_;
@@ -137,9 +139,10 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
     const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin],
                              run.lookup.is_pinned()};
     note_misses(desk_->agent(), parts_[run.part], pieces_of(run), std::span(missed_).first(missed));
-    add_misses(run, driver.screen(looked_up, std::span(missed_).first(missed)), sink);
+    const std::size_t left = driver.screen(looked_up, std::span(missed_).first(missed));
+    add_misses(run, left, sink);
     if (missed != count) runs_.push_back(run);
-    unreported_reads_ += count;
+    if (!driver.watches_hits()) unreported_reads_ += count - missed + left;
     begin += count;
     send_legs(driver, sink, false);
     // The window is full, so the network is idle from when its answers come until they are taken.

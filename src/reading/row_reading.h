@@ -101,7 +101,7 @@ class RowReading {
   void send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all);
   Nanos advance(Leg& leg, ReadingDriver& driver, RowSink& sink);
   Nanos advance_legs(ReadingDriver& driver, RowSink& sink);
-  void report_counts();
+  void report_counts(const ReadingDriver& driver);
 
   HeldDesk* desk_ = nullptr;
   std::span<const RowPart> parts_;

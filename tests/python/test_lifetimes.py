@@ -8,6 +8,7 @@ import pickle
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -207,3 +208,16 @@ def test_an_agent_keeps_nothing_of_removed_tenants():
         fairfetch.Job(credential=output(FAIRFETCH, "tenant", "add", name).split()[-1]).close()
         output(FAIRFETCH, "tenant", "remove", name)
     wait_for(lambda: kept() == before)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread moves on at its next call")
+def test_an_idle_thread_keeps_no_descriptor_of_an_agent_that_has_gone():
+    with fairfetch.Job() as job, ThreadPoolExecutor(1) as idle:
+        table = job.store("idle", np.ones(9))
+        idle.submit(table.__getitem__, 0).result()
+        before = len(os.listdir("/proc/self/fd"))
+        for verb in "stop", "start":
+            subprocess.run([FAIRFETCH, "cluster", verb, "agent", "0"], check=True)
+        job.open("idle").read(0)
+        table[0]
+        assert len(os.listdir("/proc/self/fd")) <= before

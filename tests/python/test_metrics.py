@@ -1,6 +1,7 @@
 """What each daemon's /metrics shows to a scraper with the token, and to anyone else."""
 
 import os
+import re
 import tomllib
 import urllib.error
 import urllib.request
@@ -41,3 +42,18 @@ def test_a_wrong_token_is_refused(scrape):
     for wrong in ("", token[:-1], token + "0"):
         with pytest.raises(urllib.error.HTTPError, match="403"):
             scrape(wrong)
+
+
+@pytest.mark.parametrize("scrape", ["node"], indirect=True)
+def test_a_row_that_is_missed_counts_once(scrape):
+    token = output(FAIRFETCH, "metrics-token").strip()
+    with fairfetch.Job(credential=output(FAIRFETCH, "tenant", "add", "counted").strip()) as job:
+        table = job.store("rows", np.ones((100_000, 128), np.float32))
+        for row in np.random.default_rng(1).choice(100_000, 200, replace=False):
+            table[row]
+        stats = job.stats()
+        page = scrape(token)
+    for count in "reads", "misses":
+        last_tenants = re.findall(rf"tenants_{count}_total{{.*}} (\d+)", page)[-1]
+        assert int(last_tenants) <= stats.reads
+        assert int(last_tenants) > 0
