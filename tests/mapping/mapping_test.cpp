@@ -237,13 +237,16 @@ TEST_F(MappingTest, WaitsInFullForAnAgentThatWentWhileItWasIdle) {
 TEST_F(MappingTest, AForkedChildInheritsIt) {
   create("words", FF_REGION_SEALED);
   const auto mapping = fairfetch::map_sealed("words", options_);
+  ASSERT_EQ(mapping.as<const std::uint64_t>()[1], 1);
   const pid_t child = ::fork();
-  // A read would end the child, and the sanitizers would report that.
-  if (child == 0)
-    ::_exit(::madvise(const_cast<std::byte*>(mapping.data()), kBlockBytes, MADV_NORMAL));
+  if (child == 0) {
+    // The kernel reads it, since the sanitizers would report a crash.
+    std::array<int, 2> ends{};
+    ::_exit(::pipe(ends.data()) == 0 && ::write(ends[1], mapping.data(), 1) == 1 ? 0 : 1);
+  }
   int status = 0;
   ASSERT_EQ(::waitpid(child, &status, 0), child);
-  expect_known_issue([&] { EXPECT_EQ(status, 0) << "nothing is mapped there in the child"; });
+  expect_known_issue([&] { EXPECT_EQ(status, 0) << "the child can't read it"; });
 }
 
 TEST_F(MappingTest, EndsTheProgramWithASignalOnceTheAgentIsDead) {
