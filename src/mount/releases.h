@@ -31,8 +31,10 @@ class Releases {
     return got;
   }
 
-  void finish(const OpenFile* file) {
+  // Those who wait know it by its identity until now, and must then find that it holds none.
+  void finish(OpenFile* file) {
     const std::scoped_lock lock(mutex_);
+    file->identity.reset();
     unfinished_.erase(file);
     finished_.notify_all();
   }
