@@ -12,4 +12,4 @@ Sparing a name that exists was considered, for drafts that are hidden and then r
 
 **Test.** `CatalogTest.ARenamingLiftsNoRevocationUnlessTheNewNameIsGranted`, which failed before.
 
-**Cost.** Each such renaming takes one of the owner's 4,096 entries, and gives `FF_LIMIT` if none is left. To publish a revoked draft by renaming it, grant the final name.
+**Cost.** Each such renaming takes one of the owner's 4,096 entries [while the region lasts](renamings-use-up-revocations.md), and gives `FF_LIMIT` if none is left. To publish a revoked draft by renaming it, grant the final name.

@@ -117,8 +117,9 @@ struct RegionGrant {
   // Nonzero: `region` is stored under a key of its own, with this number. So all of a tenant's
   // grants fit in one record, and change in one commit, however long their names are.
   std::uint32_t name_number = 0;
+  bool has_followed = false;  // A renamed region has brought it, and no operator has named it.
 
-  FF_FIELDS(region, grantee, permission, name_number)
+  FF_FIELDS(region, grantee, permission, name_number, has_followed)
 };
 
 struct TenantRecord {
@@ -505,6 +506,8 @@ class Catalog {
   void count_lost_grants(const std::set<TenantId>& grantees, Edit& edit) const;
   [[nodiscard]] TenantLosses losses(TenantId tenant) const;
   [[nodiscard]] bool has_outlasted_region(TenantId owner, const RegionGrant& grant) const;
+  // It has followed a region, and nothing is left of that.
+  [[nodiscard]] bool is_spent(TenantId owner, const RegionGrant& grant) const;
   // Makes them fit in their owner's record. Throws if there are too many.
   void fit_grants(TenantRecord& owner, Edit& edit) const;
   RegionId take_region_id(TenantId owner, Counters& counters) const;

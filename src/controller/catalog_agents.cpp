@@ -1,6 +1,8 @@
 // The catalog's rules for agents' starts, and the versions that their nodes hold.
 #include <absl/cleanup/cleanup.h>
 
+#include <bit>
+
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
 
@@ -167,8 +169,9 @@ void Catalog::give_up_versions(const std::function<bool()>& fits, Edit& edit,
   std::set<RegionId> unwanted = unreadable_versions();
   unwanted.insert(doubted_versions_.begin(), doubted_versions_.end());
   for (const RegionId id : unwanted) {
-    if (is_doubted(id) && !leases.may_be_held(id))
-      count_room(*freed.emplace_back(&regions_.at(id)), -1);
+    if (!is_doubted(id) || leases.may_be_held(id)) continue;
+    count_room(*freed.emplace_back(&regions_.at(id)), -1);
+    if (std::has_single_bit(freed.size()) && fits()) break;
   }
   if (!fits()) return;
   // The newest are the likeliest to be open, so they are spared first.

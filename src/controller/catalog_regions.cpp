@@ -30,6 +30,20 @@ const RegionGrant* grant_on(const std::string& name, TenantId grantee, const Ten
   return best;
 }
 
+// False if nothing changes.
+bool follow(const RegionGrant& grant, const std::string& name, TenantRecord& owner) {
+  const auto there = std::ranges::find_if(owner.grants, [&](const RegionGrant& other) {
+    return other.grantee == grant.grantee && other.region == name;
+  });
+  if (there == owner.grants.end()) {
+    owner.grants.push_back({name, grant.grantee, grant.permission, 0, /*has_followed=*/true});
+    return true;
+  }
+  if (!there->has_followed || there->permission <= grant.permission) return false;
+  there->permission = grant.permission;
+  return true;
+}
+
 }  // namespace
 
 Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::string& name) const {
@@ -274,27 +288,25 @@ bool Catalog::remove(const Lineage& lineage, Edit& edit) const {
 
 // Nobody gains a right to a later region of the same name. So the grants on the name end, but for
 // those that give less than a grant on all regions would. Those also follow the region to its next
-// name, unless that has an entry of its own for the grantee.
+// name, unless an operator has given that an entry for the grantee.
 void Catalog::end_grants(const RegionRecord& region, Edit& edit,
                          const std::string* next_name) const {
   TenantRecord owner = tenant(region.tenant);
   std::map<TenantId, Permission> on_all;
-  std::set<TenantId> on_next;
   for (const RegionGrant& grant : owner.grants) {
     if (grant.region == kEveryRegion) on_all[grant.grantee] = grant.permission;
-    if (next_name != nullptr && grant.region == *next_name) on_next.insert(grant.grantee);
   }
   const auto ends = [&](const RegionGrant& grant) {
-    return grant.region == region.spec.name && grant.permission >= on_all[grant.grantee];
+    return is_spent(owner.id, grant) ||
+           (grant.region == region.spec.name && grant.permission >= on_all[grant.grantee]);
   };
   bool has_changed = std::erase_if(owner.grants, ends) > 0;
   for (const RegionGrant& grant : tenant(region.tenant).grants) {
     if (next_name == nullptr || grant.region != region.spec.name || ends(grant) ||
-        on_next.contains(grant.grantee) || !tenants_.contains(grant.grantee)) {
+        !tenants_.contains(grant.grantee)) {
       continue;
     }
-    owner.grants.push_back({*next_name, grant.grantee, grant.permission});
-    has_changed = true;
+    has_changed |= follow(grant, *next_name, owner);
   }
   if (!has_changed) return;
   if (next_name != nullptr) fit_grants(owner, edit);

@@ -72,6 +72,11 @@ bool Catalog::has_outlasted_region(TenantId owner, const RegionGrant& grant) con
   return grant.region != kEveryRegion && named(owner, grant.region) == nullptr;
 }
 
+bool Catalog::is_spent(TenantId owner, const RegionGrant& grant) const {
+  return grant.has_followed && has_outlasted_region(owner, grant) &&
+         earlier_versions(owner, grant.region).empty();
+}
+
 // Long names move out, the newest first. A record of format 4 has all its names within, and sheds a
 // few with each change.
 void Catalog::fit_grants(TenantRecord& owner, Edit& edit) const {
@@ -125,7 +130,8 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
   TenantRecord changed = owner;
   std::erase_if(changed.grants, [&](const RegionGrant& old) {
     const bool covered = old.region == grant.region || (revoking && grant.region == kEveryRegion);
-    return !tenants_.contains(old.grantee) || (old.grantee == grant.grantee && covered);
+    return !tenants_.contains(old.grantee) || is_spent(owner.id, old) ||
+           (old.grantee == grant.grantee && covered);
   });
   // A grant that names the region overrides one on all of them, so a refusal is recorded too.
   const auto on_all = find(kEveryRegion);

@@ -31,6 +31,11 @@ Tripwire::Finding Tripwire::check() const {
   return {.token = wire.st_dev == device ? token : 0};
 }
 
+void Tripwire::renew(std::uint64_t token) const {
+  std::uint64_t noted = 0;
+  if (check().is_tripped && std::ifstream(note_) >> noted && noted == token) set(token);
+}
+
 void Tripwire::set(std::uint64_t token) const try {
   create_directories(wire_.parent_path());
   remove(note_);  // A crash in between must not pass for a restore.

@@ -23,6 +23,8 @@ class Tripwire {
   [[nodiscard]] Finding check() const;
   // It only adds evidence, so a failure is logged and no more.
   void set(std::uint64_t token) const;
+  // Sets it again if it is tripped, unless that was done by a copy with another token.
+  void renew(std::uint64_t token) const;
 
  private:
   std::filesystem::path wire_;

@@ -542,6 +542,27 @@ TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
   EXPECT_TRUE(gets_a_versions_room(2 * kFew));
 }
 
+TEST_F(ClaimsTest, CreationsThatComeTogetherAllGetTheRoomOfDoubtedVersions) {
+  constexpr std::size_t kNames = 32;
+  const auto put_all = [&](const std::string& stem) {
+    parallel_for(kNames, 8, [&](std::size_t name) {
+      attach().create(stem + std::to_string(name), {1, FF_REGION_SEALED, 1}).seal();
+    });
+  };
+  up();
+  put_all("old");
+  cluster->kill(Role::kAgent, 1);
+  fs::remove(directory / "agent-1.holds");
+  restart(Role::kAgent, 1);
+  put_all("old");
+  // Once a later version has gone, each node has spoken of those.
+  for (const std::uint64_t stamp : {100, 200}) publish(attach(), stamp);
+  ASSERT_TRUE(wait_until(kPatience, [&] { return regions() == 2 * kNames + 1; }));
+  OperatorClient(cluster->config())
+      .set_tenant("default", {.quota_bytes = (2 * kNames + kFew) * kBlockBytes});
+  EXPECT_NO_THROW(put_all("new"));
+}
+
 TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {
   up();
   publish(attach(), 100);

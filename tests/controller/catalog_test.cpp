@@ -336,6 +336,28 @@ TEST_F(CatalogTest, ADoubtedVersionGoesOnlyForRoomThatItWouldGive) {
   EXPECT_FALSE(exists(old));
 }
 
+TEST_F(CatalogTest, ALittleRoomTakesFewTrialsHoweverManyVersionsAreDoubted) {
+  std::set<RegionId> versions;
+  while (versions.size() < 200) {
+    versions.insert(new_version());
+    hold({0, 1, versions.size(), {versions.begin(), versions.end()}});
+  }
+  new_version();
+  catalog.doubt_holds(0, 1, versions, edit);
+  commit();
+  const std::uint64_t blocks_left = catalog.reserved_blocks() - 3;
+  int trials = 0;
+  const auto fits = [&] {
+    ++trials;
+    return catalog.reserved_blocks() <= blocks_left;
+  };
+  catalog.give_up_versions(fits, edit, LeaseBook());
+  commit();
+  EXPECT_EQ(catalog.reserved_blocks(), blocks_left);
+  EXPECT_FALSE(exists(*versions.begin()));
+  EXPECT_LT(trials, 20);
+}
+
 TEST_F(CatalogTest, AReturningAgentEndsNoDoubtBeforeItHasHeardOfTheReplacement) {
   const RegionId old = new_version();
   catalog.doubt_holds(0, 1, {old}, edit, /*commit=*/8);
@@ -693,6 +715,35 @@ TEST_F(CatalogTest, ARenamingLiftsNoRevocationUnlessTheNewNameIsGranted) {
   EXPECT_FALSE(catalog.open(kBob, "ann/narrow.old").writable);
   rename(moved, "shown");
   EXPECT_FALSE(catalog.open(kBob, "ann/shown").writable);
+}
+
+TEST_F(CatalogTest, RevocationsThatFollowRegionsDoNotPileUp) {
+  publish(stage({"draft"}));
+  grant("*", Permission::kRead);
+  grant("draft", Permission::kNone);
+  rename("draft", "kept");
+  for (int part = 0; part < 20; ++part) {
+    const RegionId id = publish(stage({"draft"}));
+    rename("draft", fmt::format("part-{}", part));
+    catalog.remove(id, edit);
+    commit();
+  }
+  EXPECT_LE(catalog.tenant(kAnn).grants.size(), 4);
+  publish(stage({"draft"}));
+  for (const char* name : {"ann/draft", "ann/kept"})
+    EXPECT_THAT([&] { return catalog.open(kBob, name); }, Fails(FF_DENIED, ""));
+}
+
+TEST_F(CatalogTest, AnEntryThatFollowedOneRegionLiftsNoRevocationOfTheNext) {
+  for (const char* name : {"secret", "narrow", "other"}) publish(stage({name}));
+  grant("*", Permission::kWrite);
+  grant("secret", Permission::kNone);
+  for (const char* name : {"narrow", "other"}) grant(name, Permission::kRead);
+  rename("narrow", "old");
+  for (const char* name : {"secret", "other"}) {  // The first may stay as a version of the second.
+    rename(name, "old");
+    EXPECT_THAT([&] { return catalog.open(kBob, "ann/old"); }, Fails(FF_DENIED, ""));
+  }
 }
 
 TEST_F(CatalogTest, AGrantOnAllGivesNoMoreOfAStateThanOfItsTable) {

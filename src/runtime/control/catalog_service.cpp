@@ -578,10 +578,14 @@ struct Shortage {
       return true;
     }
     if (!has_doubted_versions) return false;
-    return ledger.update_by_trial([&](State& state, Edit& edit) {
+    bool has_room = false;  // Another call may have freed some meanwhile.
+    const bool has_freed = ledger.update_by_trial([&](State& state, Edit& edit) {
       require_time(deadline);
-      state.catalog.give_up_versions([&] { return succeeds(call, state); }, edit, *state.leases);
+      const auto fits = [&] { return succeeds(call, state); };
+      has_room = fits();
+      if (!has_room) state.catalog.give_up_versions(fits, edit, *state.leases);
     });
+    return has_freed || has_room;
   }
 
   [[nodiscard]] bool succeeds(Call call, const State& state) const try {

@@ -74,6 +74,7 @@ class ControllerDaemon {
 
   void look_around() {
     log_cut();
+    ledger_.provenance().renew_tripwire();
     if (reaper_.look(clock_now())) keeper_.catalog_changed();
   }
 

@@ -110,6 +110,7 @@ Provenance::Provenance(const ClusterConfig& config, std::size_t controller)
     : config_(config),
       controller_(controller),
       tripwire_(config.directory, fmt::format("controller-{}", controller)),
+      tripwire_token_(random_id()),
       roll_call_(tripwire_.check().is_tripped) {
   const auto path = config.directory / fmt::format("controller-{}.mark", controller);
   mark_file_ = FileDescriptor(
@@ -235,9 +236,14 @@ void Provenance::check_testimony(const Testimony& testimony, const MapPtr& map,
 bool Provenance::check_vouched_for(const MapPtr& map) {
   if (!map || is_vouched_for_) return true;
   if (const std::string why = why_waiting(*map); !why.empty()) throw Error(FF_UNAVAILABLE, why);
-  if (tripwire_.check().token == 0) tripwire_.set(random_id());
+  tripwire_.set(tripwire_token_);
   is_vouched_for_ = true;
   return false;
+}
+
+// A backup is taken while no controller runs, so it has an earlier start's token.
+void Provenance::renew_tripwire() const {
+  if (is_vouched_for_) tripwire_.renew(tripwire_token_);
 }
 
 std::string Provenance::why_waiting(const ClusterMap& map) const {

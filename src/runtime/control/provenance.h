@@ -98,6 +98,8 @@ class Provenance {
   // Before any answer or commit, since an old backup looks sound until a server speaks. False if
   // etcd must be read again first, because the last testimony may be older than the server's word.
   [[nodiscard]] bool check_vouched_for(const MapPtr& map);
+  // Now and then, so that a `chown -R` beside this process doesn't pass for a restore at the next.
+  void renew_tripwire() const;
 
   // Whether the first commit after a full stop has yet to be made. Servers are admitted only later.
   [[nodiscard]] bool must_note_full_stop(const MapPtr& map);
@@ -121,6 +123,7 @@ class Provenance {
   const ClusterConfig& config_;
   const std::size_t controller_;
   const Tripwire tripwire_;
+  const std::uint64_t tripwire_token_;
   FileDescriptor mark_file_;
   Head head_;
   bool has_adopted_ = false;

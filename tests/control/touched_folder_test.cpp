@@ -1,0 +1,24 @@
+// Changes to a controller's folder that are no restore.
+#include "control/deployment_fixture.h"
+#include "runtime/tripwire.h"
+
+namespace ff {
+namespace {
+
+using TouchedFolder = DeploymentTest;
+
+TEST_F(TouchedFolder, TheNextControllerStillReplacesADeadServer) {
+  up();
+  store("a", 100);
+  std::filesystem::permissions(directory / "run" / "controller-0.tripwire",
+                               std::filesystem::perms::owner_all);
+  const Tripwire tripwire(directory, "controller-0");
+  ASSERT_TRUE(wait_until(kPatience, [&] { return tripwire.check().token != 0; }));
+  cluster->stop(Role::kController, 0);
+  cluster->kill(Role::kServer, 2);
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(succeeds_in_time([&] { load(attach().open("a"), 200); }));
+}
+
+}  // namespace
+}  // namespace ff
