@@ -1,6 +1,7 @@
 // Changes that are sent again, after others have changed the same names.
 #include "base/pack.h"
 #include "control/control_fixture.h"
+#include "control/etcd_relay.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/operator_client.h"
 
@@ -90,6 +91,48 @@ TEST_F(RepeatsTest, AnyNumberOfOpenVersionsFollowARenamingAndOutlastAnUnlink) {
     EXPECT_EQ(read(other.reopen(version.id(), ""), 0), 0);
   versions.clear();
   EXPECT_TRUE(memory_is_freed());
+}
+
+// Until its steps are taken, the versions that it has yet to move look like a deleted name's.
+TEST_F(RepeatsTest, NoVersionIsSweptIfAnIntentLandsWhileItsAnnouncementIsOutwaited) {
+  up();
+  const fairfetch::Job job = attach();
+  std::vector<fairfetch::Region> versions;
+  while (versions.size() <= 3 * Catalog::kMaxEdit) {
+    versions.push_back(job.create("model", {1, FF_REGION_SEALED, /*replace=*/1}));
+    versions.back().seal();
+  }
+  EtcdClient etcd(EtcdRelay::patient(cluster->config()));
+  std::atomic<int> landings = 0;
+  EtcdRelay relay(*cluster);
+  relay.follow([&, held = Json(), read = Json()](const Json& request, const auto& pass_on) mutable {
+    if (held.is_null() && EtcdRelay::writes(request, "announcement") &&
+        EtcdRelay::writes(request, "intent")) {
+      held = request;
+      return;
+    }
+    if (!held.is_null() && (request == read || EtcdRelay::writes(request, "head"))) {
+      etcd.call("kv/txn", held);
+      held = read = Json();
+      ++landings;
+    }
+    if (!held.is_null() && read.is_null()) read = request;
+    pass_on();
+  });
+  const Renaming renaming{unpack<Lineage>(resolve("model")), std::string(700, 'n'), false, 1};
+  const Json request{{"renaming", pack(renaming)}, {"change", 7}, {"since", 0}};
+  try {  // It is tried once, so that the next to read etcd is the sweep.
+    cluster->call(Role::kController, 0, "/region/rename", request);
+  } catch (const Error&) {
+    std::ignore = wait_until(5 * kSecond, [&] { return landings > 0; });
+  }
+  call(0, "/region/rename", request);
+  EXPECT_GT(landings, 0);
+  const fairfetch::Job other = attach(1);
+  for (const fairfetch::Region& version : versions)
+    EXPECT_EQ(read(other.reopen(version.id(), ""), 0), 0);
+  versions.clear();
+  cluster->kill(Role::kController, 0);
 }
 
 }  // namespace

@@ -170,8 +170,9 @@ std::size_t Ledger::serve(const Calls& calls) {
       at_stake = nullptr;
       check_roll_call(needs_roll_call, state_.map, provenance_, [&] { refresh(); });
       at_stake = &read_problem_;
-      if (!pursue_intent(calls)) return calls.size();
       const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
+      // This comes after the last read, since what was announced may be an intent.
+      if (!pursue_intent(calls)) return calls.size();
       Edit edit;
       const std::size_t count = decide_all(calls, edit);
       settled = count_unchanged(std::span(calls).first(count), must_commit);
