@@ -291,20 +291,24 @@ void Worker::release_held(Nanos now) {
   }
 }
 
+void Worker::take_messages(Connection& connection, std::size_t& frames) {
+  messages_.clear();
+  try {
+    for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
+      messages_.push_back(take_message(connection));
+    }
+  } catch (const Error& error) {
+    messages_.clear();
+    end(connection, error);
+  }
+}
+
 // A send takes as long as ten requests do. With one after each, a batch's request would wait for as
 // many sends as there are prefetch requests in front of it, though the scheduler would put it
 // first.
 void Worker::deliver(Connection& connection, std::size_t frames, bool more_follow) {
   while (frames > 0 && !connection.has_ended) {
-    messages_.clear();
-    try {
-      for (; frames > 0 && messages_.size() < kMessagesPerHold; --frames) {
-        messages_.push_back(take_message(connection));
-      }
-    } catch (const Error& error) {
-      messages_.clear();
-      end(connection, error);
-    }
+    take_messages(connection, frames);
     if (messages_.empty()) continue;
     const std::optional<Nanos> entered_at = try_enter();
     if (!entered_at) bypass_lock(connection);

@@ -75,6 +75,7 @@ class Worker {
   void deliver(Connection& connection, std::size_t frames, bool more_follow);
   // With a bypass, it does not wait for a holder that has lost its core.
   std::optional<Nanos> try_enter();
+  void take_messages(Connection& connection, std::size_t& frames);
   void bypass_lock(Connection& connection);
   [[nodiscard]] bool should_give_way() const;
   void advance_and_leave();
