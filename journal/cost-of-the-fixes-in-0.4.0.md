@@ -64,3 +64,44 @@ So this gives no time for the trial, and doesn't show that 6555eade passes it.
 - Single reads and writes of rows, paging under `run`, and the times of the demo's jobs, which [the timings of 0.2](cost-of-the-fixes.md) have.
 - Serving's p99, and the promises about p99 and shares.
 - A lone appender, and writes through the mount on their own.
+
+## Later fixes: 8c607284 against b895c992
+
+Opening a sealed region again is slower: 22% fewer opens a second, with every new run worse than every old one. A whole run, with all of the below,
+takes 4% more CPU time, also with no overlap. Three more medians are worse than the old range, though the ranges overlap: appends (10% fewer),
+a cached `table[3]` (15% longer) and serving (6% longer). First opens (12% fewer), the best variant of training (9% longer) and the columnar
+program through the mount (8% longer) have medians within the old range.
+
+The commits ran alternately, three runs each with no warm-up, on an idle 32-core AMD EPYC VM with Linux 6.18, over loopback, with no faults.
+The host withheld cores for 0.11 to 0.40 core-seconds in the old runs and 0.46 to 0.71 in the new. Each cell has the runs in order.
+
+    ./dev bench --scale 0.1 --runs 1 --seed 2027 --stores fairfetch fairfetch-best --json r.json
+
+Every result was checked, and none was wrong. The scale is smaller than above, so the times can't be compared with those.
+
+| seconds | 8c607284 | b895c992 | ratio of medians | CPU seconds, 8c607284 | CPU seconds, b895c992 |
+|---|---|---|---|---|---|
+| training | 0.897, 0.631, 0.689 | 0.623, 0.579, 0.609 | 0.88 | 6.0, 5.2, 5.2 | 5.3, 5.1, 5.0 |
+| training, best | 0.953, 0.757, 0.803 | 0.874, 0.970, 0.862 | 1.09 | 6.0, 4.7, 5.3 | 5.5, 5.4, 5.2 |
+| serving | 0.748, 0.743, 0.789 | 0.765, 0.790, 0.939 | 1.06 | 11.6, 12.0, 12.2 | 12.0, 12.3, 13.6 |
+| serving, best | 0.557, 0.489, 0.532 | 0.431, 0.534, 0.544 | 1.00 | 5.0, 5.1, 5.3 | 4.7, 5.3, 5.5 |
+| graph | 1.158, 1.131, 1.124 | 1.118, 1.129, 1.303 | 1.00 | 4.6, 4.3, 4.4 | 4.4, 4.6, 5.0 |
+| graph, best | 0.447, 0.470, 0.460 | 0.467, 0.446, 0.499 | 1.02 | 2.9, 3.0, 2.9 | 3.1, 3.0, 3.3 |
+| columnar | 1.597, 1.682, 1.842 | 2.035, 1.691, 1.751 | 1.04 | 9.2, 9.8, 10.8 | 11.6, 10.0, 10.4 |
+| columnar, best (the mount) | 1.758, 1.914, 2.128 | 2.269, 2.063, 2.006 | 1.08 | 13.1, 14.0, 15.2 | 16.1, 14.4, 14.5 |
+
+| what | 8c607284 | b895c992 | ratio of medians |
+|---|---|---|---|
+| appends a second | 2122, 2367, 1933 | 1911, 1903, 2123 | 0.90 |
+| fewest and most appends by one process | 722 to 858, 828 to 982, 692 to 754 | 675 to 752, 681 to 744, 691 to 851 | |
+| first opens a second | 443, 464, 341 | 383, 399, 388 | 0.88 |
+| later opens a second | 3082, 3105, 2687 | 2320, 2397, 2425 | **0.78** |
+| a cached `table[3]`, µs | 0.782, 0.776, 0.806 | 0.899, 0.740, 0.923 | 1.15 |
+| the whole run, s | 47.7, 45.7, 48.4 | 47.2, 49.0, 49.4 | 1.03 |
+| the whole run, CPU seconds by the host's count | 223.4, 216.6, 228.3 | 231.7, 230.9, 238.1 | **1.04** |
+
+Appends were timed as above, and in every run the table then held each row exactly once. For opens, a job on `cluster up --servers 4 --nodes 2`
+stores 100 sealed tables of 1,000 rows of 64 bytes. A new job on node 1 calls `job.open(name).close()` on each once, from one Python thread,
+and then goes round them for 2 s. It then reads `table[3]` of one of them once, and times a loop of that read for 1 s. A read after the loop was right.
+
+Not measured: which fix costs what, full scale, p99, `stat`s and writes through the mount, and anything during or after a fault.
