@@ -108,7 +108,7 @@ TEST_F(DiskFaults, ABlockThatIsCutOffAFileWithNoHeadDoesNotReadAsZeros) {
   cut_power();
   for_each_file([](std::vector<std::byte>& bytes) {
     std::fill_n(bytes.begin(), 40, std::byte{});
-    bytes.resize(bytes.size() - sizeof(ShortBlock));
+    bytes.erase(bytes.end() - sizeof(ShortBlock), bytes.end());
   });
   start_all_but();
   EXPECT_THAT(read(region), ElementsAre(FF_DATA_LOST));
