@@ -1,6 +1,8 @@
 // The C ABI's reads and hints of rows and of byte ranges.
 #include "client/c_api_rows.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "client/batch.h"
 #include "client/forks.h"
 #include "client/ranges.h"
