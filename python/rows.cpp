@@ -1,4 +1,5 @@
 // The module _rows, and the compiled base class of Table.
+#include "copies.h"
 #include "forks.h"
 #include "owner.h"
 #include "table.h"
@@ -85,11 +86,12 @@ bool add_type(PyObject* module, const char* name, PyType_Spec& spec) {
   return is_added;
 }
 
-int add_types(PyObject* module) {
+int fill(PyObject* module) {
+  if (PyModule_AddFunctions(module, copy_functions.data()) != 0) return -1;
   return add_type(module, "Rows", rows_type) && add_type(module, "Owner", owner_type) ? 0 : -1;
 }
 
-std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(add_types)}}};
+std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(fill)}}};
 PyModuleDef definition{PyModuleDef_HEAD_INIT, "_rows",     nullptr, 0,
                        fork_functions.data(), steps.data()};
 

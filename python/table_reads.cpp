@@ -1,6 +1,7 @@
 #include <deque>
 #include <vector>
 
+#include "copies.h"
 #include "table.h"
 
 namespace {
@@ -10,9 +11,12 @@ PyObject* new_rows(const Rows& table, Shape ids) {
   std::array<Py_ssize_t, 2 * Numpy::kMaxAxes> shape;
   auto* end = std::ranges::copy(ids, shape.data()).out;
   end = std::copy_n(table.row_shape.data(), table.row_axes, end);
+  if (!ids.empty()) return table.numpy.empty({shape.data(), end}, table.dtype);
   // NumPy would give a view of one row, and a write to this copy would be lost.
-  if (ids.empty()) return table.numpy.empty_read_only({shape.data(), end}, table.dtype);
-  return table.numpy.empty({shape.data(), end}, table.dtype);
+  PyObject* row = table.numpy.empty_read_only({shape.data(), end}, table.dtype);
+  if (row == nullptr || note_copy(row)) return row;
+  Py_DecRef(row);
+  return nullptr;
 }
 
 void* data_in(PyObject* array) { return reinterpret_cast<Numpy::Array*>(array)->data; }

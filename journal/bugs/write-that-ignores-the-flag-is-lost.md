@@ -8,16 +8,23 @@
 
 **Fix.** Such a copy is of a subclass, `RowCopy`, which refuses a ufunc's `at` and DLPack while it is read-only. Arithmetic, `copy` and pickles give plain arrays.
 
-**Test.** `test_a_write_that_ignores_the_flag_is_stored_or_refused` and `test_a_write_by_pytorch_to_a_row_is_stored_or_refused`. The second is expected to fail for `from_numpy` and `as_tensor`.
+`from_numpy`, `as_tensor`, `asarray` and `Tensor` call none of an array's methods, so the first belief was that nothing could reach them. But each passes its result through the operator `lift_fresh`, for which `torch.library` can register a kernel.
+Ours looks the tensor's address up among the living copies, and gives a tensor that refuses writes if it is in one. None of PyTorch's functions is replaced.
 
-**Cost.** Each ufunc on a read-only row makes a call in Python. A program that only reads a row through DLPack must copy it first.
+**Test.** `test_a_write_that_ignores_the_flag_is_stored_or_refused`, and tests/python/test_torch_row_copies.py.
 
-**Why the rest stays.** `from_numpy` and `as_tensor` read the array's C structure, and call none of its methods. The tensor then writes to that memory with plain stores. So only the memory itself could refuse:
+**Cost.** Each ufunc on a read-only row makes a call in Python, and each copy takes an entry in a map. Every `from_numpy` and `torch.tensor` of the process takes 1.2 µs more. On a row it takes about 50 µs, for 1.2, on a busy machine.
+Of 116 uses that only read, nine failed at first. Sparse tensors, `unsqueeze_` and its kin, and a collective's inputs were mended. `fullgraph=True`, `torch.export` and DLPack raise, and need a copy.
 
-| way | outcome |
+| other way | outcome |
 |---|---|
+| A plain tensor whose storage refuses mutable pointers | Tried. It takes 3 µs, but refused 13 of 104 reading uses, `numpy()` and `torch.save` among them. |
+| Registering the kernel as soon as `torch.library` exists | Tried. That is too early in PyTorch's import, which then fails. |
 | Strides or a byte order that PyTorch rejects | It would refuse every program that only reads a row, and a DataLoader's collation. |
-| A protected page for each row | The write ends the process, and each lookup needs system calls. |
-| A digest that is compared when the copy is freed | Nothing can raise there, and storing the row would overwrite other writers. |
+| A plain ndarray in protected pages | The write ends the process. |
+| A plain ndarray with a digest that is compared when it is freed | Nothing can raise there, and storing the row would overwrite other writers. |
 
-`np.asarray` returns the base class by definition, so its result is unguarded too.
+Only those last two would do without the subclass, which [needs NumPy's name](row-copy-was-not-taken-for-an-ndarray.md).
+
+**What stays.** `torch.frombuffer` passes through no operator. `np.asarray` returns the base class by definition, so `np.add.at` and DLPack are unguarded on its result. `test_so_is_one_to_its_bare_memory` is expected to fail.
+Under PyTorch 2.1 a kernel in Python may make no subclass, and under 2.3 it may, so earlier ones only warn.

@@ -7,8 +7,8 @@
 fairfetch.torch, fairfetch.pyg and fairfetch.fsspec each need the library that they are named for.
 """
 
+from . import _imports, _row_tensors, _uncompiled
 from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
-from ._uncompiled import keep_compiler_out as _keep_compiler_out
 from .file import File
 from .graph import Graph, Sample
 from .job import Entry, Job, RegionEntry
@@ -42,4 +42,5 @@ __all__ = [
     "set_stream",
 ]
 
-_keep_compiler_out()
+_imports.once_imported("torch", _row_tensors.guard_tensors_of_copies)
+_imports.once_imported("torch._dynamo.trace_rules", _uncompiled.keep_compiler_out)

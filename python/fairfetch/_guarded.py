@@ -8,6 +8,7 @@ from typing import Any, Callable, ContextManager, NoReturn, Optional
 
 import torch
 from numpy.typing import NDArray
+from torch.utils._mode_utils import no_dispatch
 from torch.utils._pytree import tree_flatten, tree_map
 
 from ._compiling import outside_graphs
@@ -20,6 +21,8 @@ _forbid_pointers = getattr(torch._C, "_set_throw_on_mutable_data_ptr", lambda te
 
 # The schemas of batch and instance norms hide that they write their running statistics.
 _UPDATES_STATISTICS = "training", "use_input_stats"
+
+_RESHAPING = {"aten::squeeze_", "aten::t_", "aten::transpose_", "aten::unsqueeze_"}
 
 
 def _refuse(*_: object, **__: object) -> NoReturn:
@@ -35,7 +38,8 @@ def _alias(plain: torch.Tensor) -> torch.Tensor:
         if plain.numel() == 0:
             return plain.clone()
         memory = plain.new_empty(0).set_(plain.untyped_storage())
-        whole = torch.from_numpy(memory.view(torch.uint8).numpy()).view(plain.dtype)
+        # from_numpy would guard it again.
+        whole = torch.frombuffer(memory.view(torch.uint8).numpy(), dtype=plain.dtype)
         alias = whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
         torch._C._set_conj(alias, plain.is_conj())  # PyTorch applies these two marks lazily.
         torch._C._set_neg(alias, plain.is_neg())
@@ -49,7 +53,7 @@ def _guarded_in(values: Any) -> list["GuardedTensor"]:
 def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["GuardedTensor"]:
     schema = operator._schema
     given = dict(zip((each.name for each in schema.arguments), arguments), **keywords)
-    if schema.name.startswith("c10d::") and schema.name.endswith("_"):
+    if schema.name.startswith("c10d::") and schema.name.endswith("_") and _guarded_in(arguments[0]):
         _refuse()  # A collective's schema hides its writes, which come later, from another thread.
     targets = [each for each in schema.arguments if each.alias_info and each.alias_info.is_write]
     if "backward" not in schema.name and all(given.get(each, True) for each in _UPDATES_STATISTICS):
@@ -81,6 +85,8 @@ class GuardedTensor(torch.Tensor):  # type: ignore[misc]
         cls, operator: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
     ) -> Any:
         given = arguments, keywords or {}
+        if operator._schema.name in _RESHAPING and arguments[0]._writer is _refuse:
+            return arguments[0]._reshape(lambda each: operator(each, *arguments[1:]))
         guarded, written = _guarded_in(given), _written(operator, *given)
         arguments, keywords = tree_map(lambda x: x._plain if isinstance(x, cls) else x, given)
         with contextlib.ExitStack() as stack:
@@ -89,12 +95,19 @@ class GuardedTensor(torch.Tensor):  # type: ignore[misc]
             result = operator(*arguments, **keywords)
 
         def guard(value: Any) -> Any:
+            if isinstance(value, torch.Tensor) and "sparse" in str(value.layout):
+                return value if operator._schema.is_mutable else value.clone()  # It has no guard.
             for each in guarded if isinstance(value, torch.Tensor) else ():
                 if torch._C._is_alias_of(value, each._plain):
                     return each if value is each._plain else cls(value, each._writer)
             return value
 
         return tree_map(guard, result)
+
+    def _reshape(self, change: Callable[[torch.Tensor], torch.Tensor]) -> torch.Tensor:
+        self._plain = change(self._plain.detach())
+        with no_dispatch():
+            return change(self)
 
     # What follows would reach the memory without passing through an operator.
     data = property(torch.Tensor.detach, _refuse)

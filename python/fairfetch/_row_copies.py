@@ -6,6 +6,8 @@ from typing import Any, Callable
 import numpy as np
 from numpy.typing import NDArray
 
+from ._abi import last_copy_up_to, note_copy
+
 _OPERATORS = "add sub mul matmul truediv floordiv mod pow lshift rshift and or xor".split()
 _COMPARISONS = "lt le eq ne gt ge".split()
 
@@ -60,6 +62,23 @@ RowCopy.__module__, RowCopy.__name__ = "numpy", "ndarray"
 
 
 def read_only(rows: NDArray[Any]) -> NDArray[Any]:
-    copy = rows.view(RowCopy)
-    copy.flags.writeable = False
-    return copy
+    """Takes a new array, or a view of an earlier result."""
+    if not isinstance(rows, RowCopy):
+        given, rows = rows, RowCopy(rows.shape, rows.dtype)
+        rows[...] = given
+    return protected(rows) if rows.flags.writeable else rows
+
+
+def protected(rows: NDArray[Any]) -> NDArray[Any]:
+    """Makes a new array read-only, also to PyTorch."""
+    assert rows.base is None
+    note_copy(rows)
+    rows.flags.writeable = False
+    return rows
+
+
+def is_protected(address: int) -> bool:
+    if (found := last_copy_up_to(address)) is None:
+        return False
+    rows, offset = found
+    return offset < rows.nbytes and not rows.flags.writeable

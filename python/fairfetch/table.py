@@ -14,7 +14,7 @@ from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
-from ._row_copies import RowCopy, read_only
+from ._row_copies import RowCopy, protected, read_only
 from ._values import is_comparable, plain_array
 from .region import Region, as_integers
 
@@ -173,8 +173,7 @@ class Table(Rows):
         if copy is False:
             raise ValueError("a table's rows must be copied: use map_sealed for a view")
         rows = self._read_range(range(len(self)))
-        rows.flags.writeable = bool(copy)
-        return np.asarray(rows, dtype)
+        return np.asarray(rows if copy else protected(rows), dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
         region = next(filter(None, (each(self) for each in stand_ins)), self.region)
@@ -206,7 +205,7 @@ class Table(Rows):
             return index_as_numpy(self, (ids,))
         if not isinstance(ids, slice):
             return self[self._converted(ids)]
-        return read_only(self._read_range(self._range(ids)))
+        return read_only(self._read_range(self._range(ids), RowCopy))
 
     def take(
         self, ids: Union[ArrayLike, slice], out: Optional[NDArray[Any]] = None, **as_numpy: Any
@@ -313,11 +312,11 @@ class Table(Rows):
         is_settled = ids.indices(known) == ids.indices(1 << 62)  # Whatever has been appended.
         return range(*ids.indices(known if is_settled else len(self)))
 
-    def _read_range(self, rows: range) -> NDArray[Any]:
+    def _read_range(self, rows: range, kind: Any = np.ndarray) -> NDArray[Any]:
         """If it can, as one range of bytes, with no array of row numbers."""
         if rows.step != 1:
             return self[np.arange(rows.start, rows.stop, rows.step)]
-        out = np.empty((len(rows), *self._row_shape), self.dtype)
+        out: NDArray[Any] = kind((len(rows), *self._row_shape), self.dtype)
         if out.nbytes > 0:
             start = np.array(rows.start * self._row_bytes + self._offset)
             self.region._gather_into(start, out.nbytes, out)
