@@ -47,7 +47,7 @@ A weaker promise is no fix, so each was looked at again. The states come from re
 | A mapping needs spare addresses and descriptors to follow a restarted agent, or ends with `SIGBUS`. | **Restored** for [a passing shortage](bugs/mapping-dies-of-a-passing-shortage.md). **Still open** for one that outlasts the timeout, or leaves a thread no addresses to wait in. |
 | A graph's arrays must not change during a call. | **[No fix possible](limits-of-tables-that-stay.md)**, short of a snapshot for each call. |
 | A loop over `grad` doesn't reach a table. | **[Restored](gradient-of-rows.md)** for clearing, scaling and clipping. Operations that need every row are an **[accepted refusal](limits-of-tables-that-stay.md)**. |
-| A table with an optimizer's state can't have a prime width above 1,024. | **[Still open](limits-of-tables-that-stay.md).** It is refused before anything changes. A new stored layout would end it. |
+| A table with an optimizer's state can't have a prime width above 1,024. | **[Restored](bugs/prime-width-had-no-state.md).** |
 | A checkpoint of several tables refuses `replace`, and a restore could be left half done. | **Restored** for the restore: [all names change at one moment](many-names-at-one-moment.md). `replace` is an **[accepted refusal](bugs/stopped-writer-fails-snapshots.md)**, since a reader opens tables one by one. |
 | A snapshot can time out, can hold a large call for over 0.2 s, and ignored Ctrl-C. | **Restored** for [Ctrl-C](bugs/failed-snapshot-leaves-its-tables.md), and for a grantee's stopped step, unless the snapshot's job has a timeout under 4 s. For the owner's there is **[no fix possible](bugs/stopped-writer-fails-snapshots.md)** but to fail that step. That short timeout and the 0.2 s are **still open**. |
 | Replacing a synced region freed it before the new one was on disk. | **[Restored](bugs/power-cut-after-replacing-loses-both.md).** A sealed successor is synced first. |

@@ -34,8 +34,8 @@ typedef struct ff_step {
 
 /* Opens the rule's state for the step's table, whose ids and data are not used, and makes it of
  * zeros if there is none. Fills in the state's region, which the caller closes, `first_byte` and
- * `row_bytes`. Those rows can be read as any others, but are written only by the calls below. The
- * region's first block is the caller's to use.
+ * `row_bytes`, which may end with padding. Those rows can be read as any others, but are written
+ * only by the calls below. The region's first block is the caller's to use.
  *
  * All of a tenant's programs get the same state. It counts towards the quota, grows with the table,
  * and is deleted with it. A private table's state is private, and each call makes a new one.
@@ -47,7 +47,7 @@ FF_API ff_status ff_open_state(const ff_step* step, ff_rows* state);
  * row as some serial order would. Otherwise it is like ff_write_rows. A gradient that isn't finite
  * gives FF_INVALID, before anything is written. */
 FF_API ff_status ff_step_rows(const ff_step* steps, size_t count);
-/* The same, but `data` has a state for each id, which replaces the row's. The rows don't change. */
+/* The same, but `data` has a row of the state for each id, to replace it. The table stays. */
 FF_API ff_status ff_set_states(const ff_step* steps, size_t count);
 
 #ifdef __cplusplus

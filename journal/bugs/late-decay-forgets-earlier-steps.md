@@ -1,4 +1,4 @@
-# Adagrad's decay ignored the steps before it was set (partly open)
+# Adagrad's decay ignored the steps before it was set
 
 **Found by.** Independent testing of the Python package.
 
@@ -6,11 +6,9 @@
 
 **Cause.** Steps were counted only while the decay was not 0, which saves each a round trip.
 
-**Fix.** An optimizer keeps the number of its uncounted steps. It adds them to the shared count with its first counted step, and to any state that it saves.
+**Fix.** Every rule with a state counts each step in that state, as Adam did. Only a rule that needs the number reads it.
+The first fix kept the uncounted steps in the optimizer, so one that took over, or a snapshot, lacked them.
 
-**Test.** `test_a_decay_that_is_set_later_goes_by_all_the_steps`.
+**Test.** `test_a_decay_that_is_set_later_goes_by_all_the_steps` and `test_so_it_does_for_an_optimizer_that_takes_over`.
 
-**Cost.** None.
-
-**What stays.** The steps of a trainer that never has a decay stay out of the shared count, and so out of snapshots. An optimizer that takes over without its `state_dict` begins the decay at step 1.
-To count each step would take a second round trip, where one is promised. That has not been tried. `test_so_it_does_for_an_optimizer_that_takes_over` is expected to fail.
+**Cost.** One more small write after the rows'. On a busy machine the best of 200 steps of `RowWiseAdagrad` took 0.63 ms for 0.31 with 10 rows, and 10.3 for 9.4 with 5,000.

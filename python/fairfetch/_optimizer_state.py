@@ -29,18 +29,15 @@ class State:
 
     rows: Rows
     count: Rows  # One number.
-    uncounted = 0  # Its steps that needed no number, and so were spared that write.
 
     def __init__(self, table: Rows, method: Method) -> None:
         self.table, self._terms = table, Terms(method)
-        real, columns = real_of(table), table.shape[1]
-        width = {Method.ROW_WISE_ADAGRAD: 1, Method.ADAM: 2 * columns}.get(method, columns)
-        layout = Layout(real, (len(table), width), _CACHE_LINE_BYTES)
+        layout = Layout(real_of(table), self.shape, _CACHE_LINE_BYTES)
         if isinstance(table, Table):
             self._open(table, layout)
         else:
             memory = mmap.mmap(-1, layout.size_bytes)
-            self.rows = np.ndarray(layout.shape, real, memory, layout.offset)
+            self.rows = np.ndarray(layout.shape, layout.dtype, memory, layout.offset)
             self.count = np.ndarray(_COUNT.shape, _COUNT.dtype, memory)
 
     def _open(self, table: Table, layout: Layout) -> None:
@@ -52,7 +49,8 @@ class State:
             ctypes.cast(handle.out(), ctypes.POINTER(ctypes.c_void_p))[0] = found.region
         region = Region(f"state of {table.region.name}", handle)
         job.regions.add(region)
-        self.rows = Table._laid_out(region, layout._replace(offset=found.first_byte))
+        padded = layout.shape[0], found.row_bytes // layout.dtype.itemsize
+        self.rows = Table._laid_out(region, layout._replace(shape=padded, offset=found.first_byte))
         self.count = Table._laid_out(region, _COUNT)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "State":
@@ -67,24 +65,29 @@ class State:
 
     @property
     def shape(self) -> tuple[int, int]:
-        return len(self.table), self.rows.shape[1]
+        """Without the padding that `rows` may have."""
+        columns = self.table.shape[1]
+        widths = {Method.ROW_WISE_ADAGRAD: 1, Method.ADAM: 2 * columns}
+        return len(self.table), widths.get(self._terms.method, columns)
 
     def _set(self, ids: NDArray[np.int64], rows: NDArray[Any]) -> None:
-        step = CStep(self.table, self._terms, self.rows).of(ids, np.asarray(rows, self.rows.dtype))
+        padded = np.zeros((len(ids), self.rows.shape[1]), self.rows.dtype)
+        padded[:, :rows.shape[1]] = rows
+        step = CStep(self.table, self._terms, self.rows).of(ids, padded)
         check(lib.ff_set_states(ctypes.byref(step), 1))
 
     def _caught_up(self, rows: Table) -> Table:
         """With a row for each of the table's, which may have grown."""
-        shape = self.shape
-        self._set(np.arange(0), np.empty(0))
+        shape = len(self.table), rows.shape[1]
+        self._set(np.arange(0), np.empty((0, 0)))
         rows.region.refresh()
         return Table._laid_out(rows.region, rows._layout._replace(shape=shape))
 
     def saved(self) -> tuple[int, NDArray[Any]]:
         """Copies of the count and the rows."""
         if not isinstance(self.rows, Table):
-            return int(self.count[0]) + self.uncounted, self.rows.copy()
-        return int(self.count[0]) + self.uncounted, saved_rows(self._caught_up(self.rows))
+            return int(self.count[0]), self.rows.copy()
+        return int(self.count[0]), saved_rows(self._caught_up(self.rows), self.shape[1])
 
     def load(self, count: int, rows: NDArray[Any]) -> None:
         if isinstance(self.rows, Table):
@@ -92,7 +95,7 @@ class State:
                 self._set(np.arange(part.start, part.stop), rows[part])
         else:
             self.rows[:] = rows
-        self.count[0], self.uncounted = count, 0
+        self.count[0] = count
 
 
 def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:

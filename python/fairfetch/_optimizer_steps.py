@@ -22,16 +22,16 @@ def counts_of(states: list[State]) -> dict[State, int]:
     for group in by_job((each.count, each) for each in states if isinstance(each.count, Table)):
         found = gather((count, [0]) for count, _ in group)
         counts.update(zip((each for _, each in group), found))
-    return {state: int(count[0]) + state.uncounted for state, count in counts.items()}
+    return {state: int(count[0]) for state, count in counts.items()}
 
 
 def _count(states: list[State]) -> None:
-    adds = ((x.count, 0, x.uncounted + 1) for x in states if isinstance(x.count, Table))
+    adds = ((x.count, 0, 1) for x in states if isinstance(x.count, Table))
     for group in by_job(adds):
         update(group, adds=True)
     for each in states:
         if not isinstance(each.count, Table):
-            each.count[0] += each.uncounted + 1
+            each.count[0] += 1
 
 
 def _store(plan: Plan) -> None:

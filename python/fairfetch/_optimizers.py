@@ -105,7 +105,7 @@ class _Optimizer(Trainer):
     def _terms(self, group: Group, number: int) -> Terms:
         raise NotImplementedError
 
-    def _counts_steps(self, group: Group) -> bool:
+    def _needs_number(self, group: Group) -> bool:
         """Whether the terms depend on the step's number."""
         return False
 
@@ -173,10 +173,6 @@ class _Optimizer(Trainer):
         carry_out(list(dict.fromkeys(each.ranks for each in piles)), self._plan)
         for pile in piles:
             pile.was_stepped = not pile.is_zero
-        for group in self.param_groups:
-            tables = (x.rule.table for pile in _piles_in(group) for x in pile.own + pile.share)
-            for state in set(filter(None, map(self._state_of, tables))):
-                state.uncounted = 0 if self._counts_steps(group) else state.uncounted + 1
 
     def _plan(self, ranks: Optional[Ranks]) -> Plan:
         """For the tables that these ranks share, or else for those that this process steps."""
@@ -189,8 +185,9 @@ class _Optimizer(Trainer):
             gradients = summed(each for pile in piles for each in pile.gradients())
             parts += [(group, each, self._state_of(each.rule.table)) for each in gradients]
         self._require_thawed()
-        counted = [state for group, _, state in parts if state and self._counts_steps(group)]
-        counts, plan = counts_of(counted), Plan([], counted, {})
+        numbered = [state for group, _, state in parts if state and self._needs_number(group)]
+        counts = counts_of(numbered)
+        plan = Plan([], [state for _, _, state in parts if state], {})
         for group, gradient, state in parts:
             terms = self._terms(group, 1 + (counts.get(state, 0) if state else 0))
             rows = state.rows if state else None
@@ -279,7 +276,7 @@ class Adagrad(_Optimizer):
         lr = float(group["lr"]) / (1 + (number - 1) * group["lr_decay"])
         return Terms(self._method, lr, group["eps"], group["initial_accumulator_value"])
 
-    def _counts_steps(self, group: Group) -> bool:
+    def _needs_number(self, group: Group) -> bool:
         return bool(group["lr_decay"])
 
 
@@ -307,5 +304,5 @@ class Adam(_Optimizer):
         first, second = map(float, group["betas"])
         return Terms(self._method, float(group["lr"]), group["eps"], 0.0, first, second, number)
 
-    def _counts_steps(self, group: Group) -> bool:
+    def _needs_number(self, group: Group) -> bool:
         return True

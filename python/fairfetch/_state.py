@@ -75,17 +75,20 @@ def gathered(
         return np.concatenate([rows[:0], *pieces], out=rows)
     with tempfile.TemporaryFile(prefix="fairfetch-state-") as file:
         for piece in pieces:
-            file.write(piece.view(np.uint8).data)
+            file.write(np.ascontiguousarray(piece).view(np.uint8).data)
         file.flush()
         # Only the pages that are changed take memory.
         mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE | _MAP_NORESERVE)
     return np.ndarray(shape, dtype, mapping)
 
 
-def saved_rows(table: Rows) -> NDArray[Any]:
-    """A copy."""
+def saved_rows(table: Rows, columns: Optional[int] = None) -> NDArray[Any]:
+    """A copy, perhaps only of so many columns."""
     shape = present_shape(table)
-    return gathered((table[part] for part in parts(table, slice(shape[0]))), table.dtype, shape)
+    pieces = (table[part] for part in parts(table, slice(shape[0])))
+    if columns is None:
+        return gathered(pieces, table.dtype, shape)
+    return gathered((each[:, :columns] for each in pieces), table.dtype, (shape[0], columns))
 
 
 def restore_rows(table: Rows, length: int, rows_of: RowsOf) -> None:

@@ -43,11 +43,6 @@ ff::StateLayout layout_of(const ff_step& step, const ff::StepTerms& terms) {
          "region '{}' can't have a state: it is to be sealed, or its rows begin after {} blocks",
          table.name, ff::kExtentBlocks);
   }
-  if (!layout->extents().is_sound()) {
-    fail(FF_INVALID,
-         "the state for the {} columns of region '{}' can't be cut into blocks: use an even number",
-         terms.columns, table.name);
-  }
   return *layout;
 }
 
@@ -166,7 +161,7 @@ ff_status ff_open_state(const ff_step* step, ff_rows* state) {
     std::unique_ptr<ff_region, void (*)(ff_region*)> region(
         open_or_create(step->rows.region->job, creation), ff_close);
     fit_state(*step, terms, region.get());
-    *state = {region.release(), layout.first_byte(), terms.state_bytes()};
+    *state = {region.release(), layout.first_byte(), state_stride(terms)};
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include "client/window.h"
 #include "client/write_plan.h"
+#include "protocol/state_layout.h"
 
 namespace ff {
 namespace {
@@ -98,6 +99,8 @@ class Scatter {
     const ByteLayout layout = unit_ == Unit::kBytes ? write.region->layout : ByteLayout();
     const std::byte* data = write.data;
     const auto input_bytes = static_cast<std::uint16_t>(write.terms.input_bytes());
+    const std::size_t skipped_bytes =
+        write.terms.sets_state != 0 ? state_stride(write.terms) - input_bytes : 0;
     for (std::size_t index = 0; index < ranges.ids.size(); ++index) {
       layout.for_each_part(
           ranges.offset(index), ranges.length(index),
@@ -108,7 +111,7 @@ class Scatter {
                 block != 0) {
               add_padding(source, block, length);
             }
-            data += length;
+            data += length + skipped_bytes;
             if (++cuts_ == kRoundCuts) send_all(window);
           });
     }

@@ -2,6 +2,17 @@
 
 namespace ff {
 
+// The states of a prime number of columns that don't fit in a block could be cut only into tiny
+// blocks. One more column makes the number even.
+std::size_t state_stride(const StepTerms& terms) {
+  const std::size_t bytes = terms.state_bytes();
+  if (bytes <= kBlockBytes || terms.columns * terms.real_bytes() <= kBlockBytes) return bytes;
+  for (std::size_t factor = 2; factor * factor <= terms.columns; ++factor) {
+    if (terms.columns % factor == 0) return bytes;
+  }
+  return bytes + bytes / terms.columns;
+}
+
 // Ends are evenly spaced, so the first two tell.
 bool rows_span_blocks(const RegionInfo& table, std::uint64_t first_byte, std::size_t row_bytes) {
   const ByteLayout layout = table.layout();
@@ -15,7 +26,7 @@ bool rows_span_blocks(const RegionInfo& table, std::uint64_t first_byte, std::si
 std::optional<StateLayout> StateLayout::of(const RegionInfo& table, std::uint64_t first_byte,
                                            const StepTerms& terms) {
   const std::size_t row_bytes = terms.row_bytes();
-  const std::size_t state_bytes = terms.state_bytes();
+  const std::size_t state_bytes = state_stride(terms);
   const std::uint64_t first_block = table.layout().block_of(first_byte);
   if (row_bytes > table.block_bytes || first_block >= kExtentBlocks ||
       first_byte > table.size_bytes || rows_span_blocks(table, first_byte, row_bytes)) {
@@ -46,7 +57,7 @@ std::optional<StateLayout> StateLayout::of(const RegionInfo& table, std::uint64_
 BlockStates::BlockStates(const RegionShape& table, const Stepping& stepping, std::uint32_t block)
     : block_bytes_(block == 0 ? table.first_block_bytes : table.block_bytes),
       row_bytes_(static_cast<std::uint32_t>(stepping.terms.row_bytes())),
-      state_bytes_(static_cast<std::int64_t>(stepping.terms.state_bytes())) {
+      stride_(static_cast<std::int64_t>(state_stride(stepping.terms))) {
   const RegionShape& shape = stepping.state_shape;
   const auto start_of = [&](std::uint64_t extent) {
     const std::uint64_t first = std::max<std::uint64_t>(stepping.state_extents.start_of(extent), 1);
@@ -55,10 +66,9 @@ BlockStates::BlockStates(const RegionShape& table, const Stepping& stepping, std
   };
   const std::uint32_t extent = block / kExtentBlocks;
   const std::int64_t blocks_after = kExtentBlocks - 1 - block % kExtentBlocks;
-  end_ = start_of(extent + 1) - blocks_after * (table.block_bytes / row_bytes_) * state_bytes_;
+  end_ = start_of(extent + 1) - blocks_after * (table.block_bytes / row_bytes_) * stride_;
   least_ = start_of(extent);
-  most_ =
-      std::min(start_of(extent + 1), static_cast<std::int64_t>(shape.size_bytes)) - state_bytes_;
+  most_ = std::min(start_of(extent + 1), static_cast<std::int64_t>(shape.size_bytes)) - stride_;
 }
 
 }  // namespace ff

@@ -9,6 +9,9 @@
 
 namespace ff {
 
+// From one row's state to the next. A few widths have a column of padding.
+std::size_t state_stride(const StepTerms& terms);
+
 class StateLayout {
  public:
   // For a table whose rows begin at `first_byte`. Empty if a row spans blocks, or if the first
@@ -54,12 +57,12 @@ class BlockStates {
 
  private:
   [[nodiscard]] std::int64_t offset_from_end(std::uint32_t bytes) const {
-    return end_ - bytes / row_bytes_ * state_bytes_;
+    return end_ - bytes / row_bytes_ * stride_;
   }
 
   std::uint32_t block_bytes_;
   std::uint32_t row_bytes_;
-  std::int64_t state_bytes_;
+  std::int64_t stride_;
   std::int64_t end_;
   std::int64_t least_;
   std::int64_t most_;

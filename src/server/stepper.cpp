@@ -21,10 +21,11 @@ bool fits(const RegionShape& shape, std::size_t block_bytes) {
 // take memory that no quota counts.
 bool are_laid_out_alike(Bytes debts, const Stepping& stepping, const BlockStates& states) {
   const auto length = static_cast<std::int64_t>(stepping.terms.state_bytes());
+  const auto stride = static_cast<std::int64_t>(state_stride(stepping.terms));
   while (const auto debt = take_debt(debts)) {
     const DebtHead& head = debt->head;
     const bool is_alike = head.length == length && head.offset >= states.begin() &&
-                          head.offset < states.end() && (states.end() - head.offset) % length == 0;
+                          head.offset < states.end() && (states.end() - head.offset) % stride == 0;
     if (head.state == stepping.state && !is_alike) return false;
   }
   return true;

@@ -108,6 +108,23 @@ def test_rows_of_any_width(job, kind, shape):
     Pair(job, kind, shape).train(2)
 
 
+@pytest.mark.parametrize("kind", [far.Adagrad, far.Adam])
+@pytest.mark.parametrize("shape", [(70, 1031), (1100, 2039)])
+def test_a_large_prime_width_has_a_state_too(job, kind, shape):
+    pair = Pair(job, kind, shape, torch.bfloat16)
+    pair.train(2)
+    saved, (theirs,) = pair.optimizer.state_dict(), pair.reference.state.values()
+    wanted = torch.cat([theirs[key] for key in theirs if key != "step"], 1)
+    torch.testing.assert_close(saved["state"][0]["tables"][0]["rows"], wanted)
+    pair.far = far.Embedding(job.store(next(names), pair.far.table[:], writable=True))
+    pair.optimizer = kind([pair.far], lr=0.1)
+    pair.optimizer.load_state_dict(saved)
+    pair.train(1)
+    pair.far = far.Embedding(*job.snapshot({next(names): pair.far.table}, writable=True))
+    pair.optimizer = kind([pair.far], lr=0.1)
+    pair.train(1)
+
+
 @pytest.mark.parametrize(
     "kind, options",
     [
@@ -420,8 +437,6 @@ def test_mistakes_are_named(job):
     ]:
         with pytest.raises(error, match=words):
             far.Adam(modules, **options)
-    with pytest.raises(fairfetch.Error, match="use an even number"):
-        far.Adam([far.Embedding(store(job, torch.zeros(3, 2039).half()))])
     with pytest.raises(ValueError, match="doesn't fit"):
         far.Adam([module]).load_state_dict(far.Adagrad([module]).state_dict())
 
@@ -479,7 +494,6 @@ def test_a_decay_that_is_set_later_goes_by_all_the_steps(job):
         pair.train(2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its optimizer knows of them")
 def test_so_it_does_for_an_optimizer_that_takes_over(job):
     pair = Pair(job, far.Adagrad)
     pair.train()

@@ -32,7 +32,7 @@ void expect_states_beside_rows(const StepTerms& terms, std::uint64_t first_byte)
   for (std::uint64_t row = 0; row < rows; ++row) {
     const std::uint64_t at = first_byte + row * terms.row_bytes();
     const std::uint32_t block = layout.block_of(at);
-    const std::int64_t offset = state.first_byte() + row * terms.state_bytes();
+    const std::int64_t offset = state.first_byte() + row * state_stride(terms);
     ASSERT_EQ(BlockStates(shape, stepping_of(terms, state), block).find(layout.within_block(at)),
               offset);
     ASSERT_EQ(state.extents().of(state.bytes().block_of(offset)), block / kExtentBlocks);
@@ -41,11 +41,24 @@ void expect_states_beside_rows(const StepTerms& terms, std::uint64_t first_byte)
 
 TEST(StateLayout, AServerFindsEachStateWhereAReaderDoes) {
   for (const StepRule rule : {StepRule::kAdagrad, StepRule::kRowWiseAdagrad, StepRule::kAdam}) {
-    for (const std::uint32_t columns : {1, 3, 64, 100, 333, 683, 1021, 2048}) {
+    for (const std::uint32_t columns : {1, 3, 64, 100, 333, 683, 1021, 1031, 2039, 2048}) {
       for (const std::uint64_t first_byte : {0, 128, 4096, 9000}) {
         expect_states_beside_rows({rule, PatchOp::kAddFloat16, 0, columns}, first_byte);
       }
     }
+  }
+}
+
+// Stored states have no padding, so only the widths that could never be stored may have any.
+TEST(StateLayout, EveryWidthHasOneAndOnlyLargePrimesArePadded) {
+  for (const StepRule rule : {StepRule::kAdagrad, StepRule::kAdam}) {
+    std::size_t padded = 0;
+    for (std::uint32_t columns = 256; columns <= 2048; ++columns) {
+      const StepTerms terms{rule, PatchOp::kAddFloat16, 0, columns};
+      expect_states_beside_rows(terms, 0);
+      padded += state_stride(terms) != terms.state_bytes() ? 1 : 0;
+    }
+    EXPECT_EQ(padded, 137);  // The primes from 1,031 to 2,039.
   }
 }
 
