@@ -25,6 +25,14 @@ from ._trainers import Trainer
 _by_wrapper = WeakIdKeyDictionary()  # The Rank of each DistributedDataParallel.
 _by_switch = WeakIdKeyDictionary()  # A weak reference to the Rank that last ran its module.
 _replicated = WeakIdKeyDictionary()  # Parameters that `replicate` averages.
+_other_hooks = WeakIdKeyDictionary()  # A wrapper's communication hook, unless it gives the mean.
+
+_HOOKS_PACKAGE = "torch.distributed.algorithms.ddp_comm_hooks."
+# These only choose how the gradients travel.
+_HOOKS_OF_THE_MEAN = (
+    "allreduce_hook fp16_compress_hook bf16_compress_hook powerSGD_hook batched_powerSGD_hook "
+    "quantization_pertensor_hook quantization_perchannel_hook"
+).split()
 
 
 class Learner(torch.nn.Module):  # type: ignore[misc]
@@ -70,6 +78,11 @@ class Rank:
     def note_forward(self, wrapper: DistributedDataParallel) -> None:
         if wrapper._join_config.enable and self._rules():
             raise RuntimeError("a table can't learn under Join: give each rank as many batches")
+        if wrapper in _other_hooks and self._rules():
+            raise RuntimeError(
+                "a table learns by the ranks' mean gradient, and so not under the communication "
+                f"hook {_other_hooks[wrapper]}: leave that out, or keep the table's module outside"
+            )
         self._aside = None  # Of a pass that failed.
         self.is_holding = not wrapper.require_backward_grad_sync
         self.is_due |= not self.is_holding
@@ -184,6 +197,17 @@ def _enclose(name: str, before: Callable[[Rank], None], after: Callable[[Rank], 
     setattr(DistributedDataParallel, name, enclosed)
 
 
+_register_comm_hook = DistributedDataParallel.register_comm_hook
+
+
+@functools.wraps(_register_comm_hook)
+def _note_hook(self: DistributedDataParallel, state: object, hook: Any) -> None:
+    _register_comm_hook(self, state, hook)
+    is_pytorchs = str(hook.__module__).startswith(_HOOKS_PACKAGE)
+    if not (is_pytorchs and hook.__name__ in _HOOKS_OF_THE_MEAN):
+        _other_hooks[self] = hook.__name__
+
+
 def _note_child(parent: torch.nn.Module, name: str, child: Optional[torch.nn.Module]) -> None:
     if not isinstance(parent, DistributedDataParallel) or child is None:
         return
@@ -218,5 +242,6 @@ if hasattr(DistributedDataParallel, "_pre_forward"):  # Since PyTorch 2.1.
 else:
     _enclose("forward", Rank.set_aside, Rank.put_back)
     _enclose("_run_ddp_forward", Rank.put_back, Rank.set_aside)
+DistributedDataParallel.register_comm_hook = _note_hook
 register_module_module_registration_hook(_note_child)
 register_optimizer_step_pre_hook(_check_step)

@@ -85,6 +85,8 @@ stand_ins.append(_for_checkpoint)
 class _Tables(Learner):
     """What all the modules share: tables that are hinted, learn, and are saved."""
 
+    _converted_to: Optional[list[torch.dtype]] = None  # For each table, if any has another dtype.
+
     def __init__(self, tables: Sequence[Rows], lr: Optional[float], persistent: bool) -> None:
         super().__init__()
         self._pooler, self.lr, self.persistent = Pooler(tables), lr, persistent
@@ -110,6 +112,14 @@ class _Tables(Learner):
             self._fit_switch(learns and self.lr is not None)  # Nothing else trained it then.
         _modules.add(self)
 
+    def _apply(self, fn: Any, *rest: Any, **options: Any) -> Any:
+        """The next lookup raises. To do that here would leave a model half converted."""
+        own = self._pooler.dtypes
+        probes = (torch.empty(0, dtype=each, device="cpu") for each in self._converted_to or own)
+        wanted = [fn(each).dtype for each in probes]
+        self._converted_to = None if wanted == own else wanted
+        return super()._apply(fn, *rest, **options)
+
     def _hint(self, inputs: Sequence[Any]) -> None:
         """A step voids the cached rows of every block that it writes, so learners take no hints."""
         learns = self.training and self._is_thawed() and torch.is_grad_enabled()
@@ -123,6 +133,12 @@ class _Tables(Learner):
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if "weight" in vars(self) or "weight" in self._parameters:
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
+        for table, own, wanted in zip(self.tables, self._pooler.dtypes, self._converted_to or ()):
+            if wanted != own:
+                raise RuntimeError(
+                    f"this module was converted to {wanted}, but {_described(table)} can't be: "
+                    f"store its rows in that type, or call the module's `to({own})`"
+                )
         learn = self._learner()
         return None if learn is None else (self.table_switch, learn)
 

@@ -14,6 +14,7 @@ from harness import FAIRFETCH, output
 from test_torch_passes import ROWS, WIDTH, checkpointed, plainly, reentrant, store
 from torch import distributed
 from torch.distributed._composable import replicate
+from torch.distributed.algorithms.ddp_comm_hooks import debugging_hooks, default_hooks
 from torch.distributed.checkpoint import state_dict as helpers
 from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
@@ -35,7 +36,10 @@ def join(ranks, count, meeting):
 
 def together(check, options):
     distributed.barrier()  # So each process takes one of the calls.
-    check(distributed.get_rank(), **options)
+    try:
+        check(distributed.get_rank(), **options)
+    except pytest.fail.Exception as failure:  # It would end the process, and the pool would hang.
+        raise AssertionError(str(failure)) from failure
 
 
 @contextlib.contextmanager
@@ -344,6 +348,18 @@ def refuse_what_is_not_averaged(rank):
             step(model)
 
 
+def refuse_a_hook_that_may_give_no_mean(rank):
+    model = DistributedDataParallel(far := zeros(lr=1))
+    model.register_comm_hook(None, debugging_hooks.noop_hook)
+    with pytest.raises(RuntimeError, match="communication hook noop_hook"):
+        step(model)
+    assert not far.table[:].any()
+    model = DistributedDataParallel(far := zeros(lr=1))
+    model.register_comm_hook(None, default_hooks.fp16_compress_hook)
+    step(model)
+    assert far.table[:].min() == -1
+
+
 @pytest.mark.parametrize(
     "check",
     [
@@ -359,6 +375,7 @@ def refuse_what_is_not_averaged(rank):
         load_through_the_wrapper,
         refuse_optimizers_that_differ,
         refuse_what_is_not_averaged,
+        refuse_a_hook_that_may_give_no_mean,
     ],
 )
 def test_ranks(in_each_rank, check):

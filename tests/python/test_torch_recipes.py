@@ -65,7 +65,7 @@ def saved_and_loaded(model):
 
 def reloaded(model):
     model.load_state_dict(model.state_dict(), assign=True)
-    return model.double()
+    return model.double().float()
 
 
 @pytest.mark.parametrize(
@@ -194,4 +194,15 @@ def test_a_gradient_that_is_only_asked_for_takes_no_step(model):
         torch.autograd.grad(loss, list(model.parameters()), retain_graph=True)
     assert steps_of(model) == 0
     loss.backward(inputs=list(model.parameters()))
+    assert steps_of(model) == 1
+
+
+@pytest.mark.parametrize("conversion", ["double()", "half()", "to('cpu', torch.bfloat16)"])
+def test_a_conversion_that_a_table_cannot_follow_is_refused_until_it_is_undone(model, conversion):
+    eval(f"model.{conversion}.cpu()")
+    for each in model, copy.deepcopy(model):
+        with pytest.raises(RuntimeError, match="was converted to"):
+            each(IDS)
+    model[0][0].float()
+    loss_of(model).backward()
     assert steps_of(model) == 1
