@@ -49,7 +49,7 @@ A weaker promise is no fix, so each was looked at again. The states come from re
 | A loop over `grad` doesn't reach a table. | **[Restored](gradient-of-rows.md)** for clearing, scaling and clipping. Operations that need every row are an **[accepted refusal](limits-of-tables-that-stay.md)**. |
 | A table with an optimizer's state can't have a prime width above 1,024. | **[Restored](bugs/prime-width-had-no-state.md).** |
 | A checkpoint of several tables refuses `replace`, and a restore could be left half done. | **Restored** for the restore: [all names change at one moment](many-names-at-one-moment.md). `replace` is an **[accepted refusal](bugs/stopped-writer-fails-snapshots.md)**, since a reader opens tables one by one. |
-| A snapshot can time out, can hold a large call for over 0.2 s, and ignored Ctrl-C. | **Restored** for [Ctrl-C](bugs/failed-snapshot-leaves-its-tables.md), and for a grantee's stopped step, unless the snapshot's job has a timeout under 4 s. For the owner's there is **[no fix possible](bugs/stopped-writer-fails-snapshots.md)** but to fail that step. That short timeout and the 0.2 s are **still open**. |
+| A snapshot can time out, can hold a large call for over 0.2 s, and ignored Ctrl-C. | **Restored** for [Ctrl-C](bugs/failed-snapshot-leaves-its-tables.md). For a stopped step there is **[no fix possible](bugs/stopped-writer-fails-snapshots.md)** but to fail it, and no write may fail because of a snapshot. The 0.2 s is **still open**. |
 | Replacing a synced region freed it before the new one was on disk. | **[Restored](bugs/power-cut-after-replacing-loses-both.md).** A sealed successor is synced first. |
 | After a power cut half of the servers must start. A third server needed spare memory. One bad disk failed every `sync`. | **[No fix possible](bugs/half-of-the-servers-must-start-after-a-power-cut.md)** for the first. **Restored** for [the third server](bugs/full-server-stands-in-for-nobody.md) and [the bad disk](bugs/bad-disk-stops-writers-of-synced-files.md). |
 | Shards could stay in `lost_shards` after late disks. | **[Restored](bugs/late-saves-lacked-their-files.md).** |

@@ -2,7 +2,8 @@
  * One snapshot of two blocks, each at its own primary, beside two agents. Either the agents take one
  * step together, and each writes one block. Or each makes a call of its own, one after the other:
  * the first writes one block or both, and the second any one. The gate is left out, since it may
- * open at any moment. Anybody may pause for any time.
+ * open at any moment. Anybody may pause for any time. The first agent's program writes by a grant,
+ * which it may lose, and that agent may be restarted.
  *
  * Checked: the snapshot has all or none of each call or step that succeeds, all of one that had
  * ended before the snapshot began, and the first call if it has the second.
@@ -20,6 +21,7 @@ byte image[2];
 
 byte wrote[2];                      /* By agent: a bit for each block. */
 byte has_written, has_ended, has_failed, has_lapsed;
+bool is_forbidden, has_new_agent;   /* Of the first agent, and of its program. */
 byte ended_before;
 byte copy[2];
 bool is_sealed;
@@ -53,6 +55,12 @@ active [2] proctype agent() {
 #ifndef WITHOUT_FAILING_LAPSED_CALLS
     has_failed = has_failed | (has_lapsed & BIT(_pid));
 #endif
+#ifndef WITHOUT_FAILING_FORBIDDEN_CALLS
+    has_failed = has_failed | (_pid == 0 && is_forbidden);
+#endif
+#ifndef WITHOUT_DOUBTING_A_GRANTEES_NEW_AGENT
+    has_failed = has_failed | (_pid == 0 && has_new_agent);
+#endif
     has_ended = has_ended | BIT(_pid)
   }
 }
@@ -66,6 +74,10 @@ end:
   :: DROP(0, 0) :: DROP(0, 1) :: DROP(1, 0) :: DROP(1, 1)
   :: has_lapsed = has_lapsed | BIT(0)
   :: has_lapsed = has_lapsed | BIT(1)
+  :: is_forbidden = true
+  :: d_step { is_forbidden -> claims[0] = claims[0] & ~BIT(0) }
+  :: d_step { is_forbidden -> claims[1] = claims[1] & ~BIT(0) }
+  :: d_step { has_new_agent = true; is_forbidden = false }
   od
 }
 

@@ -6,9 +6,6 @@ namespace {
 constexpr std::uint32_t kAfterLastRound = UINT32_MAX;
 // An operation keeps the rest of its time for the write itself.
 constexpr Nanos kPartOfTimeout = 8;
-// No tenant may stop another's snapshots. Once one has waited for so long, which is half the
-// default timeout, a grantee's call fails if it takes longer than a round.
-constexpr Nanos kPatienceForGranteesNs = 5 * kSecond;
 
 }  // namespace
 
@@ -52,11 +49,8 @@ void CallGate::on_hold(LinkId link, const Hold& hold, Nanos now) {
   closure.forgotten_at = now + 2 * node_.options.timing.lease_ns;
   if (hold.regions.empty()) {
     end_cut(closure);
-  } else {
-    closure.forgotten_at += kPatienceForGranteesNs;  // The cut may wait for another node meanwhile.
-    closure.awaits_grantees_until =
-        std::min(closure.awaits_grantees_until, now + kPatienceForGranteesNs);
-    if (hold.round.number > closure.round.number) begin_round(closure, hold, now);
+  } else if (hold.round.number > closure.round.number) {
+    begin_round(closure, hold, now);
   }
   if (hold.wants_answer) closure.questions.try_emplace(link, node_.calls.last_id());
   next_due_ = 0;
@@ -91,11 +85,8 @@ void CallGate::end_cut(Closure& closure) {
   }
 }
 
-void CallGate::answer(Closure& closure, Nanos now) {
+void CallGate::answer(Closure& closure) {
   if (closure.questions.empty()) return;
-  if (now >= closure.awaits_grantees_until) {
-    node_.calls.forbid_grantees(closure.regions, now - kLongestHoldNs);
-  }
   const std::uint64_t below = node_.calls.ended_below(closure.regions);
   std::erase_if(closure.questions, [&](const auto& question) {
     if (question.second >= below) return false;
@@ -122,7 +113,7 @@ void CallGate::advance(Nanos now) {
   has_questions_ = false;
   next_due_ = kNever;
   for (auto& [cut, closure] : closures_) {
-    answer(closure, now);
+    answer(closure);
     has_questions_ = has_questions_ || !closure.questions.empty();
     next_due_ = std::min(next_due_, closure.forgotten_at);
   }

@@ -38,7 +38,6 @@ class CallGate {
     HoldRound round;
     Nanos closed_until = 0;
     Nanos forgotten_at = 0;
-    Nanos awaits_grantees_until = kNever;
     // Their calls were under way when the round began. Their next ones wait even if the round is
     // over by then, so that the next round need not wait for them again.
     std::set<Caller> awaited;
@@ -54,7 +53,7 @@ class CallGate {
 
   void begin_round(Closure& closure, const Hold& hold, Nanos now);
   void end_cut(Closure& closure);
-  void answer(Closure& closure, Nanos now);
+  void answer(Closure& closure);
   void start_due(Nanos now);
 
   Node& node_;

@@ -27,7 +27,6 @@ Calls::Entry::Entry(Calls& calls, Job& job, const Operation& operation, Nanos no
     const Nanos seconds = (unheard_ns + 2 * calls.lease_ns_ + kSecond - 1) / kSecond;
     call.caller = caller;
     call.port = &job.port;
-    call.began_at = now;
     call.first_id = calls.last_id_ + 1;
     call.claim_seconds = static_cast<std::uint16_t>(std::min<Nanos>(seconds, INT16_MAX));
   }
@@ -53,7 +52,7 @@ WriteId Calls::begin_write(const RegionInfo& region, std::uint32_t block) {
   if (region.kind == RegionKind::kSealed) return write;  // It can't be copied before its seal.
   write.claim_seconds = call.claim_seconds;
   if (std::ranges::count(call.touches, region.id, &Touch::region) == 0) {
-    call.touches.push_back({region.id, region.grant.has_value()});
+    call.touches.push_back({region.id});
   }
   return write;
 }
@@ -64,8 +63,7 @@ void Calls::end_write(const WriteId& write, const RegionInfo& region, bool has_s
   auto& touches = calls_.at(number).touches;
   auto* touch = std::ranges::find(touches, region.id, &Touch::region);
   if (has_succeeded && touch != touches.end() && !touch->slot && map.epoch != 0) {
-    touch->slot = write.slot;
-    touch->shard = region.shard_of(block, map.shards.size());
+    *touch = {region.id, write.slot, region.shard_of(block, map.shards.size())};
   } else {
     free_slots_.push_back(write.slot);
   }
@@ -103,19 +101,6 @@ void Calls::on_forbidden(JobId job, RegionId region) {
        ++open) {
     Call& call = calls_.at(open->second);
     call.is_forbidden |= call.touches_any({&region, 1});
-  }
-}
-
-void Calls::forbid_grantees(std::span<const RegionId> regions, Nanos begun_by) {
-  const auto is_grantees = [&](const Touch& each) {
-    return each.is_granted && std::ranges::binary_search(regions, each.region);
-  };
-  for (auto& [number, call] : calls_) {
-    if (call.began_at > begun_by) return;
-    if (!call.touches_any(regions)) continue;
-    // Later ones would fail in vain.
-    if (!call.has_more || std::ranges::none_of(call.touches, is_grantees)) return;
-    call.is_forbidden = true;
   }
 }
 

@@ -49,9 +49,6 @@ class Calls {
   void leave_open() { leaves_open_ = true; }
   // The job may write the region no more. Its open calls that have done so fail, and claim nothing.
   void on_forbidden(JobId job, RegionId region);
-  // The same for the open calls that have written one of these sorted regions by a grant, and that
-  // had begun by this time, up to the first other call on those regions.
-  void forbid_grantees(std::span<const RegionId> regions, Nanos begun_by);
 
   [[nodiscard]] std::uint64_t last_id() const { return last_id_; }
   // Every call that made a write with a lower id has ended.
@@ -74,7 +71,6 @@ class Calls {
  private:
   struct Touch {
     RegionId region = 0;
-    bool is_granted = false;
     // Of its first write there that succeeded. While no later write takes that slot, the write
     // stays on its blocks' lists, wherever they move.
     std::optional<std::uint32_t> slot;
@@ -88,7 +84,6 @@ class Calls {
     bool has_more = false;
     bool is_forbidden = false;
     std::uint16_t claim_seconds = 0;
-    Nanos began_at = 0;
     Nanos claimed_until = 0;
     absl::InlinedVector<Touch, 2> touches;
 

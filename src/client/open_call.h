@@ -36,7 +36,7 @@ class OpenCall {
     if (agent == first_agent_) claimed_until_ = std::max(claimed_until_, claimed_until);
     has_changed_agents_ = has_changed_agents_ || agent != first_agent_;
   }
-  // An agent may fail such a call for a snapshot's sake, and the next agent would not know.
+  // An agent fails such a call if its grant ends, and the next agent would not know.
   void note_write_by_grant() { is_grantees_ = is_grantees_ || has_parts_; }
   // Whether a snapshot may have stopped waiting for it, since its first agent has long been gone.
   [[nodiscard]] bool may_be_divided(Nanos now) const {

@@ -21,13 +21,14 @@ def job():
         attached.delete_many([entry.name for entry in attached.regions()])
 
 
-@pytest.mark.parametrize("loss", ["revoked", "reader", "removed"])
+@pytest.mark.parametrize("loss", ["revoked", "reader", "removed", "restarted"])
 def test_a_step_that_has_lost_its_right_fails_and_holds_up_nothing(job, loss):
     table = job.store("table", np.zeros((1000, 16)), writable=True)
     credential = output(FAIRFETCH, "tenant", "add", loss).split()[-1]
     output(FAIRFETCH, "region", "grant", "default/table", loss, "--write")
     command = {
         "revoked": ["region", "revoke", "default/table"],
+        "restarted": ["region", "revoke", "default/table"],
         "reader": ["region", "grant", "default/table"],
         "removed": ["tenant", "remove"],
     }[loss]
@@ -38,6 +39,8 @@ def test_a_step_that_has_lost_its_right_fails_and_holds_up_nothing(job, loss):
             theirs[3] = 1
             output(FAIRFETCH, *command, loss)
             saved = job.snapshot({"saved": table})
+            if loss == "restarted":
+                restart_agent()
     assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN and saved[0][3].all()
 
 
@@ -70,25 +73,22 @@ def test_but_not_the_claim_of_a_step_that_goes_on_with_the_next_agent():
         assert saved.exception() or saved.result()[0][:].all()
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_grantee_that_stops_in_a_step_fails_and_the_snapshot_does_not(job, restarts):
+def test_a_snapshot_fails_no_grantees_step(job):
     table = job.store("table", np.zeros((1000, 16)), writable=True)
-    credential = output(FAIRFETCH, "tenant", "add", f"stopped-{restarts}").split()[-1]
-    output(FAIRFETCH, "region", "grant", "default/table", f"stopped-{restarts}", "--write")
-    saved = []
-    with fairfetch.Job(credential=credential, timeout_ms=LONGEST_TIMEOUT_MS) as grantee:
+    credential = output(FAIRFETCH, "tenant", "add", "stopped").split()[-1]
+    output(FAIRFETCH, "region", "grant", "default/table", "stopped", "--write")
+    grantee = fairfetch.Job(credential=credential, timeout_ms=LONGEST_TIMEOUT_MS)
+    with grantee, fairfetch.Job(timeout_ms=6000) as keeper, grantee.step():
         theirs = grantee.table("default/table")
-        with pytest.raises(fairfetch.Error) as raised, grantee.step():
-            theirs[3] = 1
-            saved = job.snapshot({"saved": table})
-            if restarts:
-                restart_agent()
+        theirs[3] = 1
+        with contextlib.suppress(fairfetch.Error):
+            keeper.snapshot({"early": keeper.table("table")})
         theirs[4] = 1
-    assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN and saved[0][3].all()
+    assert job.snapshot({"saved": table})[0][3:5].all()
 
 
-@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="a grantee always gets 5 s")
-def test_nor_does_a_snapshot_with_a_short_timeout(job):
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="no moment has the whole step")
+def test_a_grantee_that_stops_in_a_step_fails_no_snapshot(job):
     job.store("table", np.zeros((1000, 16)), writable=True)
     credential = output(FAIRFETCH, "tenant", "add", "slow").split()[-1]
     output(FAIRFETCH, "region", "grant", "default/table", "slow", "--write")

@@ -75,6 +75,8 @@ def link(program: str, objects: list[str], folder: Path) -> Path:
     )
     words = shlex.split(next(part for part in commands.split("&&") if " -o " in part))
     linker, *options = with_option(words, "-o", folder / program)
+    replaced = tuple(f"/{Path(each).stem}.cpp.o" for each in objects)  # A test's own source.
+    options = [each for each in options if not each.endswith(replaced)]
     subprocess.run([linker, *objects, *options], cwd=BUILD, check=True)
     return folder / program
 

@@ -52,7 +52,10 @@ class SourceUser : public Occupant, public JobPort {
     if (!node_.host().is_running()) return;
     if (!job_) {
       job_.emplace(node_, 1, 8, FF_PREFETCH_OFF, *this);
-      for (const RegionInfo& source : sources_) job_->open(source);
+      for (RegionInfo source : sources_) {
+        source.grant = grant;
+        job_->open(source);
+      }
     }
     act(now, node_.host().clock());
   }
@@ -61,6 +64,18 @@ class SourceUser : public Occupant, public JobPort {
       job_->agent().close(job_->job(), each.id, node_.host().clock());
     }
   }
+  // As the catalog would tell it. No other job of its node may have the sources open.
+  void lose_right_to_write() {
+    Agent& agent = job_->agent();
+    const Nanos clock = node_.host().clock();
+    grant = GrantSeen{1, false};
+    agent.doubt(std::array{sources_[0].id, sources_[1].id}, clock);
+    for (const Suspension& each : agent.suspensions()) {
+      agent.end_suspension(each, FF_OK, {.grant = grant}, clock);
+    }
+  }
+
+  std::optional<GrantSeen> grant;
 
  protected:
   virtual void on_agent_lost(Nanos now) = 0;
@@ -149,6 +164,7 @@ class Rank final : public SourceUser {
     const Host& host = node_.host();
     is_waiting_ = false;
     if (status == FF_OK) call_.note_success(host.life(), sent_at_ + kTimeoutNs);
+    if (status == FF_OK && grant) call_.note_write_by_grant();
     step().has_failed |= status != FF_OK;
     longest_write_ns = std::max(longest_write_ns, host.clock() - sent_at_);
     due_ = host.now() + (one_in(random_, 30) ? spread(random_, kMicrosecond, longest_stop_ns) : 1);

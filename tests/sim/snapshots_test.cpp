@@ -179,8 +179,9 @@ TEST(Snapshots, WaitForNoNodeThatHadClosedItsRegionsBeforeItDied) {
 // The first team's step stays half done, since one of its ranks never comes.
 class SnapshotsAndAStoppedStep : public testing::Test {
  protected:
-  SnapshotsAndAStoppedStep() {
+  explicit SnapshotsAndAStoppedStep(std::optional<GrantSeen> grant = {}) {
     studio_.add_team({0}, 2, kMillisecond);
+    studio_.ranks[0].grant = grant;
     ++studio_.teams[0].ranks;
     studio_.wait(100 * kMillisecond);
   }
@@ -241,6 +242,42 @@ TEST_F(SnapshotsAndAStoppedStep, FailsOnceItsNodeHasBeenCutOffForSoLongThatASnap
   --studio_.teams[0].ranks;
   studio_.wait(kSecond);
   EXPECT_TRUE(studio_.teams[0].steps[1].has_failed);
+}
+
+class SnapshotsAndAGrantee : public SnapshotsAndAStoppedStep {
+ protected:
+  SnapshotsAndAGrantee() : SnapshotsAndAStoppedStep(GrantSeen{0, true}) {}
+
+  bool step_succeeds() {
+    Team& team = studio_.teams[0];
+    --team.ranks;
+    EXPECT_TRUE(
+        cluster_.run_until([&] { return team.steps[1].ended == 1; }, kMicrosecond, kSecond));
+    return team.has_succeeded(team.steps[1]);
+  }
+
+  const Photographer& photographer_ = studio_.add_photographer(1);
+};
+
+TEST_F(SnapshotsAndAGrantee, FailNoStepHoweverLongItTakes) {
+  EXPECT_FALSE(studio_.await_picture(photographer_, 20 * kSecond));
+  EXPECT_TRUE(step_succeeds());
+  EXPECT_TRUE(studio_.await_picture(photographer_, kSecond));
+  EXPECT_EQ(studio_.flaw(), "");
+}
+
+TEST_F(SnapshotsAndAGrantee, WaitForNoStepThatHasLostItsRightWhichThenFails) {
+  studio_.ranks[0].lose_right_to_write();
+  EXPECT_TRUE(studio_.await_picture(photographer_, 500 * kMillisecond));
+  EXPECT_FALSE(step_succeeds());
+}
+
+TEST_F(SnapshotsAndAGrantee, ThatStepFailsWithTheNextAgentToo) {
+  studio_.ranks[0].lose_right_to_write();
+  EXPECT_TRUE(studio_.await_picture(photographer_, 500 * kMillisecond));
+  cluster_.nodes[0].stop(true);
+  cluster_.nodes[0].start();
+  EXPECT_FALSE(step_succeeds());
 }
 
 }  // namespace
