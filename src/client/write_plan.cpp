@@ -44,7 +44,9 @@ void sort_by_block(Cuts cuts, std::vector<Cut>& scratch) {
   if (from.data() != cuts.data()) std::ranges::copy(from, cuts.begin());
 }
 
+// They are sorted.
 Cuts first_block(Cuts cuts) {
+  if (cuts.back().block == cuts[0].block) return cuts;
   std::size_t count = 1;
   while (count < cuts.size() && cuts[count].block == cuts[0].block) ++count;
   return cuts.first(count);
@@ -109,15 +111,25 @@ std::size_t WritePlan::pack(std::span<std::byte> room, OnBlock on_block) {
   std::size_t used = 0;
   for (std::size_t sections = 1; sections <= kMostSections; ++sections) {
     last_route_ = pile->first;
-    const std::size_t bytes = pack_section(pile, room.subspan(used), on_block);
+    const std::size_t bytes = pack_section(pile->second, room.subspan(used), on_block);
     if (bytes == 0) break;
     used += bytes;
     if (!pile->second.runs_.empty()) continue;
-    piles_.erase(pile);
+    end_round(pile);
     if (piles_.empty() || used > kDemandLaneBytes + sections * sizeof(SectionHead)) break;
     pile = next_pile();
   }
   return used;
+}
+
+// What is left stays in its place, since one block's cuts may take thousands of rounds.
+void WritePlan::end_round(Piles::iterator pile) {
+  auto ended = piles_.extract(pile);
+  Pile& left = ended.mapped();
+  if (left.rests_.empty()) return;
+  std::ranges::reverse(left.rests_);
+  left.runs_.swap(left.rests_);
+  later_.insert(std::move(ended));
 }
 
 // Only when its turn comes, so that the servers have work meanwhile.
@@ -129,16 +141,17 @@ void WritePlan::sort(Pile& pile, Pile::Run& run) {
   run.is_sorted = true;
 }
 
-std::size_t WritePlan::pack_section(Piles::iterator pile, std::span<std::byte> room,
-                                    OnBlock on_block) {
+std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlock on_block) {
   constexpr std::size_t kCutsAhead = 8;
   constexpr std::size_t kClaimedAheadBytes = 2048;
-  Pile::Run& run = pile->second.runs_.back();
-  if (!run.is_sorted) sort(pile->second, run);
-  SectionHead head = sources_[run.source];
+  const std::uint32_t source = pile.runs_.back().source;
+  SectionHead head = sources_[source];
   std::size_t used = sizeof head;
-  for (std::size_t claimed = 0; run.begin != run.end && used < kSectionBytes;) {
-    const Cuts rest = Cuts(pile->second.cuts_).subspan(run.begin, run.end - run.begin);
+  for (std::size_t claimed = 0; !pile.runs_.empty() && used < kSectionBytes;) {
+    Pile::Run& run = pile.runs_.back();
+    if (run.source != source) break;
+    if (!run.is_sorted) sort(pile, run);
+    const Cuts rest = Cuts(pile.cuts_).subspan(run.begin, run.end - run.begin);
     const Cuts block = first_block(rest);
     std::size_t count = 0;
     std::size_t bytes = 0;
@@ -158,11 +171,13 @@ std::size_t WritePlan::pack_section(Piles::iterator pile, std::span<std::byte> r
     }
     const BlockKey key{static_cast<RegionId>(head.region), block[0].block};
     used += pack_block(key, head.op, block.first(count), &room[used]);
-    on_block(run.source, key.block);
-    for (const Cut& cut : block.subspan(count)) later_[pile->first].add(run.source, cut);
+    on_block(source, key.block);
+    if (count != block.size()) {
+      pile.rests_.push_back({source, run.begin + count, run.begin + block.size(), true});
+    }
     run.begin += block.size();
+    if (run.begin == run.end) pile.runs_.pop_back();
   }
-  if (run.begin == run.end) pile->second.runs_.pop_back();
   if (used == sizeof head) return 0;
   head.bytes = static_cast<std::uint32_t>(used - sizeof head);
   std::memcpy(room.data(), &head, sizeof head);

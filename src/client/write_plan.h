@@ -44,7 +44,8 @@ class WritePlan {
     };
 
     std::vector<Cut> cuts_;
-    std::vector<Run> runs_;
+    std::vector<Run> runs_;   // The last is packed first.
+    std::vector<Run> rests_;  // For the next round, one for each block that didn't fit.
   };
 
   // A head for each source of cuts, without its length.
@@ -68,8 +69,9 @@ class WritePlan {
 
   Piles::iterator next_pile();
   void sort(Pile& pile, Pile::Run& run);
-  // Takes whole blocks from the pile's last run. 0 if none fits.
-  std::size_t pack_section(Piles::iterator pile, std::span<std::byte> room, OnBlock on_block);
+  void end_round(Piles::iterator pile);
+  // Takes whole blocks from the pile's last source. 0 if none fits.
+  std::size_t pack_section(Pile& pile, std::span<std::byte> room, OnBlock on_block);
 
   std::vector<SectionHead> sources_;
   Piles piles_;
