@@ -12,7 +12,7 @@ An append that only waits in line renews nothing, and is not ousted. All dead cl
 **Test.** `test_an_append_that_dies_at_once_has_asked_for_a_tenth_of_a_second` and the two after it. `AppendFence.KeepsALateWriteFromItsSuccessorsRowUnderRandomFaults` has the fence in the simulator, with a planted bug.
 
 **Cost.** An append that stalls for over 0.1 s while another waits writes its rows again.
-So does one whose link is too slow for its first term. In 15 s on a busy machine, 16 threads made 91 appends of 3.8 MB over links of 0.2 Gb/s, where they had made 251.
+So does [one whose link is too slow for its first term](slow-appends-were-sent-four-times.md).
 
 **Why a wait stays.** Ids have no gaps, so a later append must either wait for the earlier one or take its rows. Nobody can tell a paused append from a slow one, so if it took them at once, two appends could oust each other for ever.
 A fencing token at the servers would make ousting safe at any time, but would need the same patience for progress. Only finishing another's append ends the wait, and [that](../appends.md#who-waits) writes every row twice. `test_a_killed_append_makes_no_other_wait` is expected to fail.

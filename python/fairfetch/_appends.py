@@ -13,6 +13,7 @@ import contextlib
 import math
 import os
 import time
+import weakref
 from typing import Any, Optional
 
 import numpy as np
@@ -25,16 +26,20 @@ from ._table_header import TEXT_BYTES, Claim, Header, parse
 from ._values import pieces
 from .region import Region
 
-# A dead append holds up others for its term, so each call begins with the shortest. It takes the
-# next whenever one has been too short. The last outlasts any job's timeout.
+# A dead append holds up others for its term, so each call begins with the shortest that its link
+# allows. It takes the next whenever one has been too short. The last outlasts any job's timeout.
 TERMS_MS = tuple(100 << doublings for doublings in range(14))
 _PIECE_BYTES = 4 << 20  # What is written in one term.
+_SLACK = 1.5  # A write may take so many times as long as the last.
 
 _MS = 1_000_000  # In nanoseconds.
 _CLOCK_MARGIN = 1.05  # Each of two clocks may be 1% off.
 _START = bytes(8)
 # Growing takes a controller's commit, so a region takes an eighth more, and at least this much.
 _LEAST_SPARE_BYTES = 256 << 10
+
+# For each job, and each size of piece in bits, how long the last write of one took.
+_write_times_ns: "weakref.WeakKeyDictionary[object, dict[int, int]]" = weakref.WeakKeyDictionary()
 
 
 def _now_ns() -> int:
@@ -112,12 +117,17 @@ class _Append:
         self._table, self._region = table, table.region
         self._text, self._header = table.read()
         self._mark = -1
+        self._times_ns = _write_times_ns.setdefault(table.region._job, {})
         self._terms_ms = list(TERMS_MS)  # For its writes: the present one, and the longer ones.
         self._term_began_ns = 0  # No later than anybody can have seen that.
         # Since when each claim has stood, and has been the first in line or not.
         self._seen_ns: dict[tuple[int, Claim, bool], int] = {}
 
     def run(self, rows: NDArray[Any]) -> range:
+        # A piece that misses its term is sent again, which makes a slow link slower still.
+        expected_ns = self._times_ns.get(_size_in_bits(rows), 0)
+        while len(self._terms_ms) > 1 and self._terms_ms[0] * _MS < _SLACK * expected_ns:
+            del self._terms_ms[0]
         try:
             while True:
                 with contextlib.suppress(_Displaced):
@@ -167,7 +177,7 @@ class _Append:
 
     def _write_in_term(self, offset: int, piece: NDArray[Any]) -> bool:
         """False if the term ended before the job's timeout did."""
-        term_ns = self._terms_ms[0] * _MS
+        term_ns, began_ns = self._terms_ms[0] * _MS, _now_ns()
         try:
             self._region._scatter_before(self._term_began_ns + term_ns, offset, piece)
         except Error as error:
@@ -176,6 +186,7 @@ class _Append:
             if is_late and has_ended and len(self._terms_ms) > 1:
                 return False
             raise
+        self._times_ns[_size_in_bits(piece)] = _now_ns() - began_ns
         return True
 
     def _commit(self, claim: Claim) -> None:
@@ -246,6 +257,10 @@ class _Append:
     def _swap(self, wanted: Header) -> None:
         self._offer(wanted)
         self._read()
+
+
+def _size_in_bits(rows: NDArray[Any]) -> int:
+    return min(rows.nbytes, _PIECE_BYTES - 1).bit_length()
 
 
 def _fits(header: Header) -> bool:

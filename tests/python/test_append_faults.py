@@ -153,6 +153,21 @@ def test_an_outage_of_any_length_only_doubles_that(job, monkeypatch):
         table.append(ROWS[1:])
 
 
+def test_a_slow_link_costs_only_the_first_append_its_writes(job, monkeypatch):
+    def scatter_before(fence_ns, _, piece):
+        terms.extend(terms_of(table))
+        clock[0] += piece.nbytes * byte_ns
+        if clock[0] > fence_ns:
+            time_out()
+
+    table, clock, terms = job.store("log", ROWS[:1], writable=True), [0], []
+    monkeypatch.setattr(_appends, "_now_ns", lambda: clock[0])
+    table.region._scatter_before = scatter_before
+    for byte_ns, rows in (10_000, ROWS), (10_000, ROWS[:1]), (10_000, ROWS), (1, ROWS), (1, ROWS):
+        table.append(rows)
+    assert terms == [100, 200, 400, 800] + [100, 800, 800, 100]
+
+
 def test_an_append_ends_whole_though_its_first_terms_are_too_short(job, other, monkeypatch):
     monkeypatch.setattr(_appends, "TERMS_MS", (0, 1, *_appends.TERMS_MS))
     tables = [job.store("log", ROWS[:1], writable=True), other.table("log")] * 4
