@@ -21,8 +21,8 @@ set(FAIRFETCH_SANITIZE "" CACHE STRING "A value for -fsanitize=, such as thread"
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 if(FAIRFETCH_SANITIZE)
   add_compile_options(-fsanitize=${FAIRFETCH_SANITIZE} -fno-sanitize-recover=all)
-  # TSan does not model the cache's fences, which order accesses between processes.
-  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
+  # Clang reports what libstdc++ 12 itself uses in std::stable_sort.
+  add_compile_options($<$<CXX_COMPILER_ID:Clang>:-Wno-deprecated-declarations>)
   add_link_options(-fsanitize=${FAIRFETCH_SANITIZE})
 endif()
 

@@ -15,7 +15,6 @@ namespace {
 
 static_assert(kTickets == 64, "tickets are bits of a word");
 
-constexpr Nanos kWatchLimit = 12 * kMicrosecond;
 constexpr Nanos kHintPatience = 10 * kMillisecond;
 
 // Only one thread writes a count, so it needs no locked instruction.

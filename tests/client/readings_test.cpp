@@ -255,12 +255,10 @@ TEST_F(ReadingsTest, AReadingMayOutliveItsJobAndBeFreedInAChild) {
   cluster.signal(Role::kAgent, 0, SIGSTOP);
   ff_reading* reading = nullptr;
   ASSERT_EQ(ff_read_rows_start(&part, 1, &reading), FF_OK);
-#ifndef __SANITIZE_THREAD__  // A child hangs on a lock of its own, if the new thread held that.
   EXPECT_TRUE(Child([&] {
                 EXPECT_EQ(ff_reading_wait(reading), FF_INVALID);
                 ff_reading_free(reading);
               }).passes());
-#endif
   ff_detach(own);
   EXPECT_EQ(ff_reading_wait(reading), FF_INVALID);
   ff_reading_free(reading);

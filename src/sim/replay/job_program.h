@@ -19,7 +19,7 @@ class JobProgram : public Program {
     move_on(0, started_);
   }
 
-  [[nodiscard]] bool has_ended() const { return position_ == spec_.steps(); }
+  [[nodiscard]] bool has_finished() const { return position_ == spec_.steps(); }
   [[nodiscard]] const JobSpec& spec() const { return spec_; }
   [[nodiscard]] std::size_t steps_done() const { return position_; }
   [[nodiscard]] JobResult result() const {
@@ -40,7 +40,7 @@ class JobProgram : public Program {
   void move_on(std::size_t steps, Nanos from) {
     position_ += steps;
     result_.elapsed_ns = from - started_;
-    due_ = has_ended() ? kNever : from + think_ns_before_step();
+    due_ = has_finished() ? kNever : from + think_ns_before_step();
   }
   [[nodiscard]] virtual Nanos think_ns_before_step() const = 0;
 

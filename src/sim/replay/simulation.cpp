@@ -90,7 +90,7 @@ class Simulation {
     plan_faults();
 
     ClusterWatch watch(cluster_);
-    while (!std::ranges::all_of(jobs_, &JobProgram::has_ended)) {
+    while (!std::ranges::all_of(jobs_, &JobProgram::has_finished)) {
       for (; !faults_.empty() && faults_.begin()->first <= world.now();
            faults_.erase(faults_.begin())) {
         faults_.begin()->second();
@@ -146,7 +146,7 @@ class Simulation {
 
   void open_barriers() {
     const auto has_come = [](const TraceProgram* job) {
-      return job->is_at_barrier() || job->has_ended();
+      return job->is_at_barrier() || job->has_finished();
     };
     for (const auto& [name, members] : barriers_) {
       if (!std::ranges::all_of(members, has_come)) continue;
@@ -166,7 +166,7 @@ class Simulation {
       used_blocks += stats.fetched_blocks - stats.prefetched_blocks + stats.used_prefetches;
       steps += job->steps_done();
     }
-    if (std::ranges::none_of(jobs_, &JobProgram::has_ended)) {
+    if (std::ranges::none_of(jobs_, &JobProgram::has_finished)) {
       used_blocks_per_second_ =
           static_cast<double>(used_blocks) / to_seconds(cluster_.world.now() - started_);
     }
