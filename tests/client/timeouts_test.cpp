@@ -287,34 +287,37 @@ TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {
 
 // Its second row lies in a block that is on its way.
 TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {
-  const auto region = create(job, "rows", 3, FF_REGION_SEALED);
-  region.seal();
+  constexpr Nanos kGatherTimeout = 6 * kSecond;
+  constexpr Nanos kFirstRowTakes = 2 * kSecond;
+  create(job, "rows", 3, FF_REGION_SEALED).seal();
   const auto offsets = row_offsets(2);
-  EXPECT_EQ(read(region, 2), 0);
-  pause_agent();
-  const auto answer_the_first_row = [&] {
-    const Desks& desks = attachment_of(job).desks();
-    for (std::uint32_t desk = 0; desk < desks.index().desks_used; ++desk) {
-      Parcel& parcel = desks[desk].parcels[0];
-      if (parcel.has_ended() || parcel.head.answer_bytes != kLeastPieceBytes) continue;
-      sleep(kTimeout * 8 / 10);
-      desks[desk].room[parcel.head.gaps_at] = gap_mark(Reason::kUnwritten);
-      parcel.end = {.has_gaps = true};
-      parcel.state = kParcelEnded;
-      return true;
-    }
-    return false;
-  };
   const auto timed = [&] {
-    attachment_of(job).cache().intake().mark(region.get()->handle->key(1));
-    const std::jthread agent([&] { EXPECT_TRUE(wait_until(kPatience, answer_the_first_row)); });
+    cluster.signal(Role::kAgent, 0, SIGCONT);
+    const auto reader =
+        attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = kGatherTimeout / kMillisecond});
+    const Attachment& agent = attachment_of(reader);
+    const auto region = reader.open("rows");
+    const RegionHandle& handle = *region.get()->handle;
+    // Nobody looks for marks in an empty cache, as this one seems while it takes its first block.
+    EXPECT_EQ(read(region, 2), 0);
+    EXPECT_TRUE(
+        wait_until(kPatience, [&] { return agent.cache().find(handle.key(2)) != kNoEntry; }));
+    pause_agent();
+    agent.cache().intake().mark(handle.key(1));
+    const std::jthread courier([&] {
+      EXPECT_TRUE(wait_until(kPatience, [&] {
+        return !std::ranges::all_of(agent.desks()[0].parcels, &Parcel::has_ended);
+      }));
+      sleep(kFirstRowTakes);
+      answer_parcels(agent, kLeastPieceBytes);
+    });
     std::array<std::uint64_t, 2> words{};
     const Nanos start = clock_now();
     EXPECT_EQ(ff_gather(region.get(), offsets.data(), 2, 8, words.data()), FF_TIMEOUT);
-    EXPECT_THAT(ff_last_error(), testing::HasSubstr("block 1"));
-    return clock_now() - start;
+    const bool has_fallen_back = testing::Value(ff_last_error(), testing::HasSubstr("block 1"));
+    return has_fallen_back ? clock_now() - start : kNever;
   };
-  EXPECT_TRUE(ever_takes_less(kTimeout * 17 / 10, timed));
+  EXPECT_TRUE(ever_takes_less(kGatherTimeout + kFirstRowTakes, timed));
 }
 
 TEST_F(TimeoutsTest, AWorkersFirstCallHasOneTimeout) {
