@@ -88,6 +88,21 @@ TEST_F(SavedFiles, AServerWhoseSaveNeverEndedCountsAsCrashed) {
   EXPECT_THAT(crashed(), testing::IsEmpty());
 }
 
+TEST_F(SavedFiles, ANoteWithAnyBitFlippedCountsAsMissing) {
+  Start first(directory_, 88);
+  first.join();
+  first.file.note_joining(first.server->map());
+  const fs::path file = directory_ / "server-1.owner";
+  const std::string note = text_of(file);
+  EXPECT_THAT(Start(directory_, 89).crashed(), ElementsAre(88));
+  for (std::size_t bit = 0; bit < 8 * note.size(); ++bit) {
+    std::string damaged = note;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ (1 << bit % 8));
+    std::ofstream(file, std::ios::binary) << damaged;
+    EXPECT_THAT(Start(directory_, 89).crashed(), testing::IsEmpty()) << bit;
+  }
+}
+
 TEST_F(SavedFiles, ACopyOfARunningServersFolderShowsNoCrash) {
   Start first(directory_, 88);
   first.join();

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "base/checksum.h"
 #include "base/files.h"
 #include "base/pack.h"
 #include "runtime/control/crypto.h"
@@ -30,6 +31,13 @@ std::uint64_t place_of(const fs::path& folder) {
   std::ifstream("/etc/machine-id") >> machine;
   // An overlay may give a folder a new number at any time.
   return hash_number(fmt::format("{} {}", machine, born_at != 0 ? born_at : found.stx_ino));
+}
+
+// A note of release 0.3.0 or earlier has no head. No flipped bit makes a head look like its start.
+constexpr std::string_view kNoteMagic = "ffno";
+
+std::string head_of_note(std::string_view body) {
+  return fmt::format("{}{:08x}", kNoteMagic, extend_checksum(0, std::as_bytes(std::span(body))));
 }
 
 }  // namespace
@@ -105,7 +113,8 @@ std::unique_ptr<Server> SavedFile::load(Network& network) {
 
 void SavedFile::try_to_write(const Note& note) const {
   try {
-    write_private_file(note_file_, pack(note));
+    const std::string body = pack(note);
+    write_private_file(note_file_, head_of_note(body) + body);
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());  // A full disk must not keep a server from starting.
   }
@@ -209,10 +218,18 @@ SavedOrigin SavedFile::origin_of(std::istream& save) const {
 SavedFile::Note SavedFile::read_note() const {
   std::ostringstream bytes;
   bytes << std::ifstream(note_file_, std::ios::binary).rdbuf();
+  std::string_view body = bytes.view();
+  if (body.starts_with(kNoteMagic)) {
+    body.remove_prefix(std::min(body.size(), head_of_note({}).size()));
+    if (!bytes.view().starts_with(head_of_note(body))) {
+      spdlog::warn("{} is damaged, and counts as missing", note_file_.string());
+      return {};
+    }
+  }
   try {
-    return unpack<Note>(bytes.str());
+    return unpack<Note>(body);
   } catch (const Error&) {
-    return NoteOfFormatThree::read(bytes.str());
+    return NoteOfFormatThree::read(body);
   }
 }
 

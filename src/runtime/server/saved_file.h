@@ -54,7 +54,7 @@ class SavedFile {
   };
   struct NoteOfFormatThree;
 
-  // Empty if it is missing or can't be read.
+  // Empty if it is missing, damaged or unreadable.
   [[nodiscard]] Note read_note() const;
   void try_to_write(const Note& note) const;
   // As save_server. The note says that there is no save for as long as that is sure.
