@@ -12,6 +12,14 @@ from harness import FAIRFETCH, SOURCE, attempt, output
 
 MANUAL = (SOURCE / "docs" / "operations.md").read_text()
 HOSTS = 1, 2, 3
+# Has the manual's certificate signed by an intermediate authority, as a company's would be.
+CHAIN = """
+new="openssl req -x509 -newkey ed25519 -nodes"
+$new -subj /CN=root -keyout root.key -out root.crt
+$new -subj /CN=middle -keyout middle.key -out middle.crt -CA root.crt -CAkey root.key
+openssl x509 -in etcd.crt -ext subjectAltName -CA middle.crt -CAkey middle.key -out leaf.crt
+cat leaf.crt middle.crt >etcd.crt
+"""
 
 
 @pytest.fixture(scope="session")
@@ -42,15 +50,21 @@ class Site:
             process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
         self.processes[host].append(process)
 
-    def found(self):
+    def found(self, certify=""):
         keys = self.folder / "keys"
         keys.mkdir()
-        output("sh", "-ec", self.block("fairfetch secret"), cwd=keys, env=self.environment)
+        script = self.block("fairfetch secret") + certify
+        output("sh", "-ec", script, cwd=keys, env=self.environment)
         for host in HOSTS:
             home = shutil.copytree(keys, self.folder / str(host))
             slow = "timing = {lease_ms = 2000, heartbeat_ms = 200, suspect_ms = 1200}\n"
-            (home / "cluster.toml").write_text(self.block("secret_file", host) + slow)
+            config = self.block("secret_file", host) + slow
+            if certify:
+                config = config.replace('authority = "etcd.crt"', 'authority = "authority.crt"')
+            (home / "cluster.toml").write_text(config)
             settings = self.block("ETCD_NAME", host).replace("NAME=e1", f"NAME=e{host}")
+            if certify:
+                settings = re.sub(r"(CA_FILE=\S+)etcd.crt", r"\1root.crt", settings)
             (home / "settings").write_text(re.sub(r"(URLS=\S+\.)1:", rf"\g<1>{host}:", settings))
         self.start_etcd()
         self.start_daemons()
@@ -90,10 +104,10 @@ class Site:
 
 
 @pytest.fixture
-def site(tmp_path_factory):
+def site(tmp_path_factory, request):
     made = Site(tmp_path_factory.mktemp("site"))
     try:
-        made.found()
+        made.found(getattr(request, "param", ""))
         yield made
     finally:
         for host in HOSTS:
@@ -109,6 +123,15 @@ def test_a_server_host_is_lost_with_its_disk(site, host):
     site.kill(host)
     shutil.rmtree(site.folder / str(host))
     assert site.until_done("fairfetch get numbers -") == output("seq", 100000)
+
+
+@pytest.mark.parametrize(
+    "site",
+    [pytest.param(f"{CHAIN}cp {name}.crt authority.crt", id=name) for name in ("root", "middle")],
+    indirect=True,
+)
+def test_certificates_may_come_from_an_intermediate_authority(site):
+    assert site.until_done("fairfetch tenant add acme")
 
 
 def test_a_backup_is_restored(site):

@@ -1,5 +1,6 @@
 #include "runtime/control/etcd_client.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <netdb.h>
@@ -98,7 +99,10 @@ std::string describe_failure(httplib::Error error, int status, const std::string
   }
 }
 
-std::string address_in(const std::string& url) { return url.substr(url.find("//") + 2); }
+// The library would match the case of a certificate's name.
+std::string address_in(const std::string& url) {
+  return absl::AsciiStrToLower(url.substr(url.find("//") + 2));
+}
 
 // The library would look a name up by itself, with no limit on the time.
 bool send(httplib::ClientImpl& client, const std::string& endpoint, Nanos deadline,
@@ -119,6 +123,21 @@ bool send(httplib::ClientImpl& client, const std::string& endpoint, Nanos deadli
   return false;
 }
 
+// By itself the library sends no intermediate certificate, and trusts none.
+std::unique_ptr<httplib::ClientImpl> make_tls_client(const Address& address, const EtcdTls& tls) {
+  auto client =
+      std::make_unique<httplib::SSLClient>(address.host, address.port, tls.certificate, tls.key);
+  SSL_CTX* context = client->ssl_context();
+  if (context == nullptr ||
+      (!tls.certificate.empty() &&
+       SSL_CTX_use_certificate_chain_file(context, tls.certificate.c_str()) != 1)) {
+    fail(FF_INVALID, "can't load the certificate and key for https://{}", address.text());
+  }
+  if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
+  return client;
+}
+
 std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, const EtcdTls& tls) {
   std::unique_ptr<httplib::ClientImpl> client;
   if (endpoint.starts_with(kUnixScheme)) {
@@ -128,12 +147,10 @@ std::unique_ptr<httplib::ClientImpl> make_client(const std::string& endpoint, co
     return client;
   }
   // The library's own reading of URLs fails on IPv6 addresses with letters.
-  const auto [host, port] = Address::parse(address_in(endpoint));
+  const Address address = Address::parse(address_in(endpoint));
   client = endpoint.starts_with("https:")
-               ? std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key)
-               : std::make_unique<httplib::ClientImpl>(host, port);
-  if (!client->is_valid()) fail(FF_INVALID, "can't load the certificate and key for {}", endpoint);
-  if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
+               ? make_tls_client(address, tls)
+               : std::make_unique<httplib::ClientImpl>(address.host, address.port);
   client->set_tcp_nodelay(true);
   return client;
 }
