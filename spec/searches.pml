@@ -1,6 +1,7 @@
 /*
  * A server searches two others for the one sound copy of a segment. Their disks become unreadable,
- * they go down and are drained, the file moves between them, and heartbeats are held up.
+ * they go down and are drained, the file moves between them, and heartbeats are held up. While
+ * the shard is merging, the copy may be in parts, in memory, so that neither has one to offer.
  *
  * Checked: a copy is sound, absent or unknown, and the segment is never called lost while one is
  * unknown. Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
@@ -9,14 +10,14 @@
 
 /* The map. Only server 0 is drained. */
 byte epoch = 1;
-bool is_up[2] = true, is_draining, is_emptied;
+bool is_up[2] = true, is_draining, is_emptied, is_merging;
 byte holder;
 bool is_readable[2] = true;
 byte empty_under; /* The map of server 0's heartbeat that says so, which is on its way. */
 
 inline ask(s) {
   if
-  :: !is_up[s]
+  :: !is_up[s] || is_merging
   :: is_up[s] && is_readable[s] -> may_exist = may_exist || holder == s
   :: is_up[s] && !is_readable[s] ->
 #ifndef WITHOUT_DOUBT_OF_AN_UNREADABLE_DISK
@@ -31,6 +32,11 @@ inline ask(s) {
 #define IS_STRANDED false
 #else
 #define IS_STRANDED (!is_up[0] && !is_emptied || !is_up[1])
+#endif
+#ifdef WITHOUT_WAITING_FOR_A_MERGE
+#define IS_IN_PARTS false
+#else
+#define IS_IN_PARTS is_merging
 #endif
 #ifdef WITHOUT_A_SEARCH_UNDER_ONE_MAP
 #define IS_OUTDATED false
@@ -49,7 +55,7 @@ active proctype searcher() {
   began_under = epoch;
   atomic { ask(0) };
   atomic { ask(1) };
-  assert(may_exist || IS_OUTDATED || IS_STRANDED)
+  assert(may_exist || IS_OUTDATED || IS_STRANDED || IS_IN_PARTS)
 }
 
 active proctype world() {
@@ -62,6 +68,7 @@ end:
        if
        :: is_up[0] = !is_up[0]
        :: is_up[1] = !is_up[1]
+       :: is_merging = !is_merging
        :: is_up[0] && is_up[1] && (holder == 0 || !is_draining) -> holder = 1 - holder
        :: is_draining && HAS_SAID_EMPTY -> is_emptied = true
        :: is_draining = !is_draining;

@@ -47,6 +47,18 @@ class DiskFaults : public testing::Test, protected DiskSite {
   std::string name;
 };
 
+TEST(DisksInAMerge, DoNotCallARegionLostThatWasSealedMeanwhile) {
+  DiskSite site(3);
+  const RegionInfo loaded = site.load(8 * kExtentBlocks, RegionKind::kSealed);
+  site.stop_cleanly(1);
+  site.servers[0].stop(false);
+  site.wait(kSecond);
+  const RegionInfo region = site.seal(loaded);
+  site.start_all_but();
+  EXPECT_TRUE(site.sync().is_done());
+  EXPECT_THAT(site.read(region), ElementsAre(FF_OK));
+}
+
 TEST_F(DiskFaults, ASegmentIsPutTogetherFromFilesThatAreAllDamaged) {
   const std::vector<std::byte> sound = file(0);
   cut_power();

@@ -21,8 +21,12 @@ class DiskSite : public Cluster, JobPort {
     attach();
   }
 
-  // Every fifth block is written, and the others stay zeros.
   RegionInfo store(std::uint32_t blocks, RegionKind kind = RegionKind::kSealed) {
+    const RegionInfo region = load(blocks, kind);
+    return kind == RegionKind::kSealed ? seal(region) : region;
+  }
+  // Every fifth block is written, and the others stay zeros.
+  RegionInfo load(std::uint32_t blocks, RegionKind kind) {
     RegionInfo region{create_region(), std::uint64_t{blocks} * kBlockBytes, kind, true};
     job_->open(region);
     for (BlockKey key{region.id, 0}; key.block < blocks; key.block += kStride) {
@@ -30,12 +34,13 @@ class DiskSite : public Cluster, JobPort {
       ++pending_;
     }
     require(finish() == Statuses{FF_OK}, "a write failed");
-    if (kind == RegionKind::kSealed) {
-      region.sealed_epoch = job_->agent().end_loading(job_->job(), region.id);
-      region.writable = false;
-      job_->agent().update(job_->job(), region, nodes[0].host().clock());
-      seal_region(region);
-    }
+    return regions_[region.id] = region;
+  }
+  RegionInfo seal(RegionInfo region) {
+    region.sealed_epoch = job_->agent().end_loading(job_->job(), region.id);
+    region.writable = false;
+    job_->agent().update(job_->job(), region, nodes[0].host().clock());
+    seal_region(region);
     return regions_[region.id] = region;
   }
   void remove(const RegionInfo& region) {

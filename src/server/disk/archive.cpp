@@ -170,6 +170,9 @@ void Archive::save(Nanos now) {
       const Seal* live = duties_.seal_of(segment.region);
       if (only_checks || live == nullptr || !duties_.keeps(segment.shard)) return;
       if (finding == Finding::kFound && file && !disk_.keeps(segment)) disk_.write(*file);
+      // Until a merge has ended, the blocks may all be in memory with no one server having them
+      // all.
+      if (finding == Finding::kLost && replica_.map().shards[segment.shard].merging) return;
       duties_.unsaved.note(*live, segment, finding);
     };
     finder_.find(segment, seal.epoch,
