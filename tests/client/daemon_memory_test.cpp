@@ -143,7 +143,7 @@ TEST_F(DaemonMemory, DaemonsWithNoDescriptorLeftGoOn) {
     limit_all(2, RLIMIT_NOFILE, 3);
     expect_whole(sealed);
     EXPECT_THROW(attach(), Error);
-    EXPECT_THROW(job.create("more", {.size_bytes = 1}), Error);
+    EXPECT_THROW(std::ignore = job.create("more", {.size_bytes = 1}), Error);
     limit_all(2, RLIMIT_NOFILE, RLIM_INFINITY);
     cluster->wait_healthy();
     expect_whole(sealed);

@@ -61,11 +61,11 @@ TEST(Allowances, FavourTheServerThatHoldsTheMostAndLeaveTheOthersRoom) {
     allowances.add({.waited_ns = (server == 0 ? 10 : 1) * kMillisecond, .server = server},
                    kLinkBytesPerNs, now);
   }
-  EXPECT_GT(allowances.of({0}, now), kLinkBytesPerNs / 4);
+  EXPECT_GT(allowances.of(0, now), kLinkBytesPerNs / 4);
   double all = 0;
   for (ServerId server = 0; server < kServers; ++server) {
-    EXPECT_GT(allowances.of({server}, now), 0.7 * kLinkBytesPerNs / kServers);
-    all += allowances.of({server}, now);
+    EXPECT_GT(allowances.of(server, now), 0.7 * kLinkBytesPerNs / kServers);
+    all += allowances.of(server, now);
   }
   EXPECT_NEAR(all, kLinkBytesPerNs, 0.01);
 }
