@@ -8,6 +8,8 @@ target_compile_definitions(fairfetch_preload PRIVATE FF_IN_PRELOAD)
 target_include_directories(fairfetch_preload PRIVATE .. ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(fairfetch_preload PRIVATE fmt::fmt-header-only)
 target_compile_options(fairfetch_preload PRIVATE -fno-sanitize=all -fno-builtin-malloc)
+# Debian's Valgrind gives up on the newer debugging information of Clang.
+target_compile_options(fairfetch_preload PRIVATE $<$<CXX_COMPILER_ID:Clang>:-gdwarf-4>)
 target_link_options(fairfetch_preload PRIVATE -fno-sanitize=all -static-libstdc++ -static-libgcc
   "LINKER:--wrap=malloc,--wrap=realloc,--wrap=free,--wrap=syscall"
   "LINKER:--exclude-libs=ALL,-z,now,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map")

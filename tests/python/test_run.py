@@ -169,9 +169,10 @@ def test_the_program_has_the_callers_signals_and_limits() -> None:
     def inherited(*prefix: object) -> str:
         signals = ["--ignore-signal=CHLD,PIPE,XFSZ,INT,HUP,TSTP", "--block-signal=CHLD,USR1,BUS"]
         limits = ["prlimit", "--nofile=900:", f"--fsize={1 << 30}:"]
+        options = "TSAN_OPTIONS=disable_coredump=0"  # Or the sanitizer sets a limit itself.
         # Only the first 28 signals: the C library has its own among the later ones.
         wanted = ["grep", "-hoP", r"^Sig(Ign|Blk):\t.{9}\K.*|^(Max|Umask).*", "/proc/self/status"]
-        return output(*limits, "env", *signals, *prefix, *wanted, "/proc/self/limits")
+        return output(*limits, "env", *signals, options, *prefix, *wanted, "/proc/self/limits")
 
     assert inherited(*RUN, "--") == inherited()
 

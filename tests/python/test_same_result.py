@@ -26,7 +26,7 @@ SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
 FENCED = ["setpriv", "--no-new-privs"]
 UNFENCED = ["setpriv", "--bounding-set", "-sys_admin"] if os.geteuid() == 0 else []
 IS_FENCED = "NoNewPrivs:\t1" in Path("/proc/self/status").read_text()
-IS_SANITIZED = re.search("lib[at]san", output("ldd", BIN / "mapping_program")) is not None
+IS_SANITIZED = bool(re.search("__[at]san_init", output("nm", "-D", BIN / "mapping_program")))
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
 needs_device = pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="no device")
 
