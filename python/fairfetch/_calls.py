@@ -1,12 +1,8 @@
 """What this thread is in the middle of, where a library has no other way to tell."""
 
-import contextlib
 import ctypes
-import dis
 import functools
-import gc
 import inspect
-import itertools
 import os
 from types import FrameType
 from typing import Any, Callable, Iterator, Optional
@@ -42,24 +38,6 @@ def caller_of(method: str) -> Optional[Call]:
         if frame.f_code.co_name not in (caller_of.__name__, method):
             return call_in(frame)
     return None
-
-
-def _has_swallowed(frame: FrameType) -> bool:
-    """Whether it is an `__exit__` of contextlib's that has done with its block's exception."""
-    if frame.f_globals is not vars(contextlib) or frame.f_code.co_name != "__exit__":
-        return False
-    names = frame.f_locals
-    if generator := getattr(names.get("self"), "gen", None):
-        # It refers to an exception while it handles one. sys.exc_info() shows its callers' too.
-        return not any(isinstance(each, BaseException) for each in gc.get_referents(generator))
-    return bool(names.get("suppressed_exc") and not names.get("pending_raise"))
-
-
-def is_leaving_failed_block() -> bool:
-    """Whether it is within the `__exit__` of a `with` block whose exception is still going on."""
-    code = dis.opmap["WITH_EXCEPT_START"]
-    callers = itertools.takewhile(lambda frame: not _has_swallowed(frame), frames())
-    return any(frame.f_code.co_code[frame.f_lasti] == code for frame in callers)
 
 
 @functools.lru_cache(maxsize=None)
