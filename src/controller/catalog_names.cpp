@@ -54,7 +54,12 @@ Path Catalog::locate(TenantId asker, const std::string& name) const {
     return {asker, without_root(name)};
   }
   const std::vector<Path> found = readings(name);
-  return found.empty() ? Path{asker, name} : found.front();
+  if (found.empty()) return {asker, name};
+  // A's "A/A/x" can't mean its "A/x", since making that one would change what the name means.
+  const Path& path = found.front();
+  const bool would_hide_itself =
+      path.owner == asker && path.name.starts_with(name.substr(0, first + 1));
+  return would_hide_itself ? Path{asker, name} : path;
 }
 
 Path Catalog::locate_in_full(const std::string& name) const {

@@ -111,3 +111,15 @@ def test_a_folder_of_another_tenant_is_not_taken_for_ones_own():
     (files := tenant("borrower")).pipe("sales/part", b"own")
     output(FAIRFETCH, "region", "grant", "lender/*", "borrower")
     assert files.find("lender/sales") == []
+
+
+def test_a_pattern_may_follow_the_tenants_own_name():
+    tenant("bystander")
+    (files := tenant("globber")).pipe({"top": b"1", "sales/part": b"22"})
+    assert files.glob("globber/*") == ["globber/sales", "globber/top"]
+    assert files.glob("fairfetch://globber/*/p*", detail=True)["globber/sales/part"]["size"] == 2
+    assert files.cat("globber/t*") == {"globber/top": b"1"}
+    assert files.glob("bystander/*") == files.glob("/globber/*") == []
+    assert not files.exists("globber")
+    files.pipe("/globber/inner", b"")
+    assert files.glob("globber/*") == ["globber/inner"]
