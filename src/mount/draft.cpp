@@ -95,6 +95,12 @@ void Draft::or_end(const std::function<void()>& step) {
 
 void Draft::displace() {
   const std::scoped_lock lock(mutex_);
+  lose_name();
+}
+
+// A mere creation replaces nothing, so it has nothing left to publish, and its close can't fail.
+void Draft::lose_name() {
+  if (state_ == State::kCreated) note_publication();
   end(loss_of_name());
 }
 
@@ -139,7 +145,7 @@ bool Draft::catch_up() {
   if (latest && latest->id() != id_of(version_) && !is_open_only_to_append()) return false;
   if (state_ == State::kCreated && (!latest || latest->id() == id_of(version_))) return true;
   if (!is_sealed(latest)) {
-    end(loss_of_name());
+    lose_name();
     return false;
   }
   if (latest->id() != id_of(version_)) {

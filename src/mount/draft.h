@@ -92,6 +92,7 @@ class Draft {
 
   void check_alive() const;
   void end(std::exception_ptr cause);
+  void lose_name();
   // Ends the draft if `step` fails, unless it was merely interrupted.
   void or_end(const std::function<void()>& step);
   void reserve(const Author& author, std::uint64_t size_bytes);

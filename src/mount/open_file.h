@@ -18,7 +18,8 @@ using FileIdentity = std::shared_ptr<const std::monostate>;
 
 struct OpenFile : Content {
   FileIdentity identity;
-  SharedMode mode;  // If it has a draft.
+  FileIdentity unsealed_region;  // If it has one. That keeps it through any node's renamings.
+  SharedMode mode;               // If it has a draft.
   PagesHome pages_home;
   pid_t opener = 0;   // The thread, which may end while the file is open.
   pid_t process = 0;  // If it has a draft.

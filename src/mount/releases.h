@@ -31,10 +31,11 @@ class Releases {
     return got;
   }
 
-  // Those who wait know it by its identity until now, and must then find that it holds none.
+  // Those who wait know it by its identities until now, and must then find that it holds none.
   void finish(OpenFile* file) {
     const std::scoped_lock lock(mutex_);
     file->identity.reset();
+    file->unsealed_region.reset();
     unfinished_.erase(file);
     finished_.notify_all();
   }

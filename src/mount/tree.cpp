@@ -109,6 +109,7 @@ void Tree::let_go() {
     std::erase_if(drafts, std::mem_fn(&std::weak_ptr<Draft>::expired));
   std::erase_if(earlier_drafts_, [](const auto& each) { return each.second.empty(); });
   std::erase_if(identities_, has_expired);
+  std::erase_if(unsealed_regions_, has_expired);
   const Nanos oldest = clock_now() - kMostReturningNs;
   std::erase_if(rewritten_, [&](const auto& each) { return each.second.at < oldest; });
   coming_writers_.remove_older_than(oldest);
@@ -222,10 +223,11 @@ std::vector<std::string> Tree::drafts_within(const std::string& folder) {
   return paths;
 }
 
-FileIdentity Tree::identity_of(const std::string& path) {
+template <typename Key>
+FileIdentity Tree::identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key) {
   const std::scoped_lock lock(mutex_);
-  FileIdentity identity = identities_[path].lock();
-  if (!identity) identities_[path] = identity = std::make_shared<std::monostate>();
+  FileIdentity identity = known[key].lock();
+  if (!identity) known[key] = identity = std::make_shared<std::monostate>();
   return identity;
 }
 
@@ -299,7 +301,10 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
 void Tree::finish_opening(const std::string& path, int flags, OpenFile& file) {
   if (file.draft) file.mode = file.draft->open(flags & kModeFlags);
   if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
-  file.identity = identity_of(path);
+  file.identity = identity_of(identities_, path);
+  if (file.version && !is_sealed(file.version)) {
+    file.unsealed_region = identity_of(unsealed_regions_, file.version->id());
+  }
 }
 
 void Tree::open(InodeNumber number, int flags, OpenFile& file) {
@@ -387,10 +392,13 @@ void Tree::remove_folder(InodeNumber parent, const std::string& name) {
 }
 
 void Tree::refuse_to_end_open_region(const std::string& path) {
-  const FileIdentity identity = identity_of(path);
+  const FileIdentity identity = identity_of(identities_, path);
   releases_.await([&](const OpenFile* file) { return file->identity == identity; });
-  if (identity.use_count() == 1) return;
-  if (const auto latest = store_.find(path); latest && !latest->is_sealed) refuse(EBUSY);
+  const auto latest = store_.find(path);
+  if (!latest || latest->is_sealed) return;
+  releases_.await([](const OpenFile* file) { return file->unsealed_region != nullptr; });
+  const std::scoped_lock lock(mutex_);
+  if (!unsealed_regions_[latest->id].expired()) refuse(EBUSY);
 }
 
 void Tree::unlink(InodeNumber parent, const std::string& name) {

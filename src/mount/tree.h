@@ -109,7 +109,8 @@ class Tree {
                                             pid_t caller);
   void refuse_barred_copy(const std::string& path, pid_t caller);
   Content content_to_read(const Inode& inode, pid_t caller);
-  FileIdentity identity_of(const std::string& path);
+  template <typename Key>
+  FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
   void finish_opening(const std::string& path, int flags, OpenFile& file);
   // Calls `change` while no draft of the path is being published, and gives them all the new one.
   void move_drafts(const std::string& from, const std::string& to, std::function<void()> change);
@@ -129,6 +130,7 @@ class Tree {
   // Those that stay with a version which another node has replaced, for whoever has them open.
   std::map<std::string, std::vector<std::weak_ptr<Draft>>> earlier_drafts_;
   std::map<std::string, FileIdentity::weak_type> identities_;
+  std::map<std::uint64_t, FileIdentity::weak_type> unsealed_regions_;
   std::map<std::string, Rewritten> rewritten_;
   // Where a refused renaming would have put a trained table, and which thread had asked for it.
   std::map<std::string, pid_t> barred_copies_;

@@ -9,7 +9,7 @@ import shutil
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, output
+from harness import FAIRFETCH, attempt, output
 from mounts import error_of
 
 
@@ -35,6 +35,22 @@ def test_the_mount_takes_none_from_a_program_that_has_it_open(here, job):
     os.unlink(here / "table")
 
 
+def test_nor_does_it_once_another_node_has_renamed_it(here, job):
+    job.create(f"{here.name}/table", 9, "shared")
+    with open(here / "table", "rb") as file:
+        job.rename(f"{here.name}/table", f"{here.name}/moved")
+        assert error_of(os.unlink, here / "moved") == errno.EBUSY
+        assert file.read() == bytes(9)
+
+
+def test_an_earlier_version_that_is_open_keeps_no_region(here, job):
+    (here / "table").write_bytes(b"sealed")
+    with open(here / "table", "rb") as file:
+        job.create(f"{here.name}/table", 9, "shared", replace=True).publish()
+        os.unlink(here / "table")
+        assert file.read() == b"sealed"
+
+
 def test_one_that_is_deleted_while_it_is_open_does_not_seem_missing(here, job):
     job.create(f"{here.name}/table", 9, "shared")
     with open(here / "table", "rb", 0) as file:
@@ -56,6 +72,14 @@ def test_nor_is_it_by_a_program_that_copies_after_any_error(here, job):
         shutil.move(here / "epoch", here / "best")
     os.rename(here / "epoch/model/items", here / "best/model/items")
     assert job.open(f"{here.name}/best/model/items")._id == table._id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount sees a read and an unlink")
+def test_nor_is_a_table_that_is_moved_to_another_filesystem(here, job, tmp_path):
+    (here / "items").write_bytes(b"rows")
+    job.create(f".state/{job.open(f'{here.name}/items')._id}.adam", 9, "shared")
+    attempt("mv", here / "items", tmp_path)
+    assert (here / "items").exists() or len(os.listdir(tmp_path)) > 1
 
 
 @pytest.mark.parametrize("way", ["get", "mount", "file"])

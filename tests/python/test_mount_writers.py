@@ -220,3 +220,11 @@ def test_an_open_lock_file_that_is_removed_elsewhere_is_gone(here, there):
     with open(here / "lock", "xb"):
         (there / "lock").unlink()
         assert os.listdir(here) == [] and not (here / "lock").exists()
+
+
+def test_an_unwritten_exclusive_file_closes_though_its_name_was_taken_again(here, there):
+    with open(here / "lock", "xb"):
+        (there / "lock").unlink()
+        with open(here / "lock", "xb") as second:
+            second.write(b"second")
+    assert (there / "lock").read_bytes() == b"second"
