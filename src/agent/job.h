@@ -51,8 +51,9 @@ struct OpenRegion {
   std::uint32_t writes_pending = 0;
   bool has_unknown_write = false;
   bool is_read_as_rows = false;
-  ff_status refusal = FF_OK;   // Why the job has been cut off from it.
-  bool is_suspended = false;   // It, or its grant, may have ended. Calls wait.
+  bool is_being_loaded = false;  // Its creator has yet to publish it.
+  ff_status refusal = FF_OK;     // Why the job has been cut off from it.
+  bool is_suspended = false;     // It, or its grant, may have ended. Calls wait.
   std::uint32_t doubts = 0;    // Failed calls that may delete it, since the catalog last answered.
   std::uint64_t grown_to = 0;  // Its size by the news, if that is above the one in `info`.
 

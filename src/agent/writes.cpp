@@ -140,8 +140,9 @@ ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, boo
     // The heads are in another core's cache, and as a rule evenly spaced.
     expect_read(reader.rest().data() + kExpectedHeads * (sizeof(BlockHead) + block->head.bytes));
     if (block->head.block >= blocks) return FF_OUT_OF_RANGE;
-    // A debt could undo the write: see server/debts.h.
-    if (region.info.state_of != 0 && block->head.block != 0) return FF_READ_ONLY;
+    // A debt could undo the write: see server/debts.h. No step finds a state that has no name yet.
+    const bool may_be_owed = region.info.state_of != 0 && !region.is_being_loaded;
+    if (may_be_owed && block->head.block != 0) return FF_READ_ONLY;
     auto& [server, routed] = routed_.emplace_back(kNoServer, *block);
     server = std::min<std::size_t>(address(region, routed.head, now), servers);
   }

@@ -44,7 +44,7 @@ void put(const CopyArguments& arguments) {
 }
 
 void get(const CopyArguments& arguments) {
-  Place place = find_place(arguments.file, STDOUT_FILENO);
+  LocalPlace place = find_place(arguments.file, STDOUT_FILENO);
   const fairfetch::Job job = attach(arguments, "get");
   std::optional<fairfetch::Region> region;
   try {

@@ -6,9 +6,11 @@
 #include "base/interrupt.h"
 #include "base/parallel.h"
 #include "base/printable.h"
+#include "client/state_names.h"
 #include "controller/names.h"
 #include "files/listing.h"
 #include "files/progress_bar.h"
+#include "files/states.h"
 #include "files/whole_regions.h"
 
 namespace ff {
@@ -28,6 +30,8 @@ struct Item {
   std::string name;
   fs::path path;
   std::uint64_t size_bytes = 0;
+  // The file of its optimizers' states. Empty if `put` has none, or `get` has a region to go there.
+  fs::path states;
 
   [[nodiscard]] bool is_folder() const { return name.ends_with('/'); }
 };
@@ -38,11 +42,9 @@ std::string prefix_of(std::string name) {
   return name.substr(name.starts_with('/') ? 1 : 0);
 }
 
-// "A/A" names none, or its first file would make the folder A, and so change what the rest mean.
 bool may_name_a_tenant(const std::string& name) {
   const std::string prefix = prefix_of(name);
-  const std::string first = prefix.substr(0, prefix.find('/') + 1);
-  return !name.starts_with('/') && prefix != first && !prefix.starts_with(first + first);
+  return !name.starts_with('/') && prefix.find('/') + 1 != prefix.size();
 }
 
 // As listings spell it. Only the catalog knows whether the name begins with the job's own tenant.
@@ -94,6 +96,14 @@ std::vector<fairfetch::Region> regions_of(Items items, const Call& call) {
   return regions;
 }
 
+bool holds_states(const fs::directory_entry& entry, const fs::path& rest) {
+  if (entry.is_directory()) return rest.filename() == kLocalStateFolder;
+  if (rest.parent_path().filename() != kLocalStateFolder) return false;
+  if (fs::is_regular_file(entry.path().parent_path().parent_path() / rest.filename())) return true;
+  fail(FF_INVALID, "{} has the states of a table that is missing: rename it too, or remove it",
+       printable(entry.path().string()));
+}
+
 // It refuses what can't be copied before anything is.
 std::vector<Item> local_items(const std::string& name, const fs::path& folder) {
   const std::string prefix = prefix_of(name);
@@ -106,11 +116,14 @@ std::vector<Item> local_items(const std::string& name, const fs::path& folder) {
     } catch (const Error& error) {
       fail(FF_INVALID, "{}: {}", printable(path.string()), error.what());
     }
-    items.push_back({spelled + rest, path, size_bytes});
+    Item& item = items.emplace_back(Item{spelled + rest, path, size_bytes});
+    if (item.is_folder() || !fs::exists(states_path(path))) return;
+    check_states(item.states = states_path(path), size_bytes);
   };
   if (fs::is_empty(folder) && !prefix.empty()) add(folder, "", 0);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
     const std::string rest = entry.path().lexically_relative(folder);
+    if (holds_states(entry, rest)) continue;
     if (entry.is_regular_file()) {
       add(entry, rest, entry.file_size());
     } else if (entry.is_symlink() || !entry.is_directory()) {
@@ -124,13 +137,21 @@ std::vector<Item> local_items(const std::string& name, const fs::path& folder) {
   return items;
 }
 
-void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
-               ProgressBar& progress) {
+ByteSource counted(const Input& input, ProgressBar& progress) {
+  return [&](std::uint64_t offset, std::span<std::byte> out) {
+    input.read(offset, out);
+    progress.add(0, out.size());
+  };
+}
+
+void put_untrained(const PutShape& shape, const fairfetch::Job& job, Items items,
+                   ProgressBar& progress) {
   std::vector<Input> inputs;
   std::vector<ff_region_options> options;
   std::vector<std::size_t> row_bytes;
   for (const Item& item : items) {
-    const Input& input = inputs.emplace_back(Place{item.is_folder() ? "/dev/null" : item.path});
+    const Input& input =
+        inputs.emplace_back(LocalPlace{item.is_folder() ? "/dev/null" : item.path});
     options.push_back(shape.options_for(input));
     row_bytes.push_back(shape.row_bytes_of(input));
   }
@@ -145,32 +166,81 @@ void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
     if (at == regions.size()) {
       regions.push_back(job.create_hidden(items[at].name, options[at], row_bytes[at]));
     }
-    load_region(regions[at], [&](std::uint64_t offset, std::span<std::byte> out) {
-      inputs[at].read(offset, out);
-      progress.add(0, out.size());
-    });
+    load_region(regions[at], counted(inputs[at], progress));
     handles.push_back(regions[at].get());
   }
   fairfetch::check(ff_publish_many(handles.data(), handles.size(), nullptr));
+}
+
+void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
+               ProgressBar& progress) {
+  std::vector<Item> untrained;
+  for (const Item& item : items) {
+    if (item.states.empty()) {
+      untrained.push_back(item);
+      continue;
+    }
+    const Input input({item.path});
+    put_with_states(job, item.name, shape.options_for(input), counted(input, progress),
+                    item.states);
+  }
+  if (!untrained.empty()) put_untrained(shape, job, untrained, progress);
   progress.add(items.size(), 0);
+}
+
+void get_file(const fairfetch::Job& job, const Item& item, const fairfetch::Region& region,
+              std::span<const Entry> states, ProgressBar& progress) {
+  Output output(find_place(item.path, STDOUT_FILENO));
+  const auto copy = [&] {
+    return unload_region(region, [&](Bytes bytes) {
+      output.append(bytes);
+      progress.add(0, bytes.size());
+    });
+  };
+  if (states.empty()) {
+    copy();
+    if (fs::exists(item.states)) fs::remove(item.states);
+  } else if (item.states.empty()) {
+    fail(FF_INVALID, "the states of '{}' would replace a region in '{}': rename that folder",
+         item.name.substr(1), kLocalStateFolder);
+  } else {
+    get_with_states(job, region, states, item.states, copy);
+  }
+  output.commit();
+  progress.add(1, 0);
 }
 
 void get_batch(const fairfetch::Job& job, Items items, ProgressBar& progress) {
   const auto regions = regions_of(items, [&](const char* const* names, ff_region** handles) {
     return ff_open_many(job.get(), names, items.size(), handles, nullptr);
   });
+  const auto states = list_names(job, std::string(kStateFolder), Listed::kAllBelow);
   for (std::size_t at = 0; at < items.size(); ++at) {
-    Output output(find_place(items[at].path, STDOUT_FILENO));
-    unload_region(regions[at], [&](Bytes bytes) {
-      output.append(bytes);
-      progress.add(0, bytes.size());
-    });
-    output.commit();
-    progress.add(1, 0);
+    get_file(job, items[at], regions[at], states_of(regions[at].id(), states), progress);
   }
 }
 
+// All but the states of the tables among them, which go with those.
+std::vector<Entry> entries_to_get(const fairfetch::Job& job, const std::string& prefix) {
+  std::vector<Entry> entries = list_names(job, prefix, Listed::kAllBelow);
+  std::set<std::uint64_t> states;
+  for (const Entry& entry : entries) {
+    for (const Entry& state : states_of(entry.id, entries)) states.insert(state.id);
+  }
+  std::erase_if(entries, [&](const Entry& entry) { return states.contains(entry.id); });
+  return entries;
+}
+
 }  // namespace
+
+std::string as_file_name(const std::string& name, std::span<const Entry> all) {
+  if (name != "." && name != "..") return name;
+  std::string free = name;
+  const auto has_it = [&](const Entry& each) { return (each.path + '/').starts_with(free + '/'); };
+  while (std::ranges::any_of(all, has_it)) free += '_';
+  fmt::print(stderr, "fairfetch: the region '{}' goes to the file '{}'\n", name, free);
+  return free;
+}
 
 bool has_folder(const fairfetch::Job& job, const std::string& name) {
   return !list_names(job, listed_prefix(job, name), Listed::kFirstPage).empty();
@@ -187,13 +257,17 @@ void get_folder(const fairfetch::Job& job, const std::string& name, const fs::pa
   const std::string prefix = listed_prefix(job, name);
   std::vector<Item> files;
   std::set<fs::path> folders;
-  for (const Entry& entry : list_names(job, prefix, Listed::kAllBelow)) {
-    const fs::path path = folder / entry.path.substr(prefix.size());
+  std::set<fs::path> paths;
+  const std::vector<Entry> entries = entries_to_get(job, prefix);
+  for (const Entry& entry : entries) {
+    const fs::path path = folder / as_file_name(entry.path, entries).substr(prefix.size());
+    paths.insert(path);
     folders.insert(path.parent_path());
     if (!entry.is_folder()) files.push_back({'/' + entry.path, path, entry.size_bytes});
   }
   if (folders.empty()) fail(FF_NOT_FOUND, "there is no folder '{}'", printable(name));
-  for (const Item& file : files) {
+  for (Item& file : files) {
+    if (!paths.contains(states_path(file.path))) file.states = states_path(file.path);
     if (!folders.contains(file.path)) continue;
     fail(FF_INVALID, "'{}' is both a region and a folder: rename one", file.name.substr(1));
   }
@@ -202,6 +276,7 @@ void get_folder(const fairfetch::Job& job, const std::string& name, const fs::pa
     fs::create_directories(each, error);
     if (error) fail(FF_INVALID, "{}: {}", each.string(), error.message());
     Output::sweep(each);
+    if (fs::is_directory(each / kLocalStateFolder)) Output::sweep(each / kLocalStateFolder);
   }
   copy_all(job, files, get_batch);
 }

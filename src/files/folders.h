@@ -3,6 +3,7 @@
 #pragma once
 
 #include "fairfetch/fairfetch.hpp"
+#include "files/listing.h"
 #include "files/local_files.h"
 
 namespace ff {
@@ -21,6 +22,10 @@ struct PutShape {
     return seals ? 0 : found;
   }
 };
+
+// Earlier releases let a region be called "." or "..", as no file can. That gets a name which is
+// free among `all`.
+std::string as_file_name(const std::string& name, std::span<const Entry> all);
 
 bool has_folder(const fairfetch::Job& job, const std::string& name);
 void put_folder(const fairfetch::Job& job, const std::string& name,

@@ -22,7 +22,7 @@ constexpr std::string_view kDraftPrefix = ".fairfetch-get-";
 
 }  // namespace
 
-Place find_place(const std::string& name, int standard) {
+LocalPlace find_place(const std::string& name, int standard) {
   if (name == "-") return {name, {}, FileDescriptor(check_system(dup(standard), name))};
   fs::path path = fs::absolute(name);
   for (int links = 0; links < kMaxLinks; ++links) {
@@ -40,7 +40,7 @@ Place find_place(const std::string& name, int standard) {
   fail(FF_INVALID, "{}: too many levels of symbolic links", name);
 }
 
-Input::Input(Place place) : name_(std::move(place.name)), file_(std::move(place.descriptor)) {
+Input::Input(LocalPlace place) : name_(std::move(place.name)), file_(std::move(place.descriptor)) {
   if (file_.get() < 0) file_ = FileDescriptor(check_system(open(name_.c_str(), O_RDONLY), name_));
   struct stat found {};
   check_system(fstat(file_.get(), &found), name_);
@@ -84,7 +84,7 @@ void Input::spool() {
   file_ = std::move(copy);
 }
 
-Output::Output(Place place)
+Output::Output(LocalPlace place)
     : name_(std::move(place.name)),
       target_(std::move(place.path)),
       file_(std::move(place.descriptor)) {

@@ -9,7 +9,7 @@
 namespace ff {
 
 // What a name on the command line leads to.
-struct Place {
+struct LocalPlace {
   std::string name;
   std::filesystem::path path;  // With no link in it, unless it ends in a process's descriptor.
   FileDescriptor descriptor;   // If that is this process. Opening its file again would start at
@@ -17,12 +17,12 @@ struct Place {
 };
 
 // Call it before opening anything, which might take the number of a descriptor that is closed.
-Place find_place(const std::string& name, int standard);
+LocalPlace find_place(const std::string& name, int standard);
 
 // A file of known length. A pipe, or a file in /proc or /sys, is first copied to a temporary one.
 class Input {
  public:
-  explicit Input(Place place);
+  explicit Input(LocalPlace place);
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
   // Those of a .npy file, or else of bare rows of the stated size. 0 if it is neither.
@@ -41,7 +41,7 @@ class Input {
 // Leaves the target as it was until commit(). A descriptor, a device or a pipe is written directly.
 class Output {
  public:
-  explicit Output(Place place);
+  explicit Output(LocalPlace place);
   ~Output();
   Output(const Output&) = delete;
   Output& operator=(const Output&) = delete;

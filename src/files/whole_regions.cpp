@@ -66,7 +66,8 @@ std::size_t head_bytes(const fairfetch::Region& region) {
   return info.kind == FF_REGION_SEALED ? 0 : std::min(region.first_block_bytes(), info.size_bytes);
 }
 
-void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append) {
+std::uint64_t unload_region(const fairfetch::Region& region,
+                            const std::function<void(Bytes)>& append) {
   const auto copy = [&](std::uint64_t offset, std::size_t length) {
     const std::span bytes = batch_buffer().first(length);
     region.gather({&offset, 1}, length, bytes);
@@ -86,6 +87,7 @@ void unload_region(const fairfetch::Region& region, const std::function<void(Byt
     }
     copy(offset, std::min(kBatchBytes, size - offset));
   }
+  return size;
 }
 
 }  // namespace ff

@@ -12,8 +12,9 @@ namespace ff {
 using ByteSource = std::function<void(std::uint64_t offset, std::span<std::byte> out)>;
 
 void load_region(const fairfetch::Region& region, const ByteSource& source);
-// In order. It ends early on an interrupt: see catch_interrupts.
-void unload_region(const fairfetch::Region& region, const std::function<void(Bytes)>& append);
+// In order. Returns how many bytes it had. It ends early on an interrupt: see catch_interrupts.
+std::uint64_t unload_region(const fairfetch::Region& region,
+                            const std::function<void(Bytes)>& append);
 
 // How much of its start to read before its size and the rest, since a table's header counts rows.
 std::size_t head_bytes(const fairfetch::Region& region);

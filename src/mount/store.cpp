@@ -6,6 +6,7 @@
 
 #include "client/c_api_versions.h"
 #include "client/state_names.h"
+#include "files/states.h"
 #include "mount/transfer_turns.h"
 
 namespace ff::mount {
@@ -116,14 +117,9 @@ std::vector<Entry> Store::trained_tables(const std::string& folder) const {
     return patiently([&] { return list_names(reads_, prefix, Listed::kAllBelow); });
   };
   const std::vector<Entry> states = all_below(std::string(kStateFolder));
-  const auto has_state = [&](const Entry& table) {
-    const std::string prefix = state_prefix(table.id);
-    const auto found = std::ranges::lower_bound(states, prefix, {}, &Entry::path);
-    return found != states.end() && found->path.starts_with(prefix);
-  };
   if (states.empty()) return {};
   std::vector<Entry> tables = all_below(folder);
-  std::erase_if(tables, std::not_fn(has_state));
+  std::erase_if(tables, [&](const Entry& table) { return states_of(table.id, states).empty(); });
   return tables;
 }
 

@@ -440,6 +440,8 @@ class JobSession {
               const NodeLeases::Opening& opening) {
     job_.threads->locked([&](Agent& agent, Nanos now) {
       agent.open(state_, region, now);
+      state_.regions.at(region.id).is_being_loaded =
+          is_owner && region.kind != RegionKind::kPrivate;
       agent.apply(opening.changes_to(region.id), now);
       if (region.writable) ++member_.entry().writers[region.id];
     });
@@ -527,7 +529,10 @@ class JobSession {
       signature_.disown(own.full_id);
       own.is_owner = false;
       own.has_published = true;
-      update(answer.region);
+      job_.threads->locked([&](Agent& agent, Nanos now) {
+        state_.regions.at(own.region).is_being_loaded = false;
+        agent.update(state_, answer.region, now);
+      });
     } else if (was_writable && answer.status != FF_UNAVAILABLE) {
       // Loading goes on, unless this seal or an earlier one may have taken effect.
       job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {

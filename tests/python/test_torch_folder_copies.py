@@ -1,0 +1,71 @@
+"""`get` and `put` of a folder keep its tables' optimizers where they were."""
+
+import numpy as np
+import pytest
+import torch
+from harness import FAIRFETCH, attempt, output
+
+import fairfetch
+import fairfetch.torch as far
+
+ROWS, WIDTH = 3000, 24  # Three extents, with padding.
+KINDS = far.Adam, far.RowWiseAdagrad
+
+
+@pytest.fixture
+def job(tmp_path, monkeypatch):
+    """A new tenant's, which has a trained table "model/items"."""
+    torch.set_num_threads(1)
+    credential = output(FAIRFETCH, "tenant", "add", tmp_path.name).split()[-1]
+    monkeypatch.setenv("FAIRFETCH_CREDENTIAL", credential)
+    with fairfetch.Job() as job:
+        train(job.store("model/items", np.ones((ROWS, WIDTH), np.float32), writable=True))
+        yield job
+
+
+def train(table):
+    for kind in KINDS:
+        module = far.Embedding(table)
+        optimizer = kind([module], lr=0.1)
+        module(torch.arange(0, ROWS, 7)).square().sum().backward()
+        optimizer.step()
+    return np.array(table[:])
+
+
+def states(job):
+    return len(list(job.entries(".state/")))
+
+
+@pytest.mark.parametrize("options", [[], ["--seal"]])
+@pytest.mark.parametrize("folder", ["/", "model"])
+def test_training_goes_on_from_a_copy(job, tmp_path, folder, options):
+    output(FAIRFETCH, "get", folder, tmp_path)
+    expected = train(job.table("model/items"))
+    output(FAIRFETCH, "put", folder, tmp_path, *options)
+    table = job.table("model/items")
+    if options:
+        (table,) = job.snapshot({"writable": table}, writable=True)
+    assert (train(table) == expected).all()
+    job.delete("model/items")
+    assert states(job) == len(KINDS) * len(options)
+
+
+def test_a_later_copy_has_no_state_that_was_deleted(job, tmp_path):
+    output(FAIRFETCH, "get", "/", tmp_path)
+    for state in list(job.entries(".state/")):
+        job.delete(state.name)
+    for command in "get", "put":
+        output(FAIRFETCH, command, "/", tmp_path)
+    assert [entry.name for entry in job.entries()] == ["model/items"]
+
+
+@pytest.mark.parametrize("spoil", [
+    lambda folder: (folder / "items").rename(folder / "other"),
+    lambda folder: (folder / "items").write_bytes(b"another"),
+    lambda folder: (folder / ".fairfetch-states/items").write_bytes(bytes(9)),
+])
+def test_states_that_fit_no_table_stop_put(job, tmp_path, spoil):
+    output(FAIRFETCH, "get", "model", tmp_path)
+    spoil(tmp_path)
+    assert "or remove it" in attempt(FAIRFETCH, "put", "copy", tmp_path).stderr
+    assert not list(job.entries("copy/"))
