@@ -1,25 +1,40 @@
-# A server's death breaks p99 in its drill
+# Single reads wait for their core, after a server's death and beside floods of rows
 
-**Found by.** `fairfetch drill shrink --case kill` on an idle machine. **It is not fixed.**
+**Found by.** `fairfetch drill shrink --case kill`, and `scenarios/mixed.toml` with its rivals, on an idle VM of 32 cores.
 
-**How it shows.** p99 rose by 3 to 13 times in four of the last six runs, with the link 75 to 86% full.
+**How it showed.** p99 rose by 3 to 13 times in four runs of six of the first, and by 4.8 in the second. Each has about 40 threads with work.
 
-**Cause, as far as it is known.** In the traces the late reads lose little time in the scheduler, on the wire or at the lock, and the server finds no limit. They wait for milliseconds for the courier's thread and the server's,
-mostly once the new server has begun to serve. The drill then has about 40 threads with work on 32 cores, and some threads for single reads found no core to claim. The worst runs were mostly those in which the host withheld most.
+**Cause.** A throwaway build stamped each probe's read at six points. Every 250 µs each thread also noted its core, its CPU time and how long it had waited to run. Each read of over 0.6 ms was then put down to one thread, and to what kept that from running.
 
-**What was tried.** Each is a run at 12.5 Gb/s, with the cores that the host withheld in brackets. The host's noise is as large as any effect here.
+1. Most waited for a server's thread for single reads, which had lost its own core to a thread for batches. Those kept off claimed cores only while they wanted one. Once they had lost 16 ms to each other they counted as crowded, wanted none, and were woken anywhere.
+2. Threads for prefetches claimed any free core. That left four for thirteen threads of batches, which is what crowded them. Beside the rows it left none for some threads for single reads, which never tried again, and ran on each other's cores.
+3. A thread with no core polled through an emulated delay, and never yielded.
+4. The VM's host stops a core for a millisecond or more. A probe then has over eight reads under way, so they become a batch and meet the faults above.
 
-| | p99 ratio | link |
-|---|---|---|
-| The server's threads for batches claim no core | 9.0 (0.01) | 94% |
-| They claim cores while an eighth are free | 8.1 (0.30) | 63% |
-| That, and each agent has one courier of each kind | 2.1 (0.08) | 66% |
-| That, and reads between two sends stop no prefetch | 11.8 (0.48), 3.7 (0.68), 9.4 (0.17) | 73 to 79% |
-| That, with single reads sent in their sockets' order | 6.3 (0.22) | 91% |
-| The fourth row, and no thread for batches claims a core | 1.43 (0.06), 1.39 (0.02), 1.11 (0.03), 0.20 (1.6) | 76 to 88% |
-| **The fourth row, and they claim while a quarter are free** | 9.8 (0.52), 3.6 (0.10), 0.8 (0.16), 1.13 (0.42), 13.1 (0.79), 3.1 (0.10) | 75 to 86% |
+**Fix.** A core that serves single reads has a second name, and every other thread of the data path keeps off it at all times. Threads for prefetches leave the last quarter of the cores free, as those for batches did.
+A thread for single reads that found no core keeps trying. Threads that may share a core yield when a poll finds nothing. No thread is confined to under an eighth of the cores, since other clusters on the host may claim the rest.
 
-The last but one held p99 in all four runs, and is the place to start: set `kCoresPerSpare` to 1. With it `flood --case demand` gave 1.30 (0.20), 14 (0.85) and 35 (3.7).
-It was not kept because a courier with no core never polls, so every batch on every node would pay for a wake-up, and that cost was not timed. A thread for single reads could also take a claimed core from one for prefetches, which was not tried.
+Each figure is a p99 ratio of `kill` at 12.5 Gb/s, with the cores that the host withheld in brackets. The rows are from two VMs, with runs in turn on each. All were traced but the last of each row on the second.
 
-**Test.** Only a clock shows it.
+| | p99 ratio | link | what most late reads waited for |
+|---|---|---|---|
+| As it was | 5.5 (0.16), 0.85 (0.07), 1.03 (0.01) | 77 to 89% | Cause 1 |
+| No thread for batches claims a core | 4.1 (0.18), 1.41 (0.03), 6.8 (0.33) | 73 to 74% | Cause 1 |
+| Threads that never claim keep off claimed cores | 7.6 (0.12) | 75% | Cause 1 |
+| That, and prefetches leave a quarter free | 5.9 (0.29), 1.28 (0.06), 0.93 (0.01) | 77 to 93% | Cause 1, then the host |
+| That, and single reads have the highest priority | 2.4 (0.31), 2.2 (0.24), 3.0 (0.09) | 74 to 82% | The host |
+| *On the second:* all keep off the cores for single reads | 1.72 (0.08), 2.9 (0.31), 1.38 (1.1) | 68 to 83% | Batches' cores |
+| That, and yielding | 1.00 (0.03), 2.7 (1.2), 15 (0.38) | 68 to 92% | Batches' cores |
+| Those two, and batches may share the cores of prefetches | 1.36 (0.03), 22 (0.98), 0.78 (0.07) | 74 to 93% | Batches' cores |
+| **Those two, and prefetches leave a quarter free** | 1.19 (0.09), 3.1 (0.47; control 2.9), 1.14 (0.07) | 77 to 85% | The host |
+
+Beside the rows, the last four rows gave the probes 3.5, 1.05, 0.88 and 1.12, pooled over two runs each. [fairness.md](../../docs/fairness.md#results) has the runs of the final code.
+
+**Wrong guesses.** The second row had held in four runs of four, and was taken for the mend. The host had been quiet in three of them.
+Earlier tries at how many cores batches may claim, at fewer couriers and at the order of sends gave 0.8 to 13, with the host's noise as large as any effect.
+
+**Test.** `OwnCore.AThreadThatWantsNoCoreKeepsOffThoseForSingleReads` and `OwnCore.AThreadForSingleReadsThatFoundNoCoreTakesOneThatComesFree`. Only a clock shows the yielding.
+
+**Cost.** Where cores are short, threads for prefetches share a quarter of them. A thread with no core looks at the claims every 100 ms, which takes a system call for each core.
+
+**Left.** The fourth cause. The host withholds more while more cores are busy, so it hits the loaded slices harder.

@@ -58,15 +58,59 @@ TEST(OwnCore, ThreadsForBatchesLeaveTheLastCoresFreeAndKeepOffTheOthers) {
     std::deque<OwnCore> threads;
     while (threads.empty() || threads.back().is_held()) {
       sched_setaffinity(0, sizeof all, &all);
-      threads.emplace_back().want_if_spare(true, kSecond);
+      threads.emplace_back(OwnCore::Rank::kSpare).want(true, kSecond);
     }
     EXPECT_EQ(threads.size() - 1, cores - cores / 4);
     EXPECT_EQ(usable_cores(), cores / 4);
-    threads.back().want_if_spare(false, kSecond);
+    threads.back().want(false, kSecond);
     EXPECT_EQ(usable_cores(), cores);
     OwnCore for_single_reads;
     for_single_reads.want(true);
     EXPECT_TRUE(for_single_reads.is_held());
+  }).join();
+}
+
+cpu_set_t own_cores() {
+  cpu_set_t cores{};
+  sched_getaffinity(0, sizeof cores, &cores);
+  return cores;
+}
+
+// As one does that has been crowded off the spare cores.
+TEST(OwnCore, AThreadThatWantsNoCoreKeepsOffThoseForSingleReads) {
+  std::jthread([] {
+    if (usable_cores() < 2 || unshare(CLONE_NEWNET) != 0)
+      GTEST_SKIP() << "it needs two cores, and root";
+    const cpu_set_t all = own_cores();
+    OwnCore for_single_reads;
+    for_single_reads.want(true);
+    cpu_set_t rest = all;
+    CPU_CLR(claimed_core, &rest);
+    sched_setaffinity(0, sizeof all, &all);
+    for (const OwnCore::Rank rank : {OwnCore::Rank::kSpare, OwnCore::Rank::kNoClaim}) {
+      OwnCore other(rank);
+      other.want(true, kSecond);
+      other.want(false, 2 * kSecond);
+      const cpu_set_t cores = own_cores();
+      EXPECT_TRUE(CPU_EQUAL(&cores, &rest));
+    }
+    EXPECT_EQ(usable_cores(), CPU_COUNT(&all));
+  }).join();
+}
+
+TEST(OwnCore, AThreadForSingleReadsThatFoundNoCoreTakesOneThatComesFree) {
+  std::jthread([] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "it needs root";
+    OwnCore first;
+    first.want(true);
+    const cpu_set_t only = own_cores();
+    OwnCore second;
+    second.want(true, kSecond);
+    ASSERT_FALSE(second.is_held());
+    first.want(false);
+    sched_setaffinity(0, sizeof only, &only);
+    second.want(true, 2 * kSecond);
+    EXPECT_TRUE(second.is_held());
   }).join();
 }
 

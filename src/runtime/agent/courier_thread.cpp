@@ -134,17 +134,14 @@ void CourierThread::on_ended(JobDesks& job, Desk& desk, std::uint32_t flags,
 void CourierThread::run() {
   pthread_setname_np(pthread_self(), kThreadNames[static_cast<std::size_t>(courier_.urgency())]);
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
-  OwnCore core;
+  OwnCore core(courier_.urgency() == Urgency::kSingle ? OwnCore::Rank::kSingleReads
+                                                      : OwnCore::Rank::kSpare);
   Precedence precedence;
   while (!is_stopping_) {
     const Nanos now = do_due_work();
     const bool is_crowded = crowding_.is_crowded(now);
     const bool needs_core = window_.needs_core(now) && (!is_crowded || stands_ground());
-    if (courier_.urgency() == Urgency::kBatch) {
-      core.want_if_spare(needs_core, now);
-    } else {
-      core.want(needs_core);
-    }
+    if (spins_) core.want(needs_core, now);
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground());
     should_poll(now) ? spin(now) : sleep(now);
@@ -291,7 +288,8 @@ void CourierThread::spin(Nanos now) {
   if (!look()) {
     window_.note_idle();
     // With a high priority, it would otherwise starve a program on its core and never notice.
-    if (!spins_ || (stands_ground() && !window_.is_fresh(now))) std::this_thread::yield();
+    const bool may_starve = stands_ground() && !window_.is_fresh(now);
+    if (claimed_core == kNoCore || may_starve) std::this_thread::yield();
   }
   crowding_.note_step(now, clock_now());
 }

@@ -33,6 +33,7 @@ class TcpHost final : public Host {
     demand.is_urgent = true;
     demand.bypass = options.bypass;
     demand.takes_in_first = options.only_serves_reads;
+    if (options.only_serves_reads) demand.rank = OwnCore::Rank::kSingleReads;
     demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
     demand.hands_over_bulk = cpu.bulk_threads > 0;
     if (!bulk_threads_work && cpu.planner_threads == 0) demand.lanes.push_back(Lane::kBulk);
@@ -43,9 +44,7 @@ class TcpHost final : public Host {
     bulk.naps = bulk_threads_work && cpu.spin;
     // Where one thread can't fill a link with prefetches, several do so only on a core each.
     const bool share_prefetches = demand_lines_to_ != nullptr && cpu.bulk_threads > 1;
-    if (bulk.naps && !share_prefetches) bulk.place = Worker::Place::kAnywhere;
-    // One that loses its core while it has the lock stops the threads for single reads.
-    if (options.only_serves_reads) bulk.place = Worker::Place::kSpareCore;
+    if (bulk.naps && !share_prefetches) bulk.rank = OwnCore::Rank::kNoClaim;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 

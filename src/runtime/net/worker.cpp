@@ -142,7 +142,7 @@ void Worker::run() {
   this_worker = this;
   pthread_setname_np(pthread_self(), options_.name.c_str());
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
-  OwnCore core;
+  OwnCore core(options_.rank);
   Precedence precedence;
   while (!stopping_) {
     if (has_adopted_) take_adopted();
@@ -150,8 +150,7 @@ void Worker::run() {
     Nanos now = clock_now();
     const bool is_crowded = crowding_.is_crowded(now);
     const bool needs_core = window_.needs_core(now) && (!is_crowded || stands_ground_);
-    if (options_.place == Place::kOwnCore) core.want(needs_core);
-    if (options_.place == Place::kSpareCore) core.want_if_spare(needs_core, now);
+    if (options_.spin) core.want(needs_core, now);
     if (crowding_.take_rival()) core.move_on();
     precedence.want(is_crowded && stands_ground_);
     spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
@@ -191,9 +190,9 @@ void Worker::poll(Nanos now) {
   const auto events = looks ? poller_.wait(0) : std::span<const epoll_event>();
   flush_idly(events.empty(), now);
   if (events.empty()) note_idle();
-  // With a high priority, it would otherwise starve a program on its core and never notice.
-  const bool is_polite = !options_.spin || options_.naps || options_.only_writes ||
-                         (stands_ground_ && !window_.is_fresh(now));
+  // Others may be waiting for any core but one for single reads. With a high priority, it would
+  // also starve a program there and never notice.
+  const bool is_polite = claimed_core == kNoCore || options_.rank != OwnCore::Rank::kSingleReads;
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   last_look_.set(now);

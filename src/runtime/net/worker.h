@@ -5,6 +5,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/crowding.h"
+#include "base/own_core.h"
 #include "runtime/net/delay_line.h"
 #include "runtime/net/poll_window.h"
 #include "runtime/net/switchboard.h"
@@ -13,9 +14,6 @@ namespace ff::net {
 
 class Worker {
  public:
-  // Where it runs while it is busy, if it may spin. See OwnCore.
-  enum class Place : std::uint8_t { kOwnCore, kSpareCore, kAnywhere };
-
   struct Options {
     std::string name;
     std::vector<Lane> lanes;       // Whose due work it does.
@@ -31,7 +29,7 @@ class Worker {
     // It takes in the requests that are at hand before it answers any, so that they go in the
     // scheduler's order and not in that of their sockets.
     bool takes_in_first = true;
-    Place place = Place::kOwnCore;
+    OwnCore::Rank rank = OwnCore::Rank::kSpare;  // It counts only with `spin`.
     Bypass bypass;
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
