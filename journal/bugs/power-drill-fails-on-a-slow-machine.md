@@ -1,13 +1,17 @@
-# The power drill failed on a slow machine before it had struck
+# On a starved host the map never came to rest
 
-**Found by.** A run of the tests under the thread sanitizer, on an overloaded machine.
+**Found by.** A run of the tests under the thread sanitizer, with a load of about 100 on 32 cores.
 
-**How it showed.** `FaultDrill.WhatWasSyncedOutlastsPowerCuts` said "no region is synced". It did so again under that sanitizer, with a load of about 100 on 32 cores.
+**How it showed.** `FaultDrill.WhatWasSyncedOutlastsPowerCuts` said "no region is synced" in 2 runs of 7. Writes of up to 2 MiB took over their second, and the map had reached epoch 481 with shards still moving.
 
-**Cause.** Before each fault the drill wants six regions synced within 60 s, and gave every call 1 s. A log of its errors showed that most were writes of up to 2 MiB that took longer than that, and the rest other calls that timed out. Each failure threw the region away. In a run that failed the map had also reached epoch 481 with shards still moving: the cluster had the timing of an optimised build, so it never came to rest. So the drill judged speed while it prepared.
+**Cause.** The optimised drill shows the same on one core, at the lowest priority beside a busy loop. Its controller's log has servers that are suspected in turn, and back within a second. Each time half of the shards move out and back again, which takes dozens of maps and more of the same core.
+The controller doubted its own hearing only while most servers were silent at one moment. It learnt nothing from their being silent one after another.
 
-**Fix.** A writer whose call fails while no fault is under way doubles its timeout, up to 16 s, and goes back to 1 s at the next loss of power. Under that sanitizer the test stretches the cluster's timeouts four times. The faults, the sizes, the seeds and all checks are as they were, as is everything in the other builds on a machine that is fast enough.
+**Fix.** It remembers how late each server's heartbeats have been, up to `suspect_ms`, and forgets that evenly in 30 times as long. It waits for four times what most servers have, if that is longer than `suspect_ms`. One stalling server, or half of them, changes nothing.
 
-**Test.** That test passed 6 times of 6 under the sanitizer and such a load, where it had failed 2 of 7. Those runs gave each of the six regions its own 60 s. That was less strict in every build, so the six share them again, stretched as the cluster's timeouts are.
+**Wrong turn.** The drill's writers first got up to 16 times their timeout, and the sanitized test four times the cluster's. That hid the fault, and is undone.
 
-**Cost.** None.
+**Test.** `SlowServer.StaysThoughSilentForTooLongIfAllStallInTurn` made 122 maps in 16 s without the fix, and makes none with it.
+The starved drill is weaker evidence, since each loss of power empties the controller's memory. With its first timeouts it passed three runs of three both ways, with 6, 5 and 2 suspicions before, and 2, 5 and 3 after.
+
+**Cost.** For up to 7 s after most servers were late, as after a controller was cut off, a silent server is suspected after up to four times `suspect_ms`. A killed one is noticed at once, as before, and so are complaints.

@@ -6,6 +6,9 @@ namespace {
 // Stretches the timeout when this controller has reason to doubt its own hearing.
 constexpr Nanos kDoubt = 10;
 constexpr int kMostDoublings = 6;
+// It waits for this many of the silences that most servers have lately come back from.
+constexpr Nanos kUsualLapses = 4;
+constexpr Nanos kLapseFading = 30;  // One is forgotten, evenly, in this many times its length.
 
 }  // namespace
 
@@ -21,7 +24,16 @@ void FailureDetector::tick(Nanos now) {
 }
 
 void FailureDetector::heard(ServerId server) {
+  const Watch& watch = watches_[server];
+  const Nanos length_ns = std::min(silence_ns(server) - timing_.heartbeat_ns, timing_.suspect_ns);
+  if (!watch.unheard && watch.closed == kNever && length_ns > lapse_ns(server)) {
+    lapses_end_at_[server] = awake_ns_ + kLapseFading * length_ns;
+  }
   watches_[server] = {.since = awake_ns_, .unheard = false};
+}
+
+Nanos FailureDetector::lapse_ns(ServerId server) const {
+  return (lapses_end_at_[server] - awake_ns_) / kLapseFading;
 }
 
 void FailureDetector::link_closed(ServerId server) {
@@ -65,15 +77,28 @@ void FailureDetector::check_own_hearing(const std::vector<ServerEntry>& servers)
       std::max(doubt_until_, awake_ns_ + std::min(lasted_ns, kDoubt * timing_.suspect_ns));
 }
 
+// Where hosts are short of cores, servers fall silent in turn and not together. Each wrong guess
+// moves shards out and back, which makes the next more likely, so the map would never come to rest.
+Nanos FailureDetector::patience_ns(const std::vector<ServerEntry>& servers) const {
+  std::vector<Nanos> lengths;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (servers[id].up) lengths.push_back(lapse_ns(static_cast<ServerId>(id)));
+  }
+  if (lengths.empty()) return timing_.suspect_ns;
+  std::ranges::sort(lengths);
+  return std::max(timing_.suspect_ns, kUsualLapses * lengths[(lengths.size() - 1) / 2]);
+}
+
 std::vector<ServerId> FailureDetector::suspects(const std::vector<ServerEntry>& servers) {
   check_own_hearing(servers);
+  const Nanos limit_ns = patience_ns(servers);
   std::vector<ServerId> found;
   for (std::size_t id = 0; id < servers.size(); ++id) {
     const Watch& watch = watches_[id];
     const Nanos long_ns = (kDoubt << std::max(watch.overruled - 1, 0)) * timing_.suspect_ns;
     const bool dead = awake_ns_ < doubt_until_ || watch.unheard
                           ? awake_ns_ - std::max(watch.since, last_deaf_) >= long_ns
-                          : is_silent(watch, timing_.suspect_ns);
+                          : is_silent(watch, limit_ns);
     if (servers[id].up && dead) found.push_back(static_cast<ServerId>(id));
   }
   return found;

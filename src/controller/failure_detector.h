@@ -41,11 +41,15 @@ class FailureDetector {
     int overruled = 0;  // Times in a row that they have marked it up without this one hearing it.
   };
 
+  // How late its heartbeats have lately been, at worst.
+  [[nodiscard]] Nanos lapse_ns(ServerId server) const;
+  [[nodiscard]] Nanos patience_ns(const std::vector<ServerEntry>& servers) const;
   void check_own_hearing(const std::vector<ServerEntry>& servers);
   [[nodiscard]] bool is_silent(const Watch& watch, Nanos limit_ns) const;
 
   Timing timing_;
   std::vector<Watch> watches_;
+  std::vector<Nanos> lapses_end_at_ = std::vector<Nanos>(kMaxServers);
   Nanos last_tick_ = kNever;
   Nanos awake_ns_ = 0;   // The clock of every time above: it stands still during a pause.
   Nanos woke_ = 0;       // When the last pause ended.

@@ -34,12 +34,7 @@ TEST(FaultDrill, WithOneCopyItReportsLostWritesButNoWrongAnswer) {
 
 // With two servers destroyed, and then twice in a row.
 TEST(FaultDrill, WhatWasSyncedOutlastsPowerCuts) {
-#ifdef __SANITIZE_THREAD__
-  constexpr Nanos kSlowdown = 4;  // Or else the cluster never comes to rest.
-#else
-  constexpr Nanos kSlowdown = 1;
-#endif
-  const CaseResult result = faults_cases()[2].run({.slowdown = kSlowdown, .length = 0.25});
+  const CaseResult result = faults_cases()[2].run({.length = 0.25});
   SCOPED_TRACE(format_case(result));
   EXPECT_EQ(figure(result, "wrong_reads"), 0);
   EXPECT_EQ(figure(result, "lost_synced_regions"), 0);

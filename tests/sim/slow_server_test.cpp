@@ -75,6 +75,24 @@ TEST(SlowServer, ComesBackWhenAnotherFails) {
   EXPECT_TRUE(trial.cluster.map().servers[kSlow].up);
 }
 
+// As on a host that is short of cores. No two are silent at once.
+TEST(SlowServer, StaysThoughSilentForTooLongIfAllStallInTurn) {
+  Stalling trial;
+  const Epoch before = trial.cluster.map().epoch;
+  for (ServerId turn = 0; turn < 40; ++turn) {
+    trial.stall({static_cast<ServerId>(turn % 4)}, 1, turn % 5 == 4 ? 400 : 200, 150);
+  }
+  EXPECT_EQ(trial.cluster.map().epoch, before);
+
+  trial.cluster.servers[kSlow].host().set_paused(true);
+  trial.cluster.wait(5 * Timing().suspect_ns);
+  EXPECT_FALSE(trial.cluster.map().servers[kSlow].up);
+  trial.cluster.wait(10 * kSecond);
+  trial.cluster.servers[0].host().set_paused(true);
+  trial.cluster.wait(Timing().suspect_ns + 2 * Timing().heartbeat_ns);
+  EXPECT_FALSE(trial.cluster.map().servers[0].up);
+}
+
 TEST(SlowServer, WhoseStallsMissNoHeartbeatLosesItsShardsToo) {
   Stalling trial;
   trial.stall({kSlow}, 400, 40, 8);

@@ -24,8 +24,6 @@ constexpr std::uint32_t kNodes = 2;
 constexpr std::uint32_t kMostBlocks = 512;
 constexpr std::size_t kSyncsPerRound = 6;
 constexpr std::size_t kMostSealsPerRound = 40;
-constexpr Nanos kTimeoutMs = 1000;
-constexpr Nanos kLongestTimeoutMs = 16 * kTimeoutMs;
 
 struct Blow {
   bool cuts_power = true;
@@ -86,23 +84,16 @@ class PowerDrill {
                            .timeout_ms = static_cast<std::uint32_t>(timeout_ms * slowdown_)});
   }
 
-  // Any call may fail, but none may give a wrong answer. Calls are impatient, so that faults cut
-  // them short. If a writer's fail with no fault, the machine is too slow for that, and they get
-  // more time until the next loss of power.
+  // Any call may fail, but none may give a wrong answer.
   void work(std::uint32_t crew) {
-    Nanos timeout_ms = kTimeoutMs;
-    int boot = 0;
     for (Random random(crew); !is_over_;) {
-      if (boot != boots_) timeout_ms = kTimeoutMs;
-      boot = boots_;
       try {
-        const fairfetch::Job job = attach(crew % kNodes, timeout_ms);
-        while (!is_over_ && boot == boots_) {
+        const fairfetch::Job job = attach(crew % kNodes, 1000);
+        for (const int boot = boots_; !is_over_ && boot == boots_;) {
           crew < kNodes ? store(job, random) : read_any(job, random);
           std::this_thread::sleep_for(std::chrono::milliseconds(2));
         }
       } catch (const Error&) {
-        if (crew < kNodes && is_calm_) timeout_ms = std::min(2 * timeout_ms, kLongestTimeoutMs);
         std::this_thread::sleep_for(std::chrono::milliseconds(20));
       }
     }
@@ -163,19 +154,13 @@ class PowerDrill {
     (sealed.synced_at != 0 ? lost_ : lost_unsynced_).insert(sealed.number);
   }
 
-  void await_syncs() {
-    seals_left_ = kMostSealsPerRound;
-    is_calm_ = true;
+  void strike(const Blow& blow, std::size_t round) {
     const auto has_synced = [&] {
       throw_if_interrupted();
       return seals_left_ + kSyncsPerRound <= kMostSealsPerRound;
     };
+    seals_left_ = kMostSealsPerRound;
     if (!wait_until(60 * kSecond * slowdown_, has_synced)) fail(FF_TIMEOUT, "no region is synced");
-    is_calm_ = false;
-  }
-
-  void strike(const Blow& blow, std::size_t round) {
-    await_syncs();
     std::set<std::size_t> destroyed;
     if (blow.destroys_two)
       destroyed = {round % kServers, (round + 1 + round / kServers % 3) % kServers};
@@ -267,7 +252,6 @@ class PowerDrill {
   LocalCluster cluster_;
   Nanos longest_recovery_ns_ = 0;
   std::atomic<bool> is_over_ = false;
-  std::atomic<bool> is_calm_ = false;
   std::atomic<int> boots_ = 0;
   std::atomic<RegionId> last_number_ = 0;
   std::atomic<std::size_t> seals_left_ = 0;
