@@ -5,6 +5,7 @@
 #include <condition_variable>
 
 #include "base/random.h"
+#include "known_issue.h"
 #include "net/peer.h"
 #include "runtime/server/server_hosts.h"
 #include "server/gathers.h"
@@ -219,6 +220,20 @@ TEST_F(ServerThreads, DemandIsServedWhileAnotherThreadHoldsTheMachinesLock) {
       EXPECT_EQ((kept[{1, 0}].write), 1);
     }
   }).join();
+}
+
+// See journal/bugs/writes-share-a-lock-with-prefetches.md.
+TEST_F(ServerThreads, SoIsAWrite) {
+  write(0);
+  std::jthread writer;  // It is joined once the lock is free.
+  const Host::Guard guard(hosts_.main());
+  writer = std::jthread([&] { write(0); });
+  std::map<std::pair<RegionId, std::size_t>, Seen> kept;
+  std::jthread([&] {
+    Caller line(address_, Urgency::kSingle);
+    for (int turn = 0; turn < 200; ++turn) read_all(line, Urgency::kSingle, false, kept);
+  }).join();
+  expect_known_issue([&] { EXPECT_EQ((kept[{1, 0}].write), 2); });
 }
 
 // As when a thread that serves a flood of batches does.

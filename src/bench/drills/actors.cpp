@@ -29,7 +29,7 @@ void Probe::step(Nanos now) {
   const double rate = rate_;
   reader().poll();
   if (rate == 0 || rate == kFlatOut || due_ == 0) due_ = now;
-  while (rate > 0 && due_ <= now && reader().pending() < FF_MAX_PENDING) {
+  while (rate > 0 && due_ <= now && reader().pending() < most_under_way_) {
     reader().start(random_block(), due_);
     due_ += static_cast<Nanos>(-std::log1p(-random().unit()) * kSecond / rate);
   }

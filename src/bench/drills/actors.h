@@ -35,12 +35,14 @@ class Actor {
 // Reads random blocks at random times, open loop: a read is timed from when it was due.
 class Probe final : public Actor {
  public:
-  using Actor::Actor;
+  explicit Probe(ReaderSpec spec, std::size_t most_under_way = FF_MAX_PENDING)
+      : Actor(std::move(spec)), most_under_way_(most_under_way) {}
 
   void set_rate(double reads_per_second) { rate_ = reads_per_second; }
   void step(Nanos now) override;
 
  private:
+  const std::size_t most_under_way_;
   std::atomic<double> rate_ = 0;
   Nanos due_ = 0;
 };

@@ -20,6 +20,7 @@ struct FloodPlan {
   std::size_t jobs_a_node = 1;  // The flooder's, on every node but the last.
   Nanos reconnect_ns = kNever;
   bool as_demand = false;
+  std::size_t under_way = FF_MAX_PENDING;  // Of those reads, for each job.
 };
 
 // An honest job: runs of blocks that it hints one run ahead, between reads that nothing predicts.
@@ -100,7 +101,7 @@ class Flood {
     for (std::size_t job = 0; job < plan.jobs_a_node * (stage_.nodes() - 1); ++job) {
       Seat place{job % (stage_.nodes() - 1), kFlooderThread + job % kFlooderThreads, 64};
       if (plan.as_demand) {
-        demanders_.push_back(&stage_.add<Probe>(flooder_, place));
+        demanders_.push_back(&stage_.add<Probe>(flooder_, place, plan.under_way));
         continue;
       }
       place.cache_blocks = 4096;
@@ -221,7 +222,8 @@ DrillCase flood_case(const std::string& name, const FloodPlan& plan) {
 std::vector<DrillCase> flood_cases() {
   return {flood_case("plain", {}), flood_case("split", {.jobs_a_node = 8}),
           flood_case("reconnect", {.reconnect_ns = 100 * kMillisecond}),
-          flood_case("demand", {.as_demand = true})};
+          flood_case("demand", {.as_demand = true}),
+          flood_case("eight", {.as_demand = true, .under_way = 8})};
 }
 
 }  // namespace ff
