@@ -14,7 +14,7 @@ import math
 import os
 import time
 import weakref
-from typing import Any, Optional
+from typing import Any, Callable, Iterable, Optional
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +40,8 @@ _LEAST_SPARE_BYTES = 256 << 10
 
 # For each job, and each size of piece in bits, how long the last write of one took.
 _write_times_ns: "weakref.WeakKeyDictionary[object, dict[int, int]]" = weakref.WeakKeyDictionary()
+
+Write = tuple[Region, int, NDArray[Any]]  # With the offset in bytes.
 
 
 def _now_ns() -> int:
@@ -72,8 +74,16 @@ class Appends:
         """Gives their ids."""
         return _Append(self).run(rows)
 
+    def write_spare_room(self, writes_for: Callable[[range], Iterable[Write]]) -> None:
+        """Claims all the spare rows, makes the writes for those, and appends none."""
+        _Append(self).fill_spare_room(writes_for)
+
     def offset_of(self, row: int) -> int:
         return self._offset + row * self._row_bytes
+
+    def capacity(self) -> int:
+        self.region.refresh()
+        return (self.region.size_bytes - self._offset) // self._row_bytes
 
     def make_room(self, rows: int) -> None:
         if self.region.holds(self.offset_of(rows)):
@@ -86,12 +96,14 @@ class Appends:
                 raise
             self.region.grow(self.offset_of(rows))
 
-    def await_servers(self, offset: int, length: int) -> None:
+    def await_servers(self, region: Region, offset: int, length: int) -> None:
         """Until they take writes to these bytes. It adds zeros, which do no harm however late."""
         last = offset + length - 1
-        places = np.append(np.arange(offset, last, self.region.block_bytes), last)
-        handle, zeros, byte = self.region._handle, bytes(len(places)), element_of(np.dtype("i1"))
-        check(lib.ff_scatter_add(handle, places.tobytes(), len(places), 1, zeros, byte))
+        places = np.append(np.arange(offset, last, region.block_bytes), last)
+        handle, zeros, byte = region._handle, bytes(len(places)), element_of(np.dtype("i1"))
+        status = lib.ff_scatter_add(handle, places.tobytes(), len(places), 1, zeros, byte)
+        if status != Status.DATA_LOST:  # The write may replace that block.
+            check(status)
 
     def read(self) -> tuple[bytes, Header]:
         if (header := parse(text := self._read_text(), self.region._id)) is None:
@@ -128,13 +140,31 @@ class _Append:
         expected_ns = self._times_ns.get(_size_in_bits(rows), 0)
         while len(self._terms_ms) > 1 and self._terms_ms[0] * _MS < _SLACK * expected_ns:
             del self._terms_ms[0]
+        return self._repeat(lambda: self._append(rows))
+
+    def fill_spare_room(self, writes_for: Callable[[range], Iterable[Write]]) -> None:
+        self._repeat(lambda: self._fill(writes_for))
+
+    def _append(self, rows: NDArray[Any]) -> range:
+        claim = self._claim(len(rows))
+        self._write(self._region, self._table.offset_of(claim.start), rows)
+        self._commit(claim)
+        return range(claim.start, claim.stop)
+
+    def _fill(self, writes_for: Callable[[range], Iterable[Write]]) -> range:
+        claim = self._claim(None)
+        spare = range(claim.start, claim.stop)
+        for write in writes_for(spare) if spare else ():
+            self._renew()
+            self._write(*write)
+        self._withdraw()
+        return spare
+
+    def _repeat(self, attempt: Callable[[], range]) -> range:
         try:
             while True:
                 with contextlib.suppress(_Displaced):
-                    claim = self._claim(len(rows))
-                    self._write(self._table.offset_of(claim.start), rows)
-                    self._commit(claim)
-                    return range(claim.start, claim.stop)
+                    return attempt()
                 self._withdraw()
                 if self._mark in self._header.ousted_marks and len(self._terms_ms) > 1:
                     del self._terms_ms[0]
@@ -143,15 +173,20 @@ class _Append:
                 self._withdraw()
             raise
 
-    def _claim(self, count: int) -> Claim:
+    def _claim(self, count: Optional[int]) -> Claim:
+        """With no count it takes all the spare rows, once nobody else has any."""
         while self._mark not in (claims := self._header.claims):
-            if len(self._header.in_line()) < len(claims):  # Those beyond the gap are leaving.
+            has_gap = len(self._header.in_line()) < len(claims)  # Those beyond it are leaving.
+            if has_gap or (claims and count is None):
                 self._wait()
                 continue
             start = max([self._header.rows, *(claim.stop for claim in claims.values())])
-            self._table.make_room(start + count)
+            stop = max(self._table.capacity(), start) if count is None else start + count
+            if stop == start:
+                return Claim(start, stop, 0)
+            self._table.make_room(stop)
             self._mark = int.from_bytes(os.urandom(8), "little")
-            claim = Claim(start, start + count, self._terms_ms[0])
+            claim = Claim(start, stop, self._terms_ms[0])
             wanted = self._header._replace(claims=claims | {self._mark: claim})
             if not claims and not _fits(wanted):
                 wanted = wanted.shortened()
@@ -164,22 +199,22 @@ class _Append:
                 raise ValueError(f"the dtype of '{self._region.name}' fills its header")
         return claims[self._mark]
 
-    def _write(self, offset: int, rows: NDArray[Any]) -> None:
+    def _write(self, region: Region, offset: int, rows: NDArray[Any]) -> None:
         for number, piece in enumerate(pieces(rows, _PIECE_BYTES)):
             if number > 0:
                 self._renew()
-            while not self._write_in_term(offset, piece):
+            while not self._write_in_term(region, offset, piece):
                 # So an outage costs one term, however long it lasts.
-                self._table.await_servers(offset, piece.nbytes)
+                self._table.await_servers(region, offset, piece.nbytes)
                 del self._terms_ms[0]
                 self._renew()
             offset += piece.nbytes
 
-    def _write_in_term(self, offset: int, piece: NDArray[Any]) -> bool:
+    def _write_in_term(self, region: Region, offset: int, piece: NDArray[Any]) -> bool:
         """False if the term ended before the job's timeout did."""
         term_ns, began_ns = self._terms_ms[0] * _MS, _now_ns()
         try:
-            self._region._scatter_before(self._term_began_ns + term_ns, offset, piece)
+            region._scatter_before(self._term_began_ns + term_ns, offset, piece)
         except Error as error:
             is_late = error.status in (Status.TIMEOUT, Status.WRITE_UNKNOWN)
             has_ended = (_now_ns() - self._term_began_ns) * _CLOCK_MARGIN >= term_ns

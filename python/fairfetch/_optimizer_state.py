@@ -8,12 +8,12 @@ from typing import Any, SupportsIndex
 import numpy as np
 from numpy.typing import NDArray
 
-from ._abi import Handle, check, lib
+from ._abi import BLOCK_SIZE, Error, Status, check, lib
 from ._kernels import Rows
 from ._layout import Layout
+from ._lost_blocks import lost_spans
 from ._state import parts, saved_rows
-from ._step_abi import CRows, CStep, Method, Terms, real_of
-from .region import Region
+from ._step_abi import CStep, Method, Terms, open_state, real_of
 from ._tensors import as_tensor
 from .table import Table, stand_ins
 
@@ -41,14 +41,7 @@ class State:
             self.count = np.ndarray(_COUNT.shape, _COUNT.dtype, memory)
 
     def _open(self, table: Table, layout: Layout) -> None:
-        job, found = table.region._job, CRows()
-        handle = Handle(lib.ff_close, job)
-        try:
-            check(lib.ff_open_state(ctypes.byref(CStep(table, self._terms)), ctypes.byref(found)))
-        finally:
-            ctypes.cast(handle.out(), ctypes.POINTER(ctypes.c_void_p))[0] = found.region
-        region = Region(f"state of {table.region.name}", handle)
-        job.regions.add(region)
+        region, found = open_state(table, self._terms.method)
         padded = layout.shape[0], found.row_bytes // layout.dtype.itemsize
         self.rows = Table._laid_out(region, layout._replace(shape=padded, offset=found.first_byte))
         self.count = Table._laid_out(region, _COUNT)
@@ -70,10 +63,13 @@ class State:
         widths = {Method.ROW_WISE_ADAGRAD: 1, Method.ADAM: 2 * columns}
         return len(self.table), widths.get(self._terms.method, columns)
 
-    def _set(self, ids: NDArray[np.int64], rows: NDArray[Any]) -> None:
-        padded = np.zeros((len(ids), self.rows.shape[1]), self.rows.dtype)
+    def _padded(self, rows: NDArray[Any]) -> NDArray[Any]:
+        padded = np.zeros((len(rows), self.rows.shape[1]), self.rows.dtype)
         padded[:, :rows.shape[1]] = rows
-        step = CStep(self.table, self._terms, self.rows).of(ids, padded)
+        return padded
+
+    def _set(self, ids: NDArray[np.int64], rows: NDArray[Any]) -> None:
+        step = CStep(self.table, self._terms, self.rows).of(ids, self._padded(rows))
         check(lib.ff_set_states(ctypes.byref(step), 1))
 
     def _caught_up(self, rows: Table) -> Table:
@@ -90,12 +86,32 @@ class State:
         return int(self.count[0]), saved_rows(self._caught_up(self.rows), self.shape[1])
 
     def load(self, count: int, rows: NDArray[Any]) -> None:
-        if isinstance(self.rows, Table):
-            for part in parts(self._caught_up(self.rows), slice(len(rows))):
-                self._set(np.arange(part.start, part.stop), rows[part])
-        else:
-            self.rows[:] = rows
+        if not isinstance(self.rows, Table):
+            self.rows[:], self.count[0] = rows, count
+            return
+        stored = self._caught_up(self.rows)
+        try:
+            self._set_all(stored, count, rows)
+        except Error as error:
+            if error.status != Status.DATA_LOST:
+                raise
+            self._write_lost_blocks(stored, count, rows)
+            self._set_all(stored, count, rows)
+
+    def _set_all(self, stored: Table, count: int, rows: NDArray[Any]) -> None:
+        for part in parts(stored, slice(len(rows))):
+            self._set(np.arange(part.start, part.stop), rows[part])
         self.count[0] = count
+
+    def _write_lost_blocks(self, stored: Table, count: int, rows: NDArray[Any]) -> None:
+        """A state is set row by row, and a lost block must be written whole."""
+        region, offset, row_bytes = stored.region, stored._offset, stored._row_bytes
+        region.write(0, np.int64(count).tobytes().ljust(BLOCK_SIZE, b"\0"))
+        for span in lost_spans(region, BLOCK_SIZE):
+            first, skipped = divmod(max(span.start - offset, 0), row_bytes)
+            padded = self._padded(rows[first:first + len(span) // row_bytes + 2])
+            image = bytes(max(offset - span.start, 0)) + padded.tobytes()[skipped:]
+            region.scatter(span.start, image[:len(span)].ljust(len(span), b"\0"))
 
 
 def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Optional
 
 from ._abi import BLOCK_SIZE, Handle, Rows, check, lib, text
+from ._spare_room import despite_lost_room
 
 if TYPE_CHECKING:
     from .job import Job
@@ -30,6 +31,12 @@ def snapshot(
             _require_whole_rows(table)
     if not tables:
         return []
+    return despite_lost_room(tables.values(), lambda: _take(job, tables, writable, replace))
+
+
+def _take(
+    job: "Job", tables: Mapping[str, "Table"], writable: bool, replace: bool
+) -> list["Table"]:
     sources = [table.region._handle for table in tables.values()]
     names = (ctypes.c_char_p * len(tables))(*map(text, tables))
     options = (ctypes.c_int * 2)(bool(writable), bool(replace))

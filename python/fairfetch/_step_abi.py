@@ -8,9 +8,10 @@ from typing import Any, NamedTuple, Optional
 import numpy as np
 from numpy.typing import NDArray
 
-from ._abi import lib
+from ._abi import Handle, check, lib
 from ._elements import element_of
 from ._kernels import LIBRARY, Ids, Rows
+from .region import Region
 from .table import Table
 
 _LARGEST_FLOAT32 = float(np.finfo(np.float32).max)
@@ -85,6 +86,19 @@ class CStep(ctypes.Structure):
         self.rows.ids, self.rows.data = self.ids.ctypes.data, self.data.ctypes.data
         self.rows.count = len(ids)
         return self
+
+
+def open_state(table: Table, method: Method) -> tuple[Region, CRows]:
+    """It is made if there is none."""
+    job, found = table.region._job, CRows()
+    handle = Handle(lib.ff_close, job)
+    try:
+        check(lib.ff_open_state(ctypes.byref(CStep(table, Terms(method))), ctypes.byref(found)))
+    finally:
+        ctypes.cast(handle.out(), ctypes.POINTER(c_void_p))[0] = found.region
+    region = Region(f"state of {table.region.name}", handle)
+    job.regions.add(region)
+    return region, found
 
 
 def real_of(table: Rows) -> "np.dtype[Any]":

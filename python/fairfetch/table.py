@@ -1,6 +1,7 @@
 """Tables: regions that are read and written by row."""
 
 import copy
+import functools
 import math
 import operator
 from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union, cast
@@ -152,7 +153,9 @@ class Table(Rows):
                     f"table '{self.region.name}' would get rows that span blocks, and then refuse "
                     "writes: copy it with `store(writable=True)`"
                 )
-        ids = self._appends.append(values)
+        from ._spare_room import despite_lost_room  # It needs this module.
+
+        ids = despite_lost_room([self], functools.partial(self._appends.append, values))
         self._grow_to(ids.stop)
         return ids
 
@@ -258,6 +261,10 @@ class Table(Rows):
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
+        if isinstance(ids, slice) and self._appends is not None and not self._refuses_writes:
+            from ._spare_room import set_lost_end
+
+            ids, rows = set_lost_end(self, ids, rows)
         if self._refuses_writes or not self._update((self, ids, rows, _REPLACE)):
             update([(self, ids, rows)], adds=False)
 

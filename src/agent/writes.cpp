@@ -28,6 +28,14 @@ std::vector<Stepping> stepping_of(Job& job, const SectionHead& head) {
   return {{head.terms, state.info.id, shape_of(state), state.info.extents}};
 }
 
+// A debt could undo a write: see server/debts.h. But no step finds a state that has no name yet,
+// or is taken on a lost one, which only a write can bring back.
+bool is_set_only_by_debts(const OpenRegion& region, std::uint32_t block, const ClusterMap& map) {
+  if (region.info.state_of == 0 || region.is_being_loaded || block == 0) return false;
+  const ShardId shard = map.shards.empty() ? 0 : region.info.shard_of(block, map.shards.size());
+  return shard >= map.shards.size() || !map.is_lost(shard, {region.info.id, block});
+}
+
 }  // namespace
 
 void Writes::start_block(Job& job, const Operation& operation, Bytes data, std::uint32_t crc,
@@ -140,9 +148,7 @@ ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, boo
     // The heads are in another core's cache, and as a rule evenly spaced.
     expect_read(reader.rest().data() + kExpectedHeads * (sizeof(BlockHead) + block->head.bytes));
     if (block->head.block >= blocks) return FF_OUT_OF_RANGE;
-    // A debt could undo the write: see server/debts.h. No step finds a state that has no name yet.
-    const bool may_be_owed = region.info.state_of != 0 && !region.is_being_loaded;
-    if (may_be_owed && block->head.block != 0) return FF_READ_ONLY;
+    if (is_set_only_by_debts(region, block->head.block, node_.map())) return FF_READ_ONLY;
     auto& [server, routed] = routed_.emplace_back(kNoServer, *block);
     server = std::min<std::size_t>(address(region, routed.head, now), servers);
   }
