@@ -37,9 +37,9 @@ typedef struct ff_step {
  * `row_bytes`, which may end with padding. Those rows can be read as any others, but are written
  * only by the calls below. The region's first block is the caller's to use.
  *
- * All of a tenant's programs get the same state. It counts towards the quota, grows with the table,
- * and is deleted with it. A private table's state is private, and each call makes a new one.
- * No row of the table may span blocks. */
+ * All of a tenant's programs get the same state. It counts towards the quota, grows with the table
+ * as far as there is room, and is deleted with it. A private table's state is private, and each
+ * call makes a new one. No row of the table may span blocks. */
 FF_API ff_status ff_open_state(const ff_step* step, ff_rows* state);
 
 /* Takes all the steps together, in one round trip, and returns once two servers hold them. A row

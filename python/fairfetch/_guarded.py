@@ -64,19 +64,27 @@ def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["G
     return written
 
 
-class GuardedTensor(torch.Tensor):  # type: ignore[misc]
+class _Fields(torch.Tensor):  # type: ignore[misc]
+    """Out of sight of torch.distributed.checkpoint, which copies a tensor's own attributes."""
+
+    __slots__ = "_plain", "_writer", "_storage"
+
+
+class GuardedTensor(_Fields):
     """Its views are guarded too. All else that is made of it, a pickle included, is plain."""
 
+    __slots__ = ()
     __torch_function__ = torch._C._disabled_torch_function_impl
     _plain: torch.Tensor
     _writer: Writer
+    _storage: Any
 
     @staticmethod
     def __new__(cls: Any, plain: torch.Tensor, writer: Writer = _refuse) -> Any:
         with torch.inference_mode(False):
             self = torch.Tensor._make_subclass(cls, _alias(plain))
         _forbid_pointers(self)
-        self._plain, self._writer = plain, writer
+        self._plain, self._writer, self._storage = plain, writer, None
         return self
 
     @classmethod
@@ -125,11 +133,14 @@ class GuardedTensor(torch.Tensor):  # type: ignore[misc]
         return int(self._plain.data_ptr())
 
     def untyped_storage(self) -> Any:
-        alias = _alias(self._plain)
-        storage = alias.untyped_storage()
-        storage.data_ptr = storage.data_ptr().__int__  # Libraries find tied weights by it.
-        _forbid_pointers(alias)
-        return storage
+        """It lives as long as the tensor, as PyTorch's own does, for callers go by its id."""
+        if self._storage is None or self._storage.is_shared():  # Sharing moves it away.
+            alias = _alias(self._plain)
+            storage = alias.untyped_storage()
+            storage.data_ptr = storage.data_ptr().__int__  # Libraries find tied weights by it.
+            _forbid_pointers(alias)
+            self._storage = storage
+        return self._storage
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         return _alias(self._plain).requires_grad_(self.requires_grad).__reduce_ex__(protocol)

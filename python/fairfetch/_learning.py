@@ -52,6 +52,7 @@ class Learner(_ranks.Learner):
     """A subclass has `tables` and `lr`, and calls `_fit_switch` once it has them."""
 
     adagrad: Optional[Table] = None  # Only beside a single table.
+    _may_idle = False  # In release 0.2, a table that nothing trained needed no freezing.
 
     def _fit_switch(self, learns: bool = True) -> None:
         """PyTorch's ways to freeze or to distribute a model reach a table by this parameter."""
@@ -88,6 +89,7 @@ class Learner(_ranks.Learner):
             return None
         rank = _ranks.rank_of(self.table_switch)
         learns = self.training and not all(map(_is_sealed, self.tables))
+        learns = learns and not (self._may_idle and not self._rules())
         # DDP waits for the gradient of every parameter that isn't frozen.
         return Learn(self, rank, learns) if learns or rank is not None else None
 
@@ -125,6 +127,7 @@ class Learn:
             Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)
             for place, ids, values in parts
         ))
+        pile.lacks_graph = torch.is_grad_enabled()
         note_use(pile, id(learner.table_switch))
         for trainer in trainers_of(learner.table_switch):
             for key in (each.rule.key for each in pile.own):

@@ -75,9 +75,18 @@ class State:
     def _caught_up(self, rows: Table) -> Table:
         """With a row for each of the table's, which may have grown."""
         shape = len(self.table), rows.shape[1]
-        self._set(np.arange(0), np.empty((0, 0)))
-        rows.region.refresh()
+        self.make_room(shape[0])
         return Table._laid_out(rows.region, rows._layout._replace(shape=shape))
+
+    def make_room(self, rows: int) -> None:
+        """A step would do that too, but its FULL doesn't tell whether any row has changed."""
+        if not isinstance(self.rows, Table):
+            return
+        region, size_bytes = self.rows.region, self.rows._offset + rows * self.rows._row_bytes
+        if not region.holds(size_bytes):
+            self._set(np.arange(0), np.empty((0, 0)))  # For the spare rows too, if they fit.
+        if not region.holds(size_bytes):
+            region.grow(size_bytes)
 
     def saved(self) -> tuple[int, NDArray[Any]]:
         """Copies of the count and the rows."""

@@ -23,6 +23,8 @@ from .table import Table
 Group = dict[str, Any]
 Modules = Union[torch.nn.Module, Iterable[torch.nn.Module], Iterable[Group]]
 
+_HAS_HOOKS = hasattr(Trainer, "register_state_dict_post_hook")  # Since PyTorch 2.1.
+
 
 def _learners_in(modules: Any) -> list[Learner]:
     """Those that may ever learn. Raises if one of the given modules has none."""
@@ -190,6 +192,8 @@ class _Optimizer(Trainer):
         plan = Plan([], [state for _, _, state in parts if state], {})
         for group, gradient, state in parts:
             terms = self._terms(group, 1 + (counts.get(state, 0) if state else 0))
+            if state:
+                state.make_room(int(gradient.ids.max(initial=-1)) + 1)
             rows = state.rows if state else None
             plan.steps.append(gradient.step()._replace(terms=terms, state=rows))
             plan.settings[identity(gradient.rule.table)] = self._terms(group, 1)
@@ -217,23 +221,37 @@ class _Optimizer(Trainer):
 
     def state_dict(self) -> dict[str, Any]:
         """It has copies of the states, which a large table's has in a temporary file."""
-        saved: dict[str, Any] = super().state_dict()
-        for place, learner in enumerate(self._members()):
-            if copies := [state.saved() for state in self._states_in(learner)]:
-                tables = [{"step": torch.tensor(n), "rows": as_tensor(rows)} for n, rows in copies]
-                saved["state"][place] = {"tables": tables}
+        def add_tables(_: object, saved: dict[str, Any]) -> dict[str, Any]:
+            for place, learner in enumerate(self._members()):
+                if copies := [state.saved() for state in self._states_in(learner)]:
+                    tables = [{"step": torch.tensor(n), "rows": as_tensor(x)} for n, x in copies]
+                    saved["state"][place] = {"tables": tables}
+            return saved
+
+        if not _HAS_HOOKS:
+            return add_tables(self, super().state_dict())
+        with self.register_state_dict_post_hook(add_tables, prepend=True):  # Before the program's.
+            saved: dict[str, Any] = super().state_dict()
         return saved
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """A table's state is replaced for all who train it."""
-        loads, places = [], (x for group in state_dict["param_groups"] for x in group["params"])
-        for place, learner in zip(places, self._members()):
-            states = self._states_in(learner)
-            tables = _saved_tables(state_dict["state"], place)
-            if [each.shape for each in states] != [tuple(each["rows"].shape) for each in tables]:
-                raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
-            loads += list(zip(states, tables))
-        super().load_state_dict({**state_dict, "state": {}})
+        loads: list[tuple[State, dict[str, Any]]] = []
+
+        def take_tables(_: object, given: dict[str, Any]) -> dict[str, Any]:
+            places = (each for group in given["param_groups"] for each in group["params"])
+            for place, learner in zip(places, self._members()):
+                states, tables = self._states_in(learner), _saved_tables(given["state"], place)
+                if [each.shape for each in states] != [tuple(x["rows"].shape) for x in tables]:
+                    raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
+                loads.extend(zip(states, tables))
+            return {**given, "state": {}}
+
+        if _HAS_HOOKS:
+            with self.register_load_state_dict_pre_hook(take_tables):  # After the program's.
+                super().load_state_dict(state_dict)
+        else:
+            super().load_state_dict(take_tables(self, state_dict))
         with writing_in_parts():
             for state, saved in loads:
                 state.load(int(saved["step"]), as_array(saved["rows"]))

@@ -25,6 +25,7 @@ class Pile:
         # By a rule's key, all the modules that bring that table's gradient to the same optimizer.
         self.ties: dict[object, WeakSet[torch.nn.Module]] = {}
         self.is_zero = not gradients  # In every rank.
+        self.lacks_graph = False  # Though its pass was told to create one.
         self.was_stepped = False
         self.was_passed_over = False  # By the zero_grad of an optimizer that was given its switch.
 
@@ -37,6 +38,7 @@ class Pile:
     def add(self, other: "Pile") -> None:
         self.own = self.own + other.own
         self.is_held |= other.is_held
+        self.lacks_graph |= other.lacks_graph
         self.is_zero &= other.is_zero
         self.ties = self.ties | other.ties
         if other.ranks is not None:

@@ -96,8 +96,6 @@ class _Copy:
     def _write(self, operator: Any, view: torch.Tensor) -> Iterator[None]:
         """Stores only the rows that change, since other processes may be training the rest."""
         table, span = self.table, self._span(view)
-        if table.region.kind == "sealed":
-            raise RuntimeError(f"{table!r} is sealed: change a clone() of its state")
         with _writing, self._writable(), writing_in_parts():
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)
@@ -113,7 +111,11 @@ class _Copy:
             yield
             for part in pieces:
                 changed = _differing(rows[part], before[part])
-                table[changed + span.start + part.start] = rows[part][changed]
+                if table.region.kind != "sealed":
+                    table[changed + span.start + part.start] = rows[part][changed]
+                elif changed.size:
+                    rows[:] = before
+                    raise RuntimeError(f"{table!r} is sealed: change a clone() of its state")
             for other in _copies:
                 if other is not self and other.identity == self.identity:
                     with other._writable():

@@ -54,7 +54,11 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
         """Every operation of the program's comes through here, and none of autograd's own."""
         if function in _INDEXING and isinstance(arguments[0], cls) and not _is_whole(arguments[1]):
             _refuse("an index")  # PyTorch would drop a slice that covers the switch's one number.
-        return torch._C._disabled_torch_function_impl(function, types, arguments, keywords or {})
+        keywords = keywords or {}
+        order = arguments[1] if len(arguments) > 1 else keywords.get("ord")
+        if function is torch.linalg.norm and order is not None:
+            _refuse("a matrix's norm")  # PyTorch would take a vector's, for the switch's one axis.
+        return torch._C._disabled_torch_function_impl(function, types, arguments, keywords)
 
     @classmethod
     @outside_graphs
@@ -205,6 +209,11 @@ def _measure(kind: Any, gradient: RowsGradient, *how: Any, dtype: Any = None) ->
         raise RuntimeError(
             "each rank has only a part of a table's gradient: for its norm, and to clip it, call "
             "fairfetch.torch.clip_grad_norm_ in every rank"
+        )
+    if gradient.pile.lacks_graph and torch.is_grad_enabled():
+        raise RuntimeError(
+            "a table's gradient can't be differentiated, in spite of create_graph: measure it "
+            "under torch.no_grad()"
         )
     _require_whole_rows(gradient.pile)
     parts = gradient.pile.gradients()

@@ -4,13 +4,15 @@ An optimizer of `model.parameters()` is given the switches too, and would clear,
 their gradients. PyTorch has no hook for that, so three methods of its base class are wrapped.
 """
 
+import contextlib
 import functools
-from typing import Any, Callable
+from typing import Any, Callable, Iterator
 
 import torch
 from torch.optim import Optimizer
 
 from ._compiling import outside_graphs
+from ._imports import once_imported
 from ._switch_gradients import pile_in
 from ._weak import WeakSet
 
@@ -93,6 +95,49 @@ def _follow(name: str, sequel: Callable[[Optimizer], None]) -> None:
     setattr(Optimizer, name, followed)
 
 
+@contextlib.contextmanager
+def _without_blanks(optimizer: Optimizer) -> Iterator[None]:
+    """A group that has nothing else is left out too."""
+    groups = list(optimizer.param_groups)
+    lists = [group["params"] for group in groups]
+    blanks = [each for params in lists for each in params if type(each) is _Blank]
+    states = {each: optimizer.state.pop(each) for each in blanks if each in optimizer.state}
+    for group in groups:
+        group["params"] = [each for each in group["params"] if type(each) is not _Blank]
+    hidden = [at for at, group in enumerate(groups) if lists[at] and not group["params"]]
+    for at in reversed(hidden):
+        del optimizer.param_groups[at]
+    try:
+        yield
+    finally:
+        for at in hidden:
+            optimizer.param_groups.insert(at, groups[at])
+        for group, params in zip(optimizer.param_groups, lists):
+            group["params"] = params
+        for blank, state in states.items():
+            optimizer.state[blank] = state
+
+
+def _goes_by_places(state: Any) -> bool:
+    groups = state.get("param_groups", ()) if isinstance(state, dict) else ()
+    return any(isinstance(each, int) for group in groups for each in group["params"])
+
+
+def _by_names(helper: Callable[..., Any], model: Any, optimizers: Any, *rest: Any) -> Any:
+    with contextlib.ExitStack() as stack:
+        for each in () if _goes_by_places(rest[0]) else optimizers:
+            if any(type(x) is _Blank for group in each.param_groups for x in group["params"]):
+                stack.enter_context(_without_blanks(each))
+        return helper(model, optimizers, *rest)
+
+
+def _hide_blanks_from(helpers: Any) -> None:
+    """They would give one group's settings to any other that has a parameter of the same name."""
+    for name in "_get_optim_state_dict", "_load_optim_state_dict":
+        setattr(helpers, name, functools.partial(_by_names, getattr(helpers, name)))
+
+
+once_imported("torch.distributed.checkpoint.state_dict", _hide_blanks_from)
 _follow("add_param_group", _separate)
 _follow("__setstate__", _separate)
 _follow("zero_grad", _note_clearing)

@@ -105,6 +105,10 @@ class Graph:
         self._check()
         self._marks()
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        of_release_0_2 = {"weights": None, "threads": 1, "_summaries": Summaries()}
+        self.__dict__.update(of_release_0_2 | state)
+
     @property
     def vertex_count(self) -> int:
         return _length(self.indptr) - 1

@@ -128,6 +128,8 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
     those too. torch.manual_seed fixes the samples.
     """
 
+    _has_all_nodes = False
+
     def __init__(
         self,
         features: FeatureStore,
@@ -210,6 +212,8 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         return batch if self._transform is None else self._transform(batch)
 
     def __iter__(self) -> Iterator[data.Data]:
+        if "_weight_attr" not in vars(self):
+            raise RuntimeError("an earlier release pickled this loader: make a new one")
         self.node_sampler.rng = None
         self._follow_stores()
         if self._has_all_nodes:

@@ -109,7 +109,8 @@ class _Tables(Learner):
             state["_pooler"] = Pooler([state.pop("_stage").table])
         super().__setstate__({"persistent": True} | state)
         if "table_switch" not in self._parameters:
-            self._fit_switch(learns and self.lr is not None)  # Nothing else trained it then.
+            self._fit_switch(learns)
+            self._may_idle = True
         _modules.add(self)
 
     def _apply(self, fn: Any, *rest: Any, **options: Any) -> Any:
@@ -187,10 +188,10 @@ class _Tables(Learner):
         errors: list[str],
     ) -> None:
         tables = self._tables(prefix)
-        rest = {key: value for key, value in state.items() if key not in tables}
-        if self.table_switch is not None:  # No state has it, so it is loaded from itself.
-            rest[prefix + "table_switch"] = self.table_switch
-        super()._load_from_state_dict(rest, prefix, metadata, strict, missing, unexpected, errors)
+        # It runs the module's hooks, which may change the state.
+        super()._load_from_state_dict(state, prefix, metadata, strict, missing, unexpected, errors)
+        missing[:] = (key for key in missing if key != prefix + "table_switch")
+        unexpected[:] = (key for key in unexpected if key not in tables)
         for key, table in tables.items():
             if key not in state:
                 missing.append(key)

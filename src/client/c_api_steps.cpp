@@ -63,8 +63,10 @@ ff_region* open_or_create(ff_job* job, const ff::JobCall& creation) {
   return region != nullptr ? region : ff::add_region(job, opening);
 }
 
-// Checks that it is this table's, and makes it grow if the table has.
-void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region* state) {
+// Checks that it is this table's, and makes it grow with the table if the ids need that, or
+// there are none. The table's spare room must not stop a step, so it settles for what they need.
+void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region* state,
+               ff::Numbers ids = {}) {
   require(state);
   const ff::StateLayout layout = layout_of(step, terms);
   const ff_region& table = *step.rows.region;
@@ -74,9 +76,20 @@ void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region*
     fail(FF_INVALID, "region '{}' is not this job's state for that rule and those rows of '{}'",
          handle.name, table.handle->name);
   }
-  if (handle.size_bytes >= layout.size_bytes()) return;
-  table.job->client.link().resize(
-      handle, {.verb = JobVerb::kGrow, .handle = handle.number, .size_bytes = layout.size_bytes()});
+  const auto grow = [&](std::uint64_t size_bytes) {
+    if (handle.size_bytes >= size_bytes) return;
+    table.job->client.link().resize(
+        handle, {.verb = JobVerb::kGrow, .handle = handle.number, .size_bytes = size_bytes});
+  };
+  const std::uint64_t rows = ids.empty() ? 0 : std::ranges::max(ids) + 1;
+  const std::uint64_t needed_bytes = layout.first_byte() + rows * state_stride(terms);
+  if (rows != 0 && handle.size_bytes >= needed_bytes) return;
+  try {
+    grow(layout.size_bytes());
+  } catch (const ff::Error& error) {
+    if (error.status() != FF_FULL) throw;
+    grow(needed_bytes);
+  }
 }
 
 void check_numbers(const ff_step& step) {
@@ -123,7 +136,7 @@ ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_
     }
   }
   if (sets_state || terms.state_bytes() != 0) {
-    fit_state(step, terms, step.state);
+    fit_state(step, terms, step.state, write.ranges.ids);
     write.state = step.state->handle->full_id;
   }
   return write;

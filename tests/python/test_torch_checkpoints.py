@@ -2,6 +2,7 @@
 
 import io
 import pickle
+import weakref
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import torch
 from test_torch_optimizers import Pair, job, names, store  # noqa: F401
 from test_torch_recipes import saved_and_loaded
 from torch.distributed import checkpoint
+from torch.distributed.checkpoint._state_dict_stager import StateDictStager
 from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
 
 import fairfetch
@@ -124,3 +126,57 @@ def test_a_distributed_checkpoint_resumes_exactly(job, tmp_path, saved, blank, l
     checkpoint.load(states, checkpoint_id=tmp_path)
     load(model, pair.optimizer, **states)
     pair.train()
+
+
+def test_staging_copies_only_a_states_rows_and_can_tell_storages_apart(module, monkeypatch):
+    weight = module.state_dict()["weight"]
+    assert weakref.ref(weight.untyped_storage())() is weight.untyped_storage()
+    monkeypatch.delattr(fairfetch.Region, "_private_copy")
+    staged = StateDictStager().stage([weight, -ROWS])
+    assert torch.equal(staged[0], ROWS[:10]) and torch.equal(staged[1], -ROWS)
+
+
+def test_a_distributed_checkpoint_is_compared_with_a_sealed_table(job, tmp_path):  # noqa: F811
+    same, other = (far.Embedding(job.store(next(names), x)).state_dict() for x in (ROWS, -ROWS))
+    checkpoint.save(same, checkpoint_id=tmp_path)
+    checkpoint.load(same, checkpoint_id=tmp_path)
+    with pytest.raises(checkpoint.CheckpointException, match="is sealed"):
+        checkpoint.load(other, checkpoint_id=tmp_path)
+    assert torch.equal(other["weight"], -ROWS)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize("kind", [torch.optim.Adam, torch.optim.Adagrad])
+@pytest.mark.parametrize("is_grouped", [False, True])
+def test_two_optimizers_of_one_model_keep_their_own_settings(module, order, kind, is_grouped):
+    def optimizers(rate):
+        groups = [{"params": each.parameters()} for each in (model if is_grouped else [model])]
+        return [far.Adam(model, lr=rate), kind(groups, lr=2 * rate)][::order]
+
+    model = torch.nn.Sequential(module, torch.nn.Linear(4, 1))
+    weights, state = get_state_dict(model, optimizers(1))
+    set_state_dict(model, loaded := optimizers(5), model_state_dict=weights, optim_state_dict=state)
+    ours, dense = loaded[::order]
+    assert (ours.param_groups[0]["lr"], dense.param_groups[-1]["lr"]) == (1, 2)
+    assert dense.state_dict()["param_groups"][-1]["params"][-2:] == [1, 2]
+
+
+def test_hooks_reach_the_tables_in_a_state(module):
+    optimizer = far.Adagrad(module)
+    module.register_load_state_dict_pre_hook(lambda _, x, *rest: x.update(weight=x.pop("old")))
+    module.load_state_dict({"old": -ROWS[:10]})
+    assert np.array_equal(module.table[:], -ROWS[:10])
+
+    def add_one(_, state):
+        state["state"][0]["tables"][0]["rows"] = state["state"][0]["tables"][0]["rows"] + 1
+
+    with optimizer.register_state_dict_post_hook(add_one):
+        optimizer.register_load_state_dict_pre_hook(add_one)
+        optimizer.load_state_dict(optimizer.state_dict())
+    assert (optimizer.state_dict()["state"][0]["tables"][0]["rows"] == 2).all()
+
+
+def test_a_graph_that_release_0_2_pickled_is_loaded():
+    old = object.__new__(fairfetch.Graph)
+    old.__setstate__(dict(indptr=np.arange(3), indices=np.array([1, 0]), vertex_count=2))
+    assert old.sample([0], [1]).vertices.tolist() == [0, 1]

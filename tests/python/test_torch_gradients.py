@@ -61,7 +61,8 @@ def test_it_is_changed_and_measured_as_a_parameters_is(pair, statement, mode):
 @pytest.mark.parametrize(
     "statement",
     ["g += 1", "g += p", "g.clamp_(1, 2)", "g.normal_()", "g.item()", "g.data = p", "g[0] = 1"]
-    + ["g.norm(dim=-1, keepdim=True)", "torch.linalg.vector_norm(g, 2, 0)"],
+    + ["g.norm(dim=-1, keepdim=True)", "torch.linalg.vector_norm(g, 2, 0)"]
+    + ["torch.linalg.norm(g, 2)", "torch.linalg.norm(g, ord=1)"],
 )
 def test_or_else_it_refuses(pair, statement):
     pair.backward(9)
@@ -161,7 +162,7 @@ def test_another_optimizer_keeps_the_names_and_places_of_its_parameters(pair):
     dense.zero_grad()
     assert model[0].table_switch.grad.norm() > 0 and list(dense.state_dict()["state"]) == [1, 2]
     (group,) = get_optimizer_state_dict(model, dense)["param_groups"]
-    assert group["params"] == ["0.table_switch", "1.weight", "1.bias"]
+    assert group["params"] == ["1.weight", "1.bias"]
 
 
 def test_optimizers_that_release_0_3_0_pickled_are_loaded(pair):
@@ -206,3 +207,15 @@ def test_it_does_not_keep_its_table(job):  # noqa: F811
     del module, optimizer
     gc.collect()
     assert region() is None
+
+
+@pytest.mark.filterwarnings("ignore:Using backward")
+def test_a_penalty_on_the_gradient_is_refused(job):  # noqa: F811
+    pair = Pair(job, far.SGD)
+    pair.far(torch.tensor([1])).square().sum().backward(create_graph=True)
+    with pytest.raises(RuntimeError, match="can't be differentiated"):
+        (2 * pair.far.table_switch.grad).norm()
+    assert torch.nn.utils.clip_grad_norm_(pair.far.parameters(), 1) > 0
+    pair.optimizer.zero_grad(set_to_none=False)
+    pair.backward()
+    assert pair.far.table_switch.grad.norm() > 0

@@ -9,7 +9,7 @@ import pickle
 import numpy as np
 import pytest
 import torch
-from harness import python_blocks
+from harness import FAIRFETCH, output, python_blocks
 
 import fairfetch
 import fairfetch.torch as far
@@ -500,3 +500,25 @@ def test_so_it_does_for_an_optimizer_that_takes_over(job):
     pair.optimizer = far.Adagrad([pair.far], lr=0.1, lr_decay=1)
     pair.reference.param_groups[0]["lr_decay"] = 1
     pair.train()
+
+
+def test_a_tables_spare_room_needs_no_state_at_the_quota():
+    credential = output(FAIRFETCH, "tenant", "add", "tight", "--quota", "26M").split()[-1]
+    with fairfetch.Job(credential=credential) as tight:
+        module = far.Embedding(table := tight.empty("table", (1 << 17, 16), "f4"))
+
+        def step(row):
+            optimizer = far.Adam(module, lr=1)
+            optimizer.zero_grad()
+            module(torch.tensor([row])).sum().backward()
+            optimizer.step()
+            assert table[row].all()
+            return optimizer
+
+        step(1)
+        (row,) = table.append(np.zeros((1, 16), "f4"))
+        assert step(row).state_dict()["state"][0]["tables"][0]["rows"][row].all()
+        with pytest.raises(fairfetch.Error) as raised:
+            step(table.append(np.zeros((1 << 14, 16), "f4"))[-1])
+        assert raised.value.status == fairfetch.Status.FULL
+        step(0)

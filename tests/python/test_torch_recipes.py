@@ -89,6 +89,9 @@ def test_a_model_that_release_0_2_saved_is_loaded(model, learns, lr):
     model[0][0].__setstate__(state)
     loss_of(model).backward()
     assert steps_of(model) == (learns and lr == 1)
+    model[0][0].lr = 10
+    loss_of(model).backward()
+    assert (steps_of(model) >= 10) == learns
 
 
 @pytest.mark.parametrize("call", [plainly, checkpointed, reentrant])
