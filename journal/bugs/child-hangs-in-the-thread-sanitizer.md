@@ -12,4 +12,4 @@ With GCC 12, 11 children hung. With Clang 22 none did.
 
 **What failed.** Leaving the fork out of that one test under the sanitizer spared no other test. The fork is back.
 
-**Cost.** That build has no precompiled headers.
+**Cost.** That build has no precompiled headers. Unlike GCC's, this sanitizer watches streaming stores, and took the cache's checked copies for races in five tests. That one function is now exempt, as it was in effect before.

@@ -17,7 +17,8 @@ inline constexpr std::size_t kCacheLine = 64;
 // Writes whole cache lines past this core's caches. That takes half the time of an ordinary copy to
 // lines that another core holds, and evicts nothing. No later store may publish the bytes until
 // finish_copies, which waits for memory, so several copies should share one.
-inline void start_copy_for_other_core(std::byte* to, Bytes from) {
+// The thread sanitizer can't judge it: another process orders the copies, and readers check theirs.
+[[gnu::no_sanitize_thread]] inline void start_copy_for_other_core(std::byte* to, Bytes from) {
 #if defined(__x86_64__)
   const std::size_t head = -reinterpret_cast<std::uintptr_t>(to) % kCacheLine;
   if (from.size() >= head + kCacheLine) {
