@@ -30,6 +30,14 @@ Json progress_of(const Json& status, ServerId id) {
   return {status["epoch"], status["servers"][id].value("disk_bytes", Json())};
 }
 
+bool has_moved(const Json& status, ServerId id, const Json& progress) {
+  if (!status.contains("epoch") || id >= status["servers"].size()) return false;
+  const Json& server = status["servers"][id];
+  // A controller that has not read etcd may have yet to hear that the drain has begun.
+  if (!server["draining"]) return status.value("current", false);
+  return progress_of(status, id) != progress || is_drained(status, server);
+}
+
 // Returns the last status.
 Json wait_drained(const OperatorClient& cluster, ServerId id) {
   std::set<std::string> told;
@@ -40,8 +48,7 @@ Json wait_drained(const OperatorClient& cluster, ServerId id) {
       for (const std::string problem : status["problems"]) {
         if (told.insert(problem).second) fmt::print(stderr, "Problem: {}\n", problem);
       }
-      return status.contains("epoch") &&
-             (progress_of(status, id) != progress || is_drained(status, status["servers"][id]));
+      return has_moved(status, id, progress);
     });
     if (!moved)
       fail(FF_TIMEOUT, "server {} is not draining any further: see `fairfetch status`", id);

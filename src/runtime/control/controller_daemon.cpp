@@ -212,7 +212,9 @@ class ControllerDaemon {
     keeper_.check_etcd();
     std::ignore = wait_until(timeout_ns / 2, [&] { return has_read_since(asked_at); });
     const bool is_recent = has_read_since(asked_at - timeout_ns);
+    const bool is_current = founded_ && keeper_.reading()->began_at >= asked_at;
     Json all = status();
+    all["current"] = is_current;
     if (!is_recent)
       all["problems"].push_back(fmt::format("controller {} has not read etcd lately", id_));
     return all;

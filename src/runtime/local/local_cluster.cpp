@@ -126,7 +126,9 @@ class LocalCluster::Impl {
       const auto before = daemons.running();
       if (before.empty()) return started();
       require_no_copy(config);
-      if (before.size() == first.size() && !daemons.may_be_stopping()) return started();
+      if (before.size() == first.size() && !daemons.may_be_stopping() &&
+          !daemons.has_unjoined_server())
+        return started();
       try {
         start_all(config.etcd.front() == LocalEtcd::endpoint(directory_.path(), 0));
         if (std::ranges::includes(daemons.running(), before)) return started();

@@ -21,6 +21,8 @@ constexpr Nanos kStartTimeout = 60 * kSecond;
 constexpr Nanos kStopTimeout = 10 * kSecond;
 // For a server to save or load all its blocks.
 constexpr Nanos kDiskTimeout = 1800 * kSecond;
+// A server closes its admin port a moment before it ends.
+constexpr Nanos kUnreportedSilence = 5 * kSecond;
 constexpr std::size_t kStoppers = 32;
 
 fs::path own_neighbour() {
@@ -54,6 +56,12 @@ bool LocalDaemons::may_be_stopping() const {
     const auto [role, id] = daemon;
     return (role == Role::kAgent || role == Role::kController) &&
            HttpClient::knock(admin_address(config_, role, id), kSecond) == Knock::kRefusedHere;
+  });
+}
+
+bool LocalDaemons::has_unjoined_server() const {
+  return std::ranges::any_of(config_.servers, [](const ServerConfig& server) {
+    return probe(server.admin, kSecond) == Readiness::kStarting;
   });
 }
 
@@ -165,12 +173,19 @@ std::optional<SaveState> LocalDaemons::save_state(std::size_t id) const {
 std::optional<std::string> LocalDaemons::await_save(std::size_t id, std::uint64_t failures) const {
   const Process daemon = process(Role::kServer, id);
   bool has_begun = failures != 0;
+  Nanos heard_at = clock_now();
+  bool has_told = false;
   for (const Nanos deadline = clock_now() + kDiskTimeout; clock_now() < deadline;) {
     if (daemon.end(0, 0)) return std::nullopt;
     const std::optional<SaveState> state = save_state(id);
     if (state && !state->is_saving && state->failures >= failures) return state->last_failure;
     has_begun |= state.has_value();
     if (!has_begun || daemon.end(0, kSecond / 10)) return std::nullopt;
+    if (state) heard_at = clock_now();
+    if (clock_now() >= heard_at + kUnreportedSilence && !std::exchange(has_told, true)) {
+      fmt::print(stderr, "Waiting for {}, which does not answer: {}\n", daemon.name(),
+                 launcher_.explain(daemon));
+    }
   }
   fail(FF_TIMEOUT, "{} is still saving", daemon.name());
 }

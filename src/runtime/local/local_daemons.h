@@ -27,6 +27,8 @@ class LocalDaemons {
   [[nodiscard]] bool is_running() const;
   // Whether an agent or a controller has no admin port, which it closes first when it stops.
   [[nodiscard]] bool may_be_stopping() const;
+  // As after a start that was cut short.
+  [[nodiscard]] bool has_unjoined_server() const;
   [[nodiscard]] bool has_saved_data(std::size_t server) const;
 
   void start(Role role, std::size_t id);
