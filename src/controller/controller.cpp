@@ -242,7 +242,7 @@ class ControllerMachine final : public Controller {
     peer.was_restored |= is_disowned(peer.map);  // It may have spoken before the store did.
     if (!map_ || (peer.deletions >= count && !peer.was_restored)) return;
     Deletions message = feed_.deletions.after(peer.was_restored ? 0 : peer.deletions);
-    message.map = SendersMap::of(*map_);
+    message.map = MapName::of(*map_);
     message.follows_a_restore = std::exchange(peer.was_restored, false);
     message.is_awaited = is_awaited;
     message.heard_term = peer.map.term;
@@ -252,7 +252,7 @@ class ControllerMachine final : public Controller {
 
   [[nodiscard]] CatalogNews news_for(NodeId node, Sequence heard) const {
     CatalogNews news = feed_.leases.news(node, heard, map_->catalog_floor);
-    news.map = SendersMap::of(*map_);
+    news.map = MapName::of(*map_);
     news.controller = static_cast<std::uint32_t>(options_.rank);
     return news;
   }
@@ -351,7 +351,7 @@ class ControllerMachine final : public Controller {
   void tell_seals(LinkId link, const Heartbeat& heartbeat, Nanos now) {
     feed_.disks.heard(heartbeat, now + options_.timing.suspect_ns);
     if (auto seals = feed_.seals.after(heartbeat.disk)) {
-      seals->map = SendersMap::of(*map_);
+      seals->map = MapName::of(*map_);
       network_.send(link, Lane::kDemand, std::move(*seals));
     }
   }

@@ -1,28 +1,13 @@
 // What controllers tell the other daemons about the catalog, which is in no map.
 #pragma once
 
-#include "protocol/cluster_map.h"
+#include "protocol/served_map.h"
 
 namespace ff {
 
-// The sender's map. It shows whose catalog a message is about: a cluster that is restored from a
-// backup gives the same numbers to other commits and regions.
-struct SendersMap {
-  std::uint64_t cluster_id = 0;
-  Epoch epoch = 0;
-  std::uint64_t term = 0;
-
-  static SendersMap of(const ClusterMap& map) { return {map.cluster_id, map.epoch, map.term()}; }
-  // Whether it may be that map, an earlier one or a later one.
-  [[nodiscard]] bool fits(const ClusterMap& map) const {
-    return map.epoch == 0 || (cluster_id == map.cluster_id && !map.disowns(epoch, term));
-  }
-  FF_FIELDS(cluster_id, epoch, term)
-};
-
 // To an agent: all that concerns its node in the commits after `from`, up to `to`.
 struct CatalogNews {
-  SendersMap map;
+  MapName map;
   Sequence from = 0;
   Sequence to = 0;
   std::vector<RegionChange> changes;
@@ -37,7 +22,7 @@ struct CatalogNews {
 
 // To a server that knows of at least `after` deleted regions: the others.
 struct Deletions {
-  SendersMap map;
+  MapName map;
   std::uint64_t after = 0;
   IdRuns runs;
   bool follows_a_restore = false;  // What the server knew is of another history.

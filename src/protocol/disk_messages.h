@@ -47,7 +47,7 @@ struct Seal {
 
 // To a server: the live regions in its bands that were sealed after one number, up to another.
 struct Seals {
-  SendersMap map;
+  MapName map;
   std::uint32_t bands = 0;  // How many it had asked for. It never asks for fewer.
   SealNumber after = 0;
   SealNumber up_to = 0;

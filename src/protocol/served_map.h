@@ -20,13 +20,18 @@ struct ServedMap {
   bool operator==(const ServedMap&) const = default;
 };
 
-// Tells when a map was made.
+// Tells when a map was made. In a message it is the sender's, and shows whose catalog is meant: a
+// cluster that is restored from a backup gives the same numbers to other commits and regions.
 struct MapName {
   std::uint64_t cluster_id = 0;
   Epoch epoch = 0;
   std::uint64_t term = 0;
 
   static MapName of(const ClusterMap& map) { return {map.cluster_id, map.epoch, map.term()}; }
+  // Whether it may be that map, an earlier one or a later one.
+  [[nodiscard]] bool fits(const ClusterMap& map) const {
+    return map.epoch == 0 || (cluster_id == map.cluster_id && !map.disowns(epoch, term));
+  }
   [[nodiscard]] bool precedes(const ClusterMap& map) const {
     return cluster_id == map.cluster_id && epoch < map.epoch && !map.disowns(epoch, term);
   }

@@ -109,7 +109,7 @@ class ServerThreads : public testing::Test {
     const Epoch next = epoch_ + 1;
     const ClusterMap map = lone_map(next, next);
     const auto at_once = [] { return true; };
-    if (region_ > 1) agent_.call(Deletions{SendersMap::of(map), 0, {1, region_}}, at_once);
+    if (region_ > 1) agent_.call(Deletions{MapName::of(map), 0, {1, region_}}, at_once);
     agent_.call(update_to(map), at_once);
     agent_.call(Renew{.id = 1, .map_epoch = next}, [&] { return epoch_ == next; });
   }
