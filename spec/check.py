@@ -82,7 +82,7 @@ def plan(deep: bool) -> list[Run]:
     ]
     runs += [Run("coherence", "THROUGH_AGENT"), Run("roll_call", "ONE_IS_PAUSED")]
     runs += [Run("restores", "WORKERS")]
-    runs += [Run("permits", case) for case in ("ABSENCES", "ENDS", "REPLACED")]
+    runs += [Run("permits", case) for case in ("ABSENCES", "ENDS", "REPLACED", "TAKEOVER")]
     return runs + [Run(model, "", rule) for model in FIXED for rule in ["", *rules_of(model)]]
 
 

@@ -4,6 +4,7 @@
  * With ABSENCES, maps instead list the node as absent, and take it off the list. With ENDS, its agent stops
  * or crashes. With REPLACED, server 0 votes alone, and a map gives its place and its shard to server 2 while
  * it runs on. The command then stands for the wait of that shard.
+ * With TAKEOVER, a second agent starts for the node while the first runs on, and confirms maps for it.
  * Each server, the agent and a second controller learn of maps at any time, or never.
  *
  * Checked: once the command has returned, the job is served no more, and no write of it is applied.
@@ -20,6 +21,8 @@
 #elif defined(WITHOUT_THE_VOTE_OF_A_REPLACED_SERVER) || defined(WITHOUT_HOLDING_A_RESET_SHARD) || \
   defined(WITHOUT_PAST_VOTERS) || defined(WITHOUT_WAITING_FOR_THE_OLD_VOTERS)
 #define REPLACED
+#elif defined(WITHOUT_REFUSING_A_TAKEOVERS_MAP) || defined(WITHOUT_THE_VOTERS_OF_A_TAKEOVER)
+#define TAKEOVER
 #endif
 
 /* The number of the newest map, and of those in which each thing happened. */
@@ -37,6 +40,8 @@ bool is_open, lost_grants, has_returned;
 /* The agent has stopped or crashed, the program has dropped its cache, and the catalog has recorded the end. */
 bool is_dead, has_dropped, has_ended;
 byte crash_wait = NEVER;
+/* The map that lists the second agent, and what is left of that one's wait. */
+byte takeover = NEVER, takeover_wait = NEVER;
 
 #define MAX(a, b) (a > b -> a : b)
 #define TICK(left) left = (left == 0 || left == NEVER -> left : left - 1)
@@ -138,6 +143,17 @@ byte crash_wait = NEVER;
 #define CRASH_WAIT TERM
 #endif
 
+#ifdef WITHOUT_REFUSING_A_TAKEOVERS_MAP
+#define MAY_TAKE_MAP true
+#else
+#define MAY_TAKE_MAP (agent_seen + 1 < takeover)
+#endif
+#ifdef WITHOUT_THE_VOTERS_OF_A_TAKEOVER
+#define IS_OUSTED (takeover != NEVER)
+#else
+#define IS_OUSTED HALF_HAVE(takeover)
+#endif
+
 #define SERVER_STEPS(s) \
   :: d_step { seen[s] < map -> seen[s] = map } \
   :: d_step { asking > 0 && read_map == 0 && (s < 2 || agent_seen >= added) && GRANTS(s) -> vote[s] = true }
@@ -147,10 +163,10 @@ end:
   do
   SERVER_STEPS(0) SERVER_STEPS(1)
   :: d_step { TICK(asking); TICK(permit); TICK(write); TICK(command_wait); TICK(absence_wait);
-       TICK(crash_wait);
+       TICK(crash_wait); TICK(takeover_wait);
        if :: asking == 0 -> BEGIN_RENEWAL(0, 0) :: else fi }
 
-  :: d_step { agent_seen < map -> agent_seen++ }
+  :: d_step { agent_seen < map && MAY_TAKE_MAP -> agent_seen++ }
   :: d_step { asking == 0 -> BEGIN_RENEWAL(TERM, 0) }
   :: d_step { !is_dead && MAY_RENEW && HAS_VOTES -> permit = MAX(permit, asking); BEGIN_RENEWAL(0, 0) }
   :: d_step { !is_dead && MAY_RENEW && read_map != 0 && HAS_ITS_MAP ->
@@ -165,6 +181,10 @@ end:
   :: d_step { absent == NEVER -> map++; absent = map }
   :: d_step { absent != NEVER && back == NEVER -> map++; back = map }
   :: d_step { absence_wait == NEVER && HALF_HAVE(absent) -> absence_wait = WAIT }
+#elif defined(TAKEOVER)
+  :: d_step { takeover == NEVER -> map++; takeover = map }
+  :: d_step { takeover_wait == NEVER && IS_OUSTED -> takeover_wait = WAIT }
+  :: d_step { takeover_wait == 0 -> confirmed = map }
 #elif defined(ENDS)
   :: d_step { !is_dead -> is_dead = true }
   :: d_step { is_dead -> has_dropped = true }

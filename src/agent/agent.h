@@ -69,6 +69,8 @@ class Agent final : public Machine {
   // Every region that such a job has open, or opens later, gives FF_DENIED.
   [[nodiscard]] bool is_expelled(const Job& job) const;
   [[nodiscard]] bool has_permit(Nanos now) const { return node_.servers.leases().has_permit(now); }
+  // Another agent has taken the node over, so this one will get no permit again.
+  [[nodiscard]] bool is_ousted() const { return is_ousted_; }
   // A call that may yet delete these has failed. Those that can be written are suspended.
   void doubt(std::span<const RegionId> regions, Nanos now);
   std::vector<Suspension> suspensions();
@@ -159,6 +161,7 @@ class Agent final : public Machine {
   JobId last_job_ = 0;
   Nanos next_heartbeat_ = 0;
   Epoch enforced_ = 0;
+  bool is_ousted_ = false;
   Sequence heard_ = node_.catalog->heard();
   bool may_have_suspended_ = false;
 };

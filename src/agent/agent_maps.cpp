@@ -47,6 +47,10 @@ void Agent::on_closed(LinkId link, Nanos now) {
 }
 
 void Agent::on_map(const MapPtr& map, Nanos now) {
+  if (map->ousts(node_.options.id, node_.options.incarnation)) {
+    is_ousted_ |= MapName::of(node_.map()).precedes(*map) || node_.maps.epoch() == 0;
+    return;
+  }
   const MapPtr old = node_.maps.adopt(map);
   if (!old) return;
   node_.options.note_map(*map);

@@ -210,6 +210,14 @@ std::vector<TenantWeight> Catalog::weights() const {
   return listed;
 }
 
+std::vector<Takeover> Catalog::takeovers() const {
+  std::vector<Takeover> listed;
+  for (const auto& [node, agent] : agents_) {
+    if (agent.takeover != 0) listed.push_back({node, agent.takeover});
+  }
+  return listed;
+}
+
 bool Catalog::are_losses_in(const ClusterMap& map) const {
   const std::size_t removed = counters_.next_tenant - 1 - tenants_.size();
   const std::size_t known = std::max<TenantId>(map.tenant_horizon, 1) - 1 - map.losses.size();
@@ -219,7 +227,7 @@ bool Catalog::are_losses_in(const ClusterMap& map) const {
 }
 
 bool Catalog::is_reflected_in(const ClusterMap& map) const {
-  return are_losses_in(map) && map.weights == weights();
+  return are_losses_in(map) && map.weights == weights() && map.takeovers == takeovers();
 }
 
 void Catalog::drop_needless_sizes(ClusterMap& map) const {
@@ -229,6 +237,7 @@ void Catalog::drop_needless_sizes(ClusterMap& map) const {
 
 void Catalog::reflect_in(ClusterMap& map) const {
   map.weights = weights();
+  map.takeovers = takeovers();
   map.tenant_horizon = counters_.next_tenant;
   map.losses.clear();
   for (const auto& [id, tenant] : tenants_) map.losses.push_back(losses(id));

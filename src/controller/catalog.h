@@ -518,6 +518,7 @@ class Catalog {
   void require_free_name(const RegionRecord& region) const;
   [[nodiscard]] const Holdings& holdings(TenantId tenant) const;
   [[nodiscard]] std::vector<TenantWeight> weights() const;
+  [[nodiscard]] std::vector<Takeover> takeovers() const;
   [[nodiscard]] bool are_losses_in(const ClusterMap& map) const;
 
   Counters counters_;

@@ -42,6 +42,7 @@ std::optional<AgentRecord> Catalog::register_agent(AgentRecord agent, const Clus
   const AgentRecord last = agents_.contains(agent.node) ? agents_.at(agent.node) : AgentRecord{};
   agent.run = counters_.run;
   agent.must_wait = last.incarnation != 0 && may_serve_on(last, agent);
+  agent.takeover = agent.must_wait ? agent.incarnation : last.takeover;
   agent.deleted_below = may_have_lost_writes(last, agent, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;

@@ -181,6 +181,10 @@ class ControllerMachine final : public Controller {
     return enforcement_.reach(epoch, nodes, now);
   }
 
+  [[nodiscard]] std::set<ServerId> lagging_voters(Epoch epoch) const override {
+    return enforcement_.lagging_voters(epoch);
+  }
+
   [[nodiscard]] Nanos spread_ns() const override { return spread_ns_; }
 
   [[nodiscard]] bool store_is_wiped() const override {

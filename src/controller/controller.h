@@ -85,6 +85,8 @@ class Controller : public Machine {
   // `nodes` are all that the catalog listed when that map was stored, or later.
   [[nodiscard]] virtual Reach reach(Epoch epoch, std::span<const NodeId> nodes,
                                     Nanos now) const = 0;
+  // As Enforcement::lagging_voters. The controller has had that map.
+  [[nodiscard]] virtual std::set<ServerId> lagging_voters(Epoch epoch) const = 0;
   // From when the map was stored until the latest agent said that it had it. Servers are sent it
   // first.
   [[nodiscard]] virtual Nanos spread_ns() const = 0;

@@ -90,11 +90,28 @@ Reach Enforcement::reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) 
   return reach;
 }
 
+std::set<ServerId> Enforcement::lagging_voters(Epoch epoch) const {
+  std::set<ServerId> lagging;
+  const auto add = [&](const Voters& voters) {
+    if (half_have(voters, epoch)) return;
+    for (std::size_t id = 0; id < map_->servers.size(); ++id) {
+      const std::uint64_t voter = map_->servers[id].incarnation;
+      if (std::ranges::binary_search(voters, voter) && !has(voter, epoch))
+        lagging.insert(static_cast<ServerId>(id));
+    }
+  };
+  add(map_->voters);
+  std::ranges::for_each(map_->past_voters, add);
+  return lagging;
+}
+
+bool Enforcement::has(std::uint64_t voter, Epoch epoch) const {
+  const auto server = servers_.find(voter);
+  return server != servers_.end() && server->second.map_epoch >= epoch;
+}
+
 bool Enforcement::half_have(const Voters& voters, Epoch epoch) const {
-  return holds_for_half(voters, [&](std::uint64_t voter) {
-    const auto server = servers_.find(voter);
-    return server != servers_.end() && server->second.map_epoch >= epoch;
-  });
+  return holds_for_half(voters, [&](std::uint64_t voter) { return has(voter, epoch); });
 }
 
 bool Enforcement::enough_voters_have(Epoch epoch) const {

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "protocol/machine.h"
@@ -47,6 +48,10 @@ class Enforcement {
 
   // `nodes` were read with that map, or later.
   [[nodiscard]] Reach reach(Epoch epoch, std::span<const NodeId> nodes, Nanos now) const;
+  // The servers of which more must have this map before the permits under older ones end. Empty if
+  // enough have it. Where most of a set have been replaced, the rest of it must do, or a node that
+  // was lost with them could never start again.
+  [[nodiscard]] std::set<ServerId> lagging_voters(Epoch epoch) const;
   // It is absent, and has no permit left.
   [[nodiscard]] bool is_out(NodeId id, Nanos now) const;
   // As ClusterMap::awaited_epoch.
@@ -71,6 +76,7 @@ class Enforcement {
     bool is_back = false;
   };
 
+  [[nodiscard]] bool has(std::uint64_t voter, Epoch epoch) const;
   [[nodiscard]] bool half_have(const Voters& voters, Epoch epoch) const;
   [[nodiscard]] bool enough_voters_have(Epoch epoch) const;
   [[nodiscard]] bool enforces(NodeId id, Epoch epoch, Nanos now) const;

@@ -52,9 +52,10 @@ struct AgentRecord {
   bool must_wait = false;         // For its predecessor's permit to end.
   // Any sealed region below this one may be open on the node, though no record says so.
   RegionId doubts_below = 0;
+  std::uint32_t takeover = 0;  // The latest start that had to wait. See Takeover.
 
   FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, unused, lease_token,
-            holds_nothing, folder, must_wait, doubts_below)
+            holds_nothing, folder, must_wait, doubts_below, takeover)
 };
 
 // `last` is the node's latest start that the catalog knows.

@@ -185,6 +185,16 @@ struct Absence {
   auto operator<=>(const Absence&) const = default;
 };
 
+// A start of a node's agent whose predecessor may still run elsewhere. No earlier start takes a map
+// that lists it, so their permits end as those of a node that is cut off.
+struct Takeover {
+  NodeId node = 0;
+  std::uint32_t incarnation = 0;
+
+  FF_FIELDS(node, incarnation)
+  auto operator<=>(const Takeover&) const = default;
+};
+
 // The maps from one controller process's first until the next one's. A cluster that is restored
 // from a backup gives out epochs and ids again, but in a new term.
 struct Term {
@@ -234,6 +244,7 @@ struct ClusterMap {
   // No node serves under an older map any more. It is raised only when a shard waits for that.
   Epoch in_force = 0;
   std::vector<SizeAtLoss> sizes_at_losses;  // Sorted.
+  std::vector<Takeover> takeovers;          // The latest of each node.
   // Neither sent nor stored. A server or a controller puts what it knows into its own copy.
   DeletedRegions deleted;
 
@@ -257,6 +268,11 @@ struct ClusterMap {
   [[nodiscard]] bool is_absent(NodeId node) const {
     return std::ranges::binary_search(absences, node, {}, &Absence::node);
   }
+  // Whether a later start of the node's agent has taken over from this one.
+  [[nodiscard]] bool ousts(NodeId node, std::uint32_t incarnation) const {
+    const auto found = std::ranges::find(takeovers, node, &Takeover::node);
+    return found != takeovers.end() && incarnation < found->incarnation;
+  }
   // Whether a node may still be using the shard on servers that have been replaced.
   [[nodiscard]] bool awaits_nodes(const ShardConfig& shard) const {
     return shard.unfenced_epoch() > in_force;
@@ -273,7 +289,7 @@ struct ClusterMap {
   FF_FIELDS(cluster_id, epoch, copies, servers, shards, old_region_horizon, old_regions, weights,
             longest_lease_ns, unused, terms, tenant_horizon, losses, voters, past_voters, absences,
             group_size, homes, added_shards, deletions, catalog_floor, recalls, in_force,
-            sizes_at_losses)
+            sizes_at_losses, takeovers)
   bool operator==(const ClusterMap&) const = default;
 };
 

@@ -135,6 +135,10 @@ Reach ControlPlane::reach(Epoch epoch) const {
   return first.controller().reach(epoch, nodes_, first.host().clock());
 }
 
+std::set<ServerId> ControlPlane::lagging_voters(Epoch epoch) const {
+  return daemons_.front()->controller().lagging_voters(epoch);
+}
+
 const CatalogFeed& ControlPlane::feed() {
   take_call(0);
   return daemons_.front()->feed();

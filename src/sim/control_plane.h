@@ -28,6 +28,7 @@ class ControlPlane {
   [[nodiscard]] ServerReport report(ServerId server) const;
   // How far the first controller knows this map to have come.
   [[nodiscard]] Reach reach(Epoch epoch) const;
+  [[nodiscard]] std::set<ServerId> lagging_voters(Epoch epoch) const;
   // What the first controller would tell a `sync` that began now.
   SyncState sync_state();
   // What it knows as it takes such a call.

@@ -1,4 +1,4 @@
-// A process that takes over a server's id or address, with other settings or on another host.
+// A process that takes over a daemon's id or address, with other settings or on another host.
 #include <csignal>
 
 #include "control/deployment_fixture.h"
@@ -23,13 +23,40 @@ class Successors : public DeploymentTest {
       server.admin = ports.reserve();
       moved = config;
     });
+    launch(Role::kServer, id, settings);
+  }
+  // Its predecessor runs on.
+  fairfetch::Job attach_to_second_agent() {
+    moved = load_config(directory / "cluster.toml");
+    moved.nodes[0].admin = ports.reserve();
+    launch(Role::kAgent, 0);
+    fs::copy(directory / "credential", moved.directory);
+    EXPECT_TRUE(logs("elsewhere/logs/agent-0.log", "is serving"));
+    return fairfetch::Job(
+        {.directory = moved.directory.c_str(), .cache_blocks = 256, .timeout_ms = 30'000});
+  }
+  // A new secret cuts the only server and agent 0 off from all the rest, as a partition would.
+  fairfetch::Region cut_off_with_its_server() {
+    LocalOptions lone = options(directory);
+    lone.servers = 1;
+    cluster.emplace(lone);
+    store("a", 100);
+    fairfetch::Region cached = open_and_cache();
+    cluster->stop(Role::kAgent, 1);
+    cluster->stop(Role::kController, 0);
+    write_private_file(directory / "secret", random_token());
+    cluster->start(Role::kController, 0);
+    return cached;
+  }
+  void launch(Role role, std::size_t id, const std::string& settings = "") {
     moved.directory = directory / "elsewhere";
     fs::create_directory(moved.directory);
     write_private_file(moved.directory / "secret", moved.secret);
     write_private_file(moved.directory / "cluster.toml", settings + config_text(moved));
-    launcher.launch({moved.directory, Role::kServer, id},
-                    {fs::read_symlink("/proc/self/exe").replace_filename("fairfetch"), "server",
-                     "--config", "cluster.toml", "--id", std::to_string(id)},
+    launcher.launch({moved.directory, role, id},
+                    {fs::read_symlink("/proc/self/exe").replace_filename("fairfetch"),
+                     role == Role::kServer ? "server" : "agent", "--config", "cluster.toml", "--id",
+                     std::to_string(id)},
                     moved.directory);
   }
   // Block 0 of "a" as a program sees it that gives up soon, or 0.
@@ -87,17 +114,8 @@ TEST_F(Successors, AnIdIsNotTakenFromAProcessThatIsOnlyPaused) {
   expect_stored("a", 100);
 }
 
-// A new secret cuts the only server and agent 0 off from all the rest, as a partition would.
 TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
-  LocalOptions lone = options(directory);
-  lone.servers = 1;
-  cluster.emplace(lone);
-  store("a", 100);
-  const fairfetch::Region cached = open_and_cache();
-  cluster->stop(Role::kAgent, 1);
-  cluster->stop(Role::kController, 0);
-  write_private_file(directory / "secret", random_token());
-  cluster->start(Role::kController, 0);
+  const fairfetch::Region cached = cut_off_with_its_server();
   const LocalCluster rest = LocalCluster::attach(directory);
   start_elsewhere(0);
   rest.wait_ready(Role::kController, 0);
@@ -126,15 +144,7 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
 
 // The folder itself, without its server's lock, stands for that on a clone of the whole machine.
 TEST_F(Successors, NorIfItsSuccessorHasWhatPassesForItsFolder) {
-  LocalOptions lone = options(directory);
-  lone.servers = 1;
-  cluster.emplace(lone);
-  store("a", 100);
-  const fairfetch::Region cached = open_and_cache();
-  cluster->stop(Role::kAgent, 1);
-  cluster->stop(Role::kController, 0);
-  write_private_file(directory / "secret", random_token());
-  cluster->start(Role::kController, 0);
+  const fairfetch::Region cached = cut_off_with_its_server();
   const LocalCluster rest = LocalCluster::attach(directory);
   fs::rename(directory / "run/server-0", directory / "old-lock");
   start_elsewhere(0, fmt::format("directory = '{}'\n", directory.string()));
@@ -146,6 +156,33 @@ TEST_F(Successors, NorIfItsSuccessorHasWhatPassesForItsFolder) {
   write(attach(1).open("a"), 0, 200);
   expect_known_issue(
       [&] { EXPECT_FALSE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; })); });
+}
+
+TEST_F(Successors, NorIfItsReadersAgentIsStartedElsewhereToo) {
+  const fairfetch::Region cached = cut_off_with_its_server();
+  start_elsewhere(0);
+  ASSERT_TRUE(has_problem(LocalCluster::attach(directory), "started empty at another address"));
+  forget_servers(moved, {0});
+  std::ignore = attach_to_second_agent();
+  restart(Role::kAgent, 1);
+  write(attach(1).open("a"), 0, 200);
+  expect_known_issue(
+      [&] { EXPECT_FALSE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; })); });
+}
+
+TEST_F(Successors, AnAgentServesNothingOnceAnotherWithItsIdDoes) {
+  up();
+  store("a", 100);
+  const fairfetch::Region cached = open_and_cache();
+  const fairfetch::Job second = attach_to_second_agent();
+  EXPECT_EQ(try_to_read(cached), 0);
+  EXPECT_TRUE(logs("logs/agent-0.log", "idle until it is restarted"));
+  EXPECT_EQ(read(second.open("a"), 0), 100);
+
+  cluster->stop(Role::kAgent, 0);
+  restart(Role::kAgent, 0);
+  EXPECT_TRUE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; }));
+  EXPECT_TRUE(logs("elsewhere/logs/agent-0.log", "idle until it is restarted"));
 }
 
 }  // namespace

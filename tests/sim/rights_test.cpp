@@ -530,6 +530,40 @@ TEST(Rights, ANodeThatOnlyTheServersHearIsNeverAbsent) {
   EXPECT_EQ(scene.outcome(scene.guest.read(scene.sealed.id, 0)), FF_OK);
 }
 
+// The second agent would confirm maps for the node from the end of its wait.
+TEST(Takeovers, EndTheFirstAgentsPermitWhicheverServersAreCutOffWithIt) {
+  for (ServerId far = 0; far <= 3; ++far) {
+    Scene scene({.servers = 3, .shards = 1});
+    ScriptedCluster& cluster = scene.cluster;
+    const auto set_split = [&](bool is_cut) {
+      if (far != 0) scene.set_node_cut({}, is_cut);
+      for (ServerId id = 0; id < far; ++id) {
+        set_cut(cluster.servers[id].host(), cluster.control.host(0), is_cut);
+        for (ServerId near = far; near < 3; ++near) {
+          set_cut(cluster.servers[near].host(), cluster.servers[id].host(), is_cut);
+          set_cut(cluster.servers[near].host(), scene.node(), is_cut);
+        }
+        set_cut(cluster.servers[id].host(), cluster.nodes[1].host(), is_cut);
+      }
+    };
+    set_split(true);
+    const Takeover takeover{0, cluster.nodes[0].options().incarnation + 1};
+    cluster.control.edit([&](ClusterMap& map) { map.takeovers = {takeover}; });
+    const auto may_begin_wait = [&, epoch = cluster.map().epoch] {
+      return cluster.control.lagging_voters(epoch).empty();
+    };
+    if (far >= 2) {
+      scene.wait(2 * kPermitNs);
+      EXPECT_FALSE(may_begin_wait());
+      set_split(false);
+    }
+    ASSERT_TRUE(cluster.await(may_begin_wait));
+    scene.wait(kPermitNs);
+    EXPECT_FALSE(cluster.nodes[0].agent()->has_permit(scene.node().clock())) << far;
+    EXPECT_EQ(cluster.nodes[0].agent()->is_ousted(), far != 1);
+  }
+}
+
 // The old processes are most of the voters that the node knows of.
 TEST(Rights, ServersThatWereReplacedElsewhereCountUntilEveryNodeHasHeard) {
   Scene scene({.servers = 3, .shards = 1});

@@ -131,7 +131,7 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
       // Its word would count for its predecessor's programs, which read on while their permit
       // lasts.
       if (registration.must_wait) {
-        spdlog::info("waiting for the permit of this node's last agent, which had another folder");
+        spdlog::info("waiting for the permit of this node's last agent, which may be elsewhere");
         if (stop_signal.wait_for(kPermitNs)) return std::nullopt;
       }
       life.record(registration.incarnation);
@@ -173,11 +173,8 @@ void tidy_up(const JobServices& node, const std::stop_token& stop) try {
   spdlog::warn("can't tidy up after jobs yet: {}", error.what());
 }
 
-}  // namespace
-
-void run_agent(const ClusterConfig& config, NodeId id) {
-  if (id >= config.nodes.size()) fail(FF_INVALID, "the cluster file lists no node {}", id);
-  const StopSignal stop_signal;
+// Returns whether another agent has taken the node over. Otherwise it was told to stop.
+bool serve_until_ousted(const ClusterConfig& config, NodeId id, const StopSignal& stop_signal) {
   std::filesystem::create_directories(config.directory);
   // The port comes first: a second agent for this node must fail before it registers.
   auto bound_admin =
@@ -189,7 +186,7 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   TermRecord served(config.directory, id);
   const auto registration =
       register_agent(*catalog, id, life, examine_folder(config, id, life), served, stop_signal);
-  if (!registration) return;
+  if (!registration) return false;
 
   const std::filesystem::path socket_path = agent_socket(config.directory, id);
   LocalSocket listener = take_over_socket(socket_path);
@@ -222,6 +219,21 @@ void run_agent(const ClusterConfig& config, NodeId id) {
   const std::jthread tidier([&](const std::stop_token& stop) {
     repeat(kSweepPeriod, stop, [&] { tidy_up(node, stop); });
   });
+  while (!stop_signal.wait_for(kSweepPeriod)) {
+    if (runtime.threads().locked([](Agent& agent, Nanos /*now*/) { return agent.is_ousted(); }))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void run_agent(const ClusterConfig& config, NodeId id) {
+  if (id >= config.nodes.size()) fail(FF_INVALID, "the cluster file lists no node {}", id);
+  const StopSignal stop_signal;
+  if (!serve_until_ousted(config, id, stop_signal)) return;
+  // If it ended, its supervisor would start it again, and the two would oust each other for ever.
+  spdlog::error("another agent has taken over node {}: this one is idle until it is restarted", id);
   stop_signal.wait();
 }
 

@@ -40,10 +40,11 @@ class RemoteCatalog final : public CatalogClient {
   Registration register_agent(NodeId node, const FolderHistory& folder,
                               const ServedTerm& served) override {
     // No agent is ever given 0, so the first answer only says which number is next.
-    AgentRecord agent{node, 0, random_id(), served, folder};
+    AgentRecord agent{node, 0, registering_, served, folder};
     for (;;) {
       const Json reply = controllers_.call("/agent/register", {{"agent", pack(agent)}});
       if (reply.contains("registration")) {
+        registering_ = random_id();
         return start_ = unpack<Registration>(reply["registration"].get<std::string>());
       }
       agent.incarnation =
@@ -281,6 +282,7 @@ class RemoteCatalog final : public CatalogClient {
 
   ControllerClient controllers_;
   const std::function<MapPtr()> node_map_;
+  std::uint64_t registering_ = random_id();  // The same for every try, until one succeeds.
   Registration start_;
   std::mutex creating_;
   std::mutex openings_mutex_;

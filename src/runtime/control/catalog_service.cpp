@@ -666,11 +666,16 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
                                    : commit(call, request, deadline, ledger, keeper, audience);
   if (needs_room(call)) enforcer.await_room();
   if (call == publish_all) ledger.update([](const State&, Edit&) {});  // It carries that out.
+  if (call == register_agent && reply.contains("registration") &&
+      packed<Registration>(reply, "registration").must_wait) {
+    keeper.reflect_catalog();
+    enforcer.await_voters();
+  }
   if (call == hold_regions) {
     ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));
     keeper.reflect_catalog();
   }
-  if (!audience.concerns.owners.empty())
+  if (!audience.shown.empty() && audience.may_show_a_change(ledger))
     return after(enforcer.await_names(std::move(audience.concerns.owners)), std::move(reply));
   if (!audience.has_nodes()) return reply;
   keeper.reflect_catalog();

@@ -8,6 +8,19 @@
 #include "runtime/http/admin_client.h"
 
 namespace ff {
+namespace {
+
+Silence rest_of(const Reach& reach) {
+  return {reach.silent_nodes.at(0), reach.in_force_at - clock_now()};
+}
+
+}  // namespace
+
+bool Enforcer::look(Pursuit& pursuit, Reach& reach) const {
+  const Host::Guard guard(host_);
+  reach = pursuit.look(controller_, guard.now());
+  return reach.in_force_at <= guard.now();
+}
 
 std::optional<Silence> Enforcer::await_nodes(Concerns concerns, bool needs_map) const {
   Epoch epoch = 0;
@@ -19,11 +32,7 @@ std::optional<Silence> Enforcer::await_nodes(Concerns concerns, bool needs_map) 
   });
   Pursuit pursuit(std::move(concerns), epoch, std::move(nodes));
   Reach reach;
-  const auto is_in_force = [&] {
-    const Host::Guard guard(host_);
-    reach = pursuit.look(controller_, guard.now());
-    return reach.in_force_at <= guard.now();
-  };
+  const auto is_in_force = [&] { return look(pursuit, reach); };
   const Nanos patience_ns = Pursuit::patience_ns(timing_);
   if (wait_until(patience_ns, is_in_force)) return std::nullopt;
   // An agent that has no link to this controller just now dials it again within a lease.
@@ -33,7 +42,7 @@ std::optional<Silence> Enforcer::await_nodes(Concerns concerns, bool needs_map) 
   });
   if (has_ended) return std::nullopt;
   if (reach.in_force_at == kNever) fail_in_doubt(reach.silent_nodes.at(0));
-  return Silence{reach.silent_nodes.at(0), reach.in_force_at - clock_now()};
+  return rest_of(reach);
 }
 
 std::optional<Silence> Enforcer::await_names(std::set<TenantId> owners) const {
@@ -45,18 +54,28 @@ std::optional<Silence> Enforcer::await_names(std::set<TenantId> owners) const {
   constexpr Nanos kBriefWait = 50 * kMillisecond;
   const bool is_in_a_crowd = ++waiting_looks_ > kMostPatientLooks;
   const absl::Cleanup leave = [&] { --waiting_looks_; };
-  Debts debts;
-  const auto have_all_heard = [&] {
-    const Host::Guard guard(host_);
-    debts = controller_.pursue(concerns, guard.now());
-    return debts.names.empty();
-  };
+  Pursuit pursuit(std::move(concerns), 0, {});
+  Reach reach;
   if (wait_until(is_in_a_crowd ? kBriefWait : timing_.suspect_ns + timing_.lease_ns,
-                 have_all_heard))
+                 [&] { return look(pursuit, reach); }))
     return std::nullopt;
-  const auto [node, names_end] =
-      *std::ranges::max_element(debts.names, {}, [](const auto& debt) { return debt.second; });
-  return Silence{node, names_end - clock_now()};
+  return rest_of(reach);
+}
+
+void Enforcer::await_voters() const {
+  Epoch epoch = 0;
+  ledger_.update([&](const Ledger::State& state, Edit& /*edit*/) { epoch = state.map->epoch; });
+  std::set<ServerId> lagging;
+  const bool have_enough = wait_until(timing_.suspect_ns + timing_.lease_ns, [&] {
+    const Host::Guard guard(host_);
+    lagging = controller_.lagging_voters(epoch);
+    return lagging.empty();
+  });
+  if (have_enough) return;
+  fail(FF_UNAVAILABLE,
+       "the node's last agent may still serve elsewhere, by the votes of {}, which must first be "
+       "heard or forgotten",
+       name_servers(std::vector(lagging.begin(), lagging.end())));
 }
 
 void Enforcer::recall(Pursuit& pursuit) const {

@@ -28,6 +28,9 @@ class Enforcer {
   // For a call that has shown what names of these tenants mean: until no node opens one by an
   // earlier meaning. It never throws, since nodes forget names by themselves.
   [[nodiscard]] std::optional<Silence> await_names(std::set<TenantId> owners) const;
+  // For an agent that takes a node over: until its predecessors can renew no permit, which the
+  // stored map forbids them. Throws FF_UNAVAILABLE if too few servers have that.
+  void await_voters() const;
   // Until the servers have made the room of deleted regions, which a new one may need.
   void await_room() const;
   // Until the map has no server up that this controller has stopped hearing, since a region that
@@ -37,6 +40,8 @@ class Enforcer {
   [[nodiscard]] std::string why_shards_wait() const;
 
  private:
+  // Whether all is in force by now.
+  bool look(Pursuit& pursuit, Reach& reach) const;
   void recall(Pursuit& pursuit) const;
   [[noreturn]] void fail_in_doubt(NodeId silent) const;
 
