@@ -56,6 +56,15 @@ struct RegionAnswer {
 };
 using RegionAnswers = std::vector<RegionAnswer>;
 
+// One of a job's private or unpublished regions, which goes unless it lasts longer than `ended`.
+struct Discard {
+  JobRef job;
+  RegionId region = 0;
+  Lifetime ended = Lifetime::kCreator;
+
+  bool operator==(const Discard&) const = default;
+};
+
 struct SyncAnswer {
   RegionAnswer outcome;  // With no region.
   SyncState state;
@@ -116,9 +125,8 @@ class CatalogClient {
   // For await_sync: each of one sealed region, or with 0 of all the tenant's.
   virtual std::vector<SyncAnswer> sync(TenantId tenant, const std::vector<RegionId>& regions,
                                        std::uint64_t up_to) = 0;
-  // Deletes one of the job's private or unpublished regions. Does nothing to any other region.
-  // Nor to one whose lifetime is longer than the one that has `ended`.
-  virtual void discard(const JobRef& job, RegionId region, Lifetime ended) = 0;
+  // They share commits. Does nothing to a region that is another job's, or published.
+  virtual void discard(const std::vector<Discard>& discards) = 0;
   virtual HiddenRegion prolong(const JobRef& job, RegionId region, Lifetime lifetime) = 0;
   // All that the node's jobs have. If it `settles`, no create that has failed takes effect later.
   virtual std::vector<HiddenRegion> hidden_regions(bool settles) = 0;

@@ -7,6 +7,7 @@
 #include "base/parallel.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
+#include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/node_holds.h"
 #include "runtime/control/etcd_client.h"
@@ -60,7 +61,7 @@ class MockCatalog : public CatalogClient {
               (override));
   MOCK_METHOD(std::vector<SyncAnswer>, sync,
               (TenantId, const std::vector<RegionId>&, std::uint64_t), (override));
-  MOCK_METHOD(void, discard, (const JobRef&, RegionId, Lifetime), (override));
+  MOCK_METHOD(void, discard, (const std::vector<Discard>&), (override));
   MOCK_METHOD(HiddenRegion, prolong, (const JobRef&, RegionId, Lifetime), (override));
   MOCK_METHOD(std::vector<HiddenRegion>, hidden_regions, (bool), (override));
   MOCK_METHOD(std::vector<RegionId>, hold, (const std::optional<HoldRecord>&, Sequence),
@@ -75,6 +76,8 @@ class MockCatalog : public CatalogClient {
 auto lists(const std::vector<RegionId>& ids) {
   return testing::Optional(testing::Field(&HoldRecord::regions, ids));
 }
+
+std::vector<Discard> only(const JobRef& job, RegionId region) { return {{job, region}}; }
 
 TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   constexpr JobRef kJob{0, 1, 5};
@@ -96,7 +99,7 @@ TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
     return RegionAnswers{{.region = {8, 1, RegionKind::kPrivate}}};
   });
   claims.create(1, kJob, {}, kNever, process);
-  EXPECT_CALL(catalog, discard(kJob, 7, Lifetime::kCreator));
+  EXPECT_CALL(catalog, discard(only(kJob, 7)));
   claims.sweep();
   claims.retry();
 }
@@ -126,7 +129,7 @@ TEST(NodeClaims, OnlyWhatNoReturningJobWantsIsGivenUp) {
           std::vector<HiddenRegion>{{9, kBack, back.owner()}, {10, kGone, absentee->owner()}}));
   claims.sweep();
   claims.retry();
-  EXPECT_CALL(catalog, discard(kGone, 10, Lifetime::kCreator));
+  EXPECT_CALL(catalog, discard(only(kGone, 10)));
   EXPECT_CALL(catalog, hold(lists({7}), 0));
   absentee.reset();
   holds.sweep(/*is_in_grace=*/false);
@@ -185,14 +188,33 @@ TEST(NodeClaims, AStopDoesNotWaitForTheRestOfABacklog) {
   const Roll roll(host.path(), 0);
   NodeClaims claims(catalog, {0, 1}, roll, 1);
   std::stop_source stop;
-  EXPECT_CALL(catalog, discard(kJob, 7, Lifetime::kCreator))
-      .WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")))
-      .WillOnce([&] { stop.request_stop(); });
-  claims.discard(kJob, 7);
-  claims.discard(kJob, 8);
+  EXPECT_CALL(catalog, discard(only(kJob, 1)))
+      .WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "silence")));
+  constexpr RegionId kLast = NodeClaims::kDiscardsInACall + 1;
+  for (RegionId region = 1; region <= kLast; ++region) claims.discard(kJob, region);
+  EXPECT_CALL(catalog, discard(testing::SizeIs(kLast - 1))).WillOnce([&] { stop.request_stop(); });
   claims.retry(stop.get_token());
-  EXPECT_CALL(catalog, discard(kJob, 8, Lifetime::kCreator));
+  EXPECT_CALL(catalog, discard(only(kJob, kLast + 1)));
+  claims.discard(kJob, kLast + 1);  // It joins no backlog, now that the controllers answer.
+  EXPECT_CALL(catalog, discard(only(kJob, kLast)));
   claims.retry();
+}
+
+TEST(NodeClaims, AJobThatIsAlwaysCreatingKeepsNothingThatItsProcessesHaveLeft) {
+  constexpr JobRef kJob{0, 1, 5};
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  NodeClaims claims(catalog, {0, 1}, roll, 1);
+  const Signature process = roll.sign(1, getpid(), 0);
+  claims.watch({7, kJob, process.owner()});
+  EXPECT_CALL(catalog, discard(only(kJob, 7)));
+  EXPECT_CALL(catalog, create).WillOnce([&] {
+    claims.sweep();
+    claims.retry();
+    return RegionAnswers{};
+  });
+  claims.create(1, kJob, {}, kNever, process);
 }
 
 TEST(NodeHolds, AVersionIsStoredOnlyOnceItIsReplacedEvenIfThatOvertakesItsOpening) {
@@ -403,6 +425,12 @@ TEST_F(VanishedNodeTest, NorForOneThatItsServerHasNoRoomFor) {
   const std::uint64_t capacity_bytes = cluster->status()["servers"][0]["capacity_bytes"];
   EXPECT_THAT([&] { pin(capacity_bytes + kFew * kBlockBytes); }, Fails(FF_FULL, "server 0"));
   EXPECT_EQ(regions(), 2);
+}
+
+TEST_F(VanishedNodeTest, NorForOneThatFits) {
+  const fairfetch::Region reader = vanish(SIGKILL);
+  std::ignore = gets_a_versions_room(2 * kFew);
+  expect_known_issue([&] { EXPECT_NO_THROW(std::ignore = attach().reopen(reader.id(), "")); });
 }
 
 TEST_F(VanishedNodeTest, ItKeepsNoVersionThatIsMadeAfterwards) {

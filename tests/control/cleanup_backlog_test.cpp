@@ -24,7 +24,8 @@ class SlowDeleter {
     }
     server_.handle("/region/discard", [this](const Json& request) {
       has_begun = true;
-      std::ignore = wait_until(2 * kPatience / kBacklog, [&] { return hurries.load(); });
+      std::ignore = wait_until(2 * kPatience / kBacklog * request.at("each").size(),
+                               [&] { return hurries.load(); });
       return controller_.call("/region/discard", request);
     });
     server_.start([] { return true; }, [] { return Json::object(); });

@@ -196,12 +196,11 @@ TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
   };
   const Json writes_before = map_writes();
   const auto catalog = make_catalog_client(cluster->config());
-  // Of a node that is heard. One that is silent for long is listed in the map, as absent.
-  const JobRef job{1, catalog->register_agent(1, {}, {}).incarnation, 1};
+  const JobRef job{9, catalog->register_agent(9, {}, {}).incarnation, 1};
+  catalog->end_agent(/*holds_nothing=*/true);  // Or the map would come to list it as absent.
   for (int round = 0; round < 650; ++round) {
-    catalog->discard(
-        job, catalog->create(1, job, {{"", 1, RegionKind::kPrivate}}, kNever).at(0).region.id,
-        Lifetime::kCreator);
+    const RegionAnswers made = catalog->create(1, job, {{"", 1, RegionKind::kPrivate}}, kNever);
+    catalog->discard({{job, made.at(0).region.id}});
   }
   EXPECT_EQ(map_writes(), writes_before);
   Json first_revision = every_key;

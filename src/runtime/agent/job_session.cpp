@@ -403,7 +403,7 @@ class JobSession {
     if (undone.empty()) return;
     for (const HiddenRegion& region : node_.catalog.hidden_regions(false)) {
       if (undone.contains(region.id))
-        node_.catalog.discard(name_, static_cast<RegionId>(region.id), Lifetime::kJob);
+        node_.catalog.discard({{name_, static_cast<RegionId>(region.id), Lifetime::kJob}});
     }
   }
 

@@ -17,7 +17,7 @@ RegionAnswers NodeClaims::create(TenantId tenant, const JobRef& job, std::vector
                                  Nanos deadline, const Signature& process) {
   for (NewRegion& region : regions) region.owner = process.owner();
   std::unique_lock lock(mutex_);
-  const auto creating = creating_.insert(job);
+  const auto creating = creating_.emplace(job, ++creations_).first;
   lock.unlock();
   RegionAnswers made;
   const auto give_up = [&](bool is_in_doubt) {
@@ -27,7 +27,7 @@ RegionAnswers NodeClaims::create(TenantId tenant, const JobRef& job, std::vector
     for (const auto& [status, refusal, info, is_replaced] : made) {
       if (status != FF_OK) continue;
       process.disown(info.full_id());
-      discards_.emplace_back(job, info.id, Lifetime::kCreator);
+      discards_.push_back({job, info.id});
     }
   };
   try {
@@ -50,12 +50,8 @@ RegionAnswers NodeClaims::create(TenantId tenant, const JobRef& job, std::vector
 void NodeClaims::discard(const JobRef& job, RegionId region, Lifetime ended) {
   std::unique_lock lock(mutex_);
   if (is_frozen_) return;
-  if (discards_.empty()) {
-    lock.unlock();
-    if (attempt({job, region, ended})) return;
-    lock.lock();
-  }
-  discards_.emplace_back(job, region, ended);
+  const Discard discard{job, region, ended};
+  if (is_failing_ || !attempt({discard}, lock)) discards_.push_back(discard);
 }
 
 void NodeClaims::prolong(const JobRef& job, RegionId region, Lifetime lifetime) try {
@@ -73,40 +69,44 @@ bool NodeClaims::discard_leftovers(const JobRef& job, const Owner& process,
   for (const HiddenRegion& region : catalog_.hidden_regions(false)) {
     const bool is_its = region.job == job && process.link != 0 && region.owner.link == process.link;
     if (!is_its || region.lifetime != Lifetime::kCreator || knows.contains(region.id)) continue;
-    catalog_.discard(job, static_cast<RegionId>(region.id), Lifetime::kCreator);
+    catalog_.discard({{job, static_cast<RegionId>(region.id)}});
     has_found = true;
   }
   return has_found;
 }
 
-bool NodeClaims::attempt(const Discard& discard) {
-  const auto& [job, region, ended] = discard;
+bool NodeClaims::attempt(const std::vector<Discard>& discards, std::unique_lock<std::mutex>& lock) {
+  bool has_failed = false;
+  lock.unlock();
   try {
-    catalog_.discard(job, region, ended);
+    catalog_.discard(discards);
   } catch (const Error& error) {
     spdlog::warn("can't delete a job's private regions yet: {}", error.what());
-    return false;
+    has_failed = true;
   }
-  return true;
+  lock.lock();
+  is_failing_ = has_failed;
+  return !has_failed;
 }
 
 void NodeClaims::watch(const HiddenRegion& region) {
   const std::lock_guard lock(mutex_);
-  if (watched_.contains(region.id) && watched_.at(region.id).lifetime == Lifetime::kCreator)
+  if (watched_.contains(region.id) && watched_.at(region.id).region.lifetime == Lifetime::kCreator)
     watched_.erase(region.id);
   note_hidden(region);
 }
 
 // A lifetime only grows, so the longest is the latest.
 void NodeClaims::note_hidden(const HiddenRegion& region) {
-  HiddenRegion& known = watched_.try_emplace(region.id, region).first->second;
+  HiddenRegion& known =
+      watched_.try_emplace(region.id, Watch{region, creations_}).first->second.region;
   if (region.lifetime > known.lifetime) known = region;
 }
 
 void NodeClaims::stop_watching(FullRegionId region) {
   const std::lock_guard lock(mutex_);
   const auto found = watched_.find(region);
-  if (found != watched_.end() && found->second.lifetime == Lifetime::kCreator)
+  if (found != watched_.end() && found->second.region.lifetime == Lifetime::kCreator)
     watched_.erase(found);
 }
 
@@ -133,16 +133,21 @@ void NodeClaims::list_hidden() {
   }
 }
 
+bool NodeClaims::may_be_new(const Watch& watch) const {
+  const JobRef& job = watch.region.job;
+  return creating_.lower_bound({job, 0}) != creating_.upper_bound({job, watch.creations});
+}
+
 // Each verdict is about one region and the process that made it, so it stays true however late it
 // is carried out.
 void NodeClaims::sweep() {
   list_hidden();
   const std::lock_guard lock(mutex_);
   std::erase_if(watched_, [&](const auto& watched) {
-    const auto& [id, job, owner, tenant, lifetime] = watched.second;
+    const auto& [id, job, owner, tenant, lifetime] = watched.second.region;
     if (grace_ > 0 && job.incarnation < incarnation_) return false;
-    if (creating_.contains(job) || !roll_.has_ended(watched.second)) return false;
-    discards_.emplace_back(job, static_cast<RegionId>(id), lifetime);
+    if (may_be_new(watched.second) || !roll_.has_ended(watched.second.region)) return false;
+    discards_.push_back({job, static_cast<RegionId>(id), lifetime});
     return true;
   });
 }
@@ -154,11 +159,10 @@ void NodeClaims::freeze() {
 
 void NodeClaims::retry(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  for (; !discards_.empty() && !stop.stop_requested(); discards_.pop_front()) {
-    const Discard oldest = discards_.front();
-    lock.unlock();
-    if (!attempt(oldest)) return;
-    lock.lock();
+  while (!discards_.empty() && !stop.stop_requested()) {
+    const std::ptrdiff_t count = std::min(std::ssize(discards_), kDiscardsInACall);
+    if (!attempt(std::vector(discards_.begin(), discards_.begin() + count), lock)) return;
+    discards_.erase(discards_.begin(), discards_.begin() + count);
   }
 }
 

@@ -16,6 +16,8 @@ namespace ff {
 // Thread-safe.
 class NodeClaims {
  public:
+  static constexpr std::ptrdiff_t kDiscardsInACall = 512;
+
   // What earlier starts have left stays for `grace` sweeps that reach a controller, at least.
   NodeClaims(CatalogClient& catalog, const Registration& registration, const Roll& roll,
              std::uint64_t grace);
@@ -46,15 +48,20 @@ class NodeClaims {
   // The agent is stopping, and its jobs are not. Nothing is given back from now on.
   void freeze();
   // Tries again what the controllers have missed. From one thread only.
-  // A stop ends it after the deletion that is under way.
+  // A stop ends it after the call that is under way.
   void retry(const std::stop_token& stop = {});
 
  private:
-  using Discard = std::tuple<JobRef, RegionId, Lifetime>;
+  struct Watch {
+    HiddenRegion region;
+    std::uint64_t creations = 0;  // So many had begun when it was first seen.
+  };
 
   void note_hidden(const HiddenRegion& region);
   void list_hidden();
-  bool attempt(const Discard& discard);
+  // Whether the call that made it may be under way, so that it is not on the roll yet.
+  [[nodiscard]] bool may_be_new(const Watch& watch) const;
+  bool attempt(const std::vector<Discard>& discards, std::unique_lock<std::mutex>& lock);
 
   CatalogClient& catalog_;
   const Roll& roll_;
@@ -62,10 +69,12 @@ class NodeClaims {
 
   std::mutex mutex_;
   std::uint64_t grace_;
-  std::map<FullRegionId, HiddenRegion> watched_;
-  std::multiset<JobRef> creating_;  // Their new regions may not be on the roll yet.
-  bool is_unsure_ = false;          // A create has failed, and may have left a region.
+  std::map<FullRegionId, Watch> watched_;
+  std::uint64_t creations_ = 0;
+  std::set<std::pair<JobRef, std::uint64_t>> creating_;  // Each with its number.
+  bool is_unsure_ = false;  // A create has failed, and may have left a region.
   std::deque<Discard> discards_;
+  bool is_failing_ = false;  // The last attempt has, so no job waits for another.
   bool is_frozen_ = false;
 };
 

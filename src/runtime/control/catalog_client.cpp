@@ -171,8 +171,11 @@ class RemoteCatalog final : public CatalogClient {
     return region_in(change("/region/grow", request, deadline));
   }
 
-  void discard(const JobRef& job, RegionId region, Lifetime ended) override {
-    call("/region/discard", {{"job", pack(job)}, {"id", region}, {"ended", ended}});
+  void discard(const std::vector<Discard>& discards) override {
+    Json calls = Json::array();
+    for (const auto& [job, region, ended] : discards)
+      calls.push_back({{"job", pack(job)}, {"id", region}, {"ended", ended}});
+    call("/region/discard", {{"each", calls}});
   }
 
   HiddenRegion prolong(const JobRef& job, RegionId region, Lifetime lifetime) override {
