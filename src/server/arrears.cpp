@@ -39,6 +39,14 @@ void Arrears::look_again(BlockKey debtor) {
   if (has(debtor)) unreviewed_.insert(debtor);
 }
 
+std::vector<BlockKey> Arrears::damaged_debtors_of(BlockKey state) const {
+  std::vector<BlockKey> found;
+  for (const BlockKey debtor : damaged_) {
+    if (std::ranges::count(debtors_.at(debtor).withheld, state) != 0) found.push_back(debtor);
+  }
+  return found;
+}
+
 Nanos Arrears::next_due() const {
   if (!unreviewed_.empty()) return 0;
   return debtors_.empty() ? kNever : round_at_;
@@ -73,7 +81,9 @@ void Arrears::update(BlockKey key, std::vector<Account>& accounts) {
   const std::size_t known = accounts.size();
   list(key, debtor, accounts);
   for (const BlockKey state : before) release(debtor.shard, state);
-  if (accounts.size() == known) debtors_.erase(key);
+  if (accounts.size() != known) return;
+  debtors_.erase(key);
+  damaged_.erase(key);
 }
 
 void Arrears::list(BlockKey key, Debtor& debtor, std::vector<Account>& accounts) {

@@ -35,6 +35,12 @@ class Arrears {
   [[nodiscard]] Nanos next_due() const;
 
   [[nodiscard]] bool has(BlockKey debtor) const { return debtors_.contains(debtor); }
+  // The debtor is doubtful and damaged, so it can pay only once it is mended or written whole.
+  void note_damage(BlockKey debtor) {
+    if (has(debtor)) damaged_.insert(debtor);
+  }
+  // Those that have been found so, and owe to this block.
+  [[nodiscard]] std::vector<BlockKey> damaged_debtors_of(BlockKey state) const;
 
  private:
   struct Debtor {
@@ -55,6 +61,7 @@ class Arrears {
   absl::btree_map<BlockKey, Debtor> debtors_;
   absl::flat_hash_map<BlockKey, std::size_t> withheld_;  // How often the debtors name each.
   absl::btree_set<BlockKey> unreviewed_;
+  absl::btree_set<BlockKey> damaged_;
   // A round looks at every debtor, for the payments that have failed or could not begin.
   BlockKey round_from_;
   Nanos round_at_ = 0;

@@ -62,6 +62,9 @@ class PrimaryWrites {
   [[nodiscard]] Nanos next_due() const {
     return std::min({commits_.next_due(), next_review_, arrears_.next_due()});
   }
+  // Whether a step is owed to this block of a state by one that can't be settled, since no copy of
+  // it is sound.
+  [[nodiscard]] bool has_corrupt_debtor(ShardId shard, BlockKey state);
 
  private:
   static bool is_write(const Transfer& transfer) { return transfer.kind == TransferKind::kWrite; }

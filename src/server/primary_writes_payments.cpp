@@ -100,9 +100,21 @@ bool PrimaryWrites::are_due(const Arrears::Account& account, Nanos now) {
   for (Bytes rest = debts.due(key); const auto debt = take_debt(rest);) {
     if (debt->head.sequence >= last.sequence) return true;
   }
-  if (block.doubtful && (block.commit != kNoCommit || !mender_.objection_to(shard, key, block)))
+  if (!block.doubtful) return false;
+  if (block.commit == kNoCommit && mender_.objection_to(shard, key, block)) {
+    arrears_.note_damage(key);
+  } else {
     await_commit({.kind = TransferKind::kReferral}, key, shard, now);
+  }
   return false;
+}
+
+bool PrimaryWrites::has_corrupt_debtor(ShardId shard, BlockKey state) {
+  return std::ranges::any_of(arrears_.damaged_debtors_of(state), [&](BlockKey key) {
+    Block* debtor = replica_.store.find(shard, key);
+    return debtor != nullptr && debtor->doubtful &&
+           mender_.objection_to(shard, key, *debtor) == Reason::kCorrupt;
+  });
 }
 
 // It writes as a RegionCopier does, in a slot of its own. A payment may be applied twice, so

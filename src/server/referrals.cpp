@@ -7,7 +7,9 @@ namespace ff {
 namespace {
 
 // For a block that a step has yet to be paid to.
-Reason why_withheld(const Block& block, const ClusterMap& map, ShardId shard, BlockKey key) {
+Reason why_withheld(const Block& block, const ClusterMap& map, ShardId shard, BlockKey key,
+                    PrimaryWrites& writes) {
+  if (writes.has_corrupt_debtor(shard, key)) return Reason::kCorrupt;
   return !block.written() && map.is_lost(shard, key) ? Reason::kLost : Reason::kRetry;
 }
 
@@ -63,7 +65,7 @@ void Referrals::decide(const Case& each, Nanos now) {
   if (replica_.stood_in_for.contains(shard)) return refuse_damaged(Reason::kCorrupt);
   if (Block* block = replica_.store.find(shard, key)) {
     if (block->is_owed && !block->is_damaged) {
-      return refuse(each, why_withheld(*block, replica_.map(), shard, key));
+      return refuse(each, why_withheld(*block, replica_.map(), shard, key, writes_));
     }
     const bool is_doubtful = part.sealed_epoch == 0 && block->doubtful;
     // A base may have a sound copy, which settling this one would outrank.

@@ -127,6 +127,18 @@ TEST_F(Steps, NoReaderOfAStateMissesAStepThatAFailureHasLeft) {
   EXPECT_EQ(debt_bytes(), 0);
 }
 
+TEST_F(Steps, AStateIsCorruptWhileTheRowOfItsUnfinishedStepIs) {
+  step();
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  bytes_of(kRows)[5] ^= std::byte{1};
+  take_second_map(lone_map(2, /*shard_epoch=*/2));
+  confirm();
+  run_for(100 * kMillisecond);
+  const std::array pieces{piece_at(kStates.block)};
+  EXPECT_EQ(read(gather_of(kStates.region, pieces, session, 2)).gaps.at(0), Reason::kCorrupt);
+}
+
 // A rebuild brings a new map for every few shards.
 TEST_F(Steps, AMapThatLeavesAShardAloneWithholdsNoneOfItsStates) {
   step();
