@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/scratch_directory.h"
 #include "runtime/agent/term_record.h"
 
@@ -33,6 +35,20 @@ TEST(HoldsFile, OneThatWasLeftBehindIsNotBelievedAndIsBegunAgain) {
   EXPECT_FALSE(HoldsFile::read(folder.path(), 0, 7));
   EXPECT_THAT(HoldsFile(folder.path(), 0, 7).take_inherited(), SizeIs(0));
   EXPECT_THAT(HoldsFile::read(folder.path(), 0, 7), Optional(SizeIs(0)));
+}
+
+TEST(HoldsFile, NorIsOneWithAFlippedBit) {
+  const ScratchDirectory folder;
+  const std::filesystem::path path = folder.path() / "agent-0.holds";
+  HoldsFile(folder.path(), 0, 7).add({1, 1});
+  for (auto offset = static_cast<std::streamoff>(file_size(path)); offset-- > 0;) {
+    std::fstream file(path);
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ 1)).flush();
+    EXPECT_FALSE(HoldsFile::read(folder.path(), 0, 7)) << offset;
+    HoldsFile(folder.path(), 0, 7).add({1, 1});
+    EXPECT_THAT(HoldsFile::read(folder.path(), 0, 7), Optional(SizeIs(1)));
+  }
 }
 
 }  // namespace

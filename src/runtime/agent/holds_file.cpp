@@ -9,6 +9,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/checksum.h"
 #include "base/error.h"
 #include "runtime/agent/term_record.h"
 
@@ -31,14 +32,19 @@ struct HoldsFile::Record {
   FileId pid_space;
   std::int64_t pid = 0;
   std::uint64_t link = 0;
-  std::array<char, 48> boot{};
+  std::array<char, 44> boot{};
+  std::uint32_t crc = 0;  // Of what comes before. 0 in a free slot, and from earlier releases.
+
+  [[nodiscard]] std::uint32_t checksum() const {
+    return extend_checksum(0, std::as_bytes(std::span(this, 1)).first(offsetof(Record, crc)));
+  }
 };
 
 class HoldsFile::Writer {
  public:
   Writer(const std::filesystem::path& directory, NodeId node)
       : directory_(directory), path_(path_of(directory, node)), flag_(flag_of(node)) {
-    if (!TermRecord::flags(directory_, flag_).empty()) unlink(path_.c_str());
+    if (!read(directory, node, 0)) unlink(path_.c_str());
     lower_flag();
     file_ = FileDescriptor(check_system(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600),
                                         "can't open " + path_.string()));
@@ -116,6 +122,7 @@ std::optional<HoldsFile::Entries> HoldsFile::read(const std::filesystem::path& d
   Entries entries;
   Record record;
   for (Slot slot = 0; file.read(reinterpret_cast<char*>(&record), sizeof record); ++slot) {
+    if (record.crc != 0 && record.crc != record.checksum()) return std::nullopt;
     if (record.cluster_id != cluster_id || record.tenant == 0) continue;
     record.boot.back() = '\0';
     entries[slot] = {record.tenant,
@@ -144,6 +151,7 @@ HoldsFile::Slot HoldsFile::add(const Entry& entry) {
   Record record{cluster_id_,       entry.tenant, entry.region, process.roll,
                 process.pid_space, process.pid,  process.link};
   process.boot.copy(record.boot.data(), record.boot.size());
+  record.crc = record.checksum();
   writer_->store(slot, record);
   return slot;
 }
