@@ -6,7 +6,8 @@
 
 **Cause.** Doubted versions count as reserved, and give way only to creations and growths.
 
-**Fix.** None yet. Nothing shows whether such a version is open, so a drain that gave it up could take it from a reader. The operator can remove it with `region delete --id`.
+**Fix.** None is safe. Every daemon sees the same as in `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile`, where an idle program has the version open, so a drain that gave it up would take it from that reader.
+Only the operator can find out. The refusal now names those versions, and `region delete --id`.
 
 **Test.** `DoubtedRoom.AVersionThatNobodyHasOpenStopsNoDrain` is expected to fail.
 

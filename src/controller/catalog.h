@@ -408,6 +408,8 @@ class Catalog {
   // These become the node's `doubted` versions, unless its agent has started again.
   void doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions, Edit& edit,
                    Sequence commit = 0) const;
+  // Those that stay for no other reason.
+  [[nodiscard]] const std::set<RegionId>& doubted_versions() const { return doubted_versions_; }
   [[nodiscard]] bool has_doubted_versions() const {
     return !doubted_.empty() || doubted_below_ != 0;
   }

@@ -29,16 +29,19 @@ TEST_F(DoubtedRoom, AVersionThatNobodyHasOpenStopsNoDrain) {
   restart(Role::kAgent, 1);
   put(1);
   drain(3);
-  const bool is_taken = wait_until(5 * kSecond, [&] {
+  std::string refusal;
+  const auto is_taken = [&] {
     try {
       drain(2);
       return true;
     } catch (const Error& error) {
       EXPECT_EQ(error.status(), FF_FULL);
+      refusal = error.what();
       return false;
     }
-  });
-  expect_known_issue([&] { EXPECT_TRUE(is_taken); });
+  };
+  EXPECT_TRUE(wait_until(kPatience, [&] { return is_taken() || refusal.ends_with("largest: 1"); }));
+  expect_known_issue([&] { EXPECT_TRUE(wait_until(5 * kSecond, is_taken)); });
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "runtime/control/catalog_service.h"
 
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -339,6 +341,22 @@ Json list_regions(const Json& request, const State& state, Edit& /*edit*/) {
   return rows;
 }
 
+// Only an operator can know that nobody has a doubted version open, so a drain gives none up.
+void require_room_without(ServerId id, const ClusterMap& map, const Catalog& catalog) try {
+  require_room_to_drain(map, id, catalog.reserved_blocks());
+} catch (const Error& error) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector doubted(catalog.doubted_versions().begin(), catalog.doubted_versions().end());
+  if (error.status() != FF_FULL || doubted.empty()) throw;
+  std::ranges::sort(doubted, std::greater(),
+                    [&](RegionId version) { return catalog.regions().at(version).info.blocks(); });
+  doubted.resize(std::min(doubted.size(), kMostNamed));
+  fail(FF_FULL,
+       "{}. Some replaced versions stay only because a node may have them open. If none has, "
+       "`fairfetch region delete --id` frees them. The ids of the largest: {}",
+       error.what(), fmt::join(doubted, ", "));
+}
+
 Json drain(const Json& request, const State& state, Edit& edit) {
   const std::size_t id = request.at("server");
   const bool draining = request.at("draining");
@@ -346,7 +364,7 @@ Json drain(const Json& request, const State& state, Edit& edit) {
   if (id >= map.servers.size()) fail(FF_NOT_FOUND, "there is no server {}", id);
   if (std::exchange(map.servers[id].draining, draining) == draining) return {};
   if (draining) {
-    require_room_to_drain(map, static_cast<ServerId>(id), state.catalog.reserved_blocks());
+    require_room_without(static_cast<ServerId>(id), map, state.catalog);
     if (!request.value("together", false)) {
       require_copies_to_stay_apart(map, static_cast<ServerId>(id));
     }
