@@ -84,6 +84,10 @@ class OldState : public DeploymentTest {
     EXPECT_THAT([&] { read(region, 0); }, Fails(FF_NOT_FOUND, ""));
     EXPECT_THAT([&] { return program->reopen(region.id(), ""); }, Fails(FF_NOT_FOUND, ""));
   }
+  int epoch() { return cluster->status().value("epoch", 0); }
+  void make_maps_up_to(int last) {
+    for (int weight = 2; epoch() < last; ++weight) cluster->set_weight("default", weight % 100 + 1);
+  }
   bool is_refused_by(std::size_t controller) {
     return wait_until(kPatience, [&] {
       try {
@@ -138,9 +142,7 @@ class TwoHistories : public OldState {
     const auto go_back = back_up_hosts();
     cluster->revive();
     attach().remove("a");
-    const int last = cluster->status().value("epoch", 0) + 40;
-    for (int weight = 2; cluster->status().value("epoch", 0) < last; ++weight)
-      cluster->set_weight("default", weight % 100 + 1);
+    make_maps_up_to(epoch() + 40);
     stop_and_start();
     stop_daemons();
     longer = back_up();
@@ -183,9 +185,7 @@ TEST_F(OldState, AControllerThatWasPausedThroughARestoreLeavesNoTrace) {
   const auto put_back = back_up_hosts();
   cluster->revive();
   attach().remove("a");
-  const int last = cluster->status().value("epoch", 0) + 20;
-  for (int weight = 2; cluster->status().value("epoch", 0) < last; ++weight)
-    cluster->set_weight("default", weight % 100 + 1);
+  make_maps_up_to(epoch() + 20);
   std::ignore = cluster->call(Role::kController, 2, "/tenant/list", {});
   cluster->stop(Role::kController, 1);
   for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
@@ -215,7 +215,6 @@ TEST_F(OldState, ANewControllerAnswersNothingBeforeItsRollCall) {
 }
 
 TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
-  const auto epoch = [&] { return cluster->status().value("epoch", 0); };
   roll_back({0, 1});
   const std::string newer = text_of(saved(2));
   for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
@@ -223,9 +222,7 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   ASSERT_TRUE(has_problem(*cluster, "waiting for server 2 "));
   forget_servers(cluster->config(), {2});
   // Far more maps than the lost history had.
-  for (int weight = 2, last = epoch() + 30; epoch() < last; ++weight) {
-    cluster->set_weight("default", weight % 100 + 1);
-  }
+  make_maps_up_to(epoch() + 30);
   cluster->start(Role::kServer, 2);
   EXPECT_TRUE(has_problem(*cluster, "does not know that server 2 joined"));
   cluster->stop(Role::kServer, 2);
@@ -250,10 +247,7 @@ TEST_P(MissedHost, IsMendedByEmptyingItsServer) {
   const ServerId added = cluster->add_server();
   cluster->wait_healthy();
   // More maps than the rest of the test makes.
-  const int last = cluster->status().value("epoch", 0) + 150;
-  for (int weight = 2; cluster->status().value("epoch", 0) < last; ++weight) {
-    cluster->set_weight("default", weight % 100 + 1);
-  }
+  make_maps_up_to(epoch() + 150);
   stop_daemons();
   cluster->stop(Role::kServer, added);
   put_back();
@@ -340,7 +334,6 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
     cluster->stop(Role::kController, 0);
     for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
   };
-  const auto epoch = [&] { return cluster->status().value("epoch", 0); };
   up();
   stop_rest();
   const auto put_back = back_up_hosts();
@@ -359,8 +352,7 @@ TEST_F(OldState, AnAgentThatMissedARestoreReachesNothingOfIt) {
   const auto theirs = attach(1).create("theirs", {.size_bytes = kBlocks * kBlockBytes});
   ASSERT_EQ(static_cast<RegionId>(theirs.id()), static_cast<RegionId>(mine->id()));
   load(theirs, 100);
-  for (int weight = 2; epoch() < lost_epoch + 3; ++weight)
-    cluster->set_weight("default", weight % 100 + 1);
+  make_maps_up_to(lost_epoch + 3);
   EXPECT_THROW(write(*mine, 0, 2), Error);
   EXPECT_THROW(std::ignore = job.open("theirs"), Error);
   expect_stored("theirs", 100);

@@ -8,6 +8,16 @@
 namespace ff {
 namespace {
 
+// More of one name than fit in so many edits, all open.
+std::vector<fairfetch::Region> versions_beyond(std::size_t edits, const fairfetch::Job& job) {
+  std::vector<fairfetch::Region> versions;
+  while (versions.size() <= edits * Catalog::kMaxEdit) {
+    versions.push_back(job.create("model", {1, FF_REGION_SEALED, /*replace=*/1}));
+    versions.back().seal();
+  }
+  return versions;
+}
+
 class RepeatsTest : public ControlTest {
  protected:
   Json call(std::size_t controller, const std::string& path, const Json& request) {
@@ -78,11 +88,7 @@ TEST_F(RepeatsTest, ARivalCreationIsRefusedTheNameAndNotTheRoom) {
 TEST_F(RepeatsTest, AnyNumberOfOpenVersionsFollowARenamingAndOutlastAnUnlink) {
   up();
   const fairfetch::Job job = attach();
-  std::vector<fairfetch::Region> versions;
-  while (versions.size() <= 2 * Catalog::kMaxEdit) {
-    versions.push_back(job.create("model", {1, FF_REGION_SEALED, /*replace=*/1}));
-    versions.back().seal();
-  }
+  std::vector<fairfetch::Region> versions = versions_beyond(2, job);
   const std::string name(700, 'n');  // So that their records need several commits.
   ASSERT_EQ(ff_rename(job.get(), "model", name.c_str(), 0), FF_OK);
   ASSERT_EQ(ff_unlink(job.get(), name.c_str()), FF_OK);
@@ -97,11 +103,7 @@ TEST_F(RepeatsTest, AnyNumberOfOpenVersionsFollowARenamingAndOutlastAnUnlink) {
 TEST_F(RepeatsTest, NoVersionIsSweptIfAnIntentLandsWhileItsAnnouncementIsOutwaited) {
   up();
   const fairfetch::Job job = attach();
-  std::vector<fairfetch::Region> versions;
-  while (versions.size() <= 3 * Catalog::kMaxEdit) {
-    versions.push_back(job.create("model", {1, FF_REGION_SEALED, /*replace=*/1}));
-    versions.back().seal();
-  }
+  std::vector<fairfetch::Region> versions = versions_beyond(3, job);
   EtcdClient etcd(EtcdRelay::patient(cluster->config()));
   std::atomic<int> landings = 0;
   EtcdRelay relay(*cluster);
