@@ -13,3 +13,11 @@ Such a write is now void within a lease, where it used to last for its whole tim
 **Test.** `test_killed_writer.py`. `EndedProgram.ItsWriteThatIsOnItsWayReplacesNoLaterOne` is expected to fail.
 
 **Cost.** One `poll` for each message of a write.
+
+**What could end it.** Only the primary sees both writes, so it would have to learn that the first program outlived the second write. These ways were weighed, and none was built.
+
+| way | why not |
+|---|---|
+| The primary asks the agent again before it applies any write | A second round trip for every write. |
+| It refuses a write that was sent before the block's last change, and the agent sends it again if the program lives | A time for each block, which must survive a failover. On a hot block a write would seldom find a gap, and could starve. |
+| It holds such a write and asks the agent, with later writes behind it | That is right, and starves nobody. But every write to a hot row takes the second round trip, and a paused agent stops the block for a lease. |

@@ -14,3 +14,5 @@ Keeping those for good would let one lost folder take the room of every sealed r
 **Test.** `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost`. `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile`, `spec/doubts.pml` and the catalog's random histories.
 
 **Cost.** Two calls of `fcntl` for each lock, at such a start. After a crash that loses the folder, one generation of replaced versions counts as used until its room is needed.
+
+**What remains.** A reader can lose a doubted version to a region that needs its room: the expected failure `VanishedNodeTest.NorForOneThatFits`. It gets `FF_NOT_FOUND`, and never other bytes.
