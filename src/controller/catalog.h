@@ -278,6 +278,9 @@ class Catalog {
 
   // What the daemons must be told of an edit that has been committed, and is about to be applied.
   [[nodiscard]] std::vector<CatalogChange> changes_in(const Edit& edit) const;
+  // The names that such an edit gives another meaning or size. An empty one stands for all that
+  // its owner uses.
+  [[nodiscard]] std::vector<Path> names_in(const Edit& edit) const;
   [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
   // What a node that has these regions open, and has missed changes, must know.
   [[nodiscard]] std::vector<RegionChange> states_of(std::span<const RegionId> regions) const;
@@ -502,6 +505,8 @@ class Catalog {
   bool move_some_versions(const VersionMove& move, Edit& edit) const;
   void end_grants(const RegionRecord& region, Edit& edit,
                   const std::string* next_name = nullptr) const;
+  // Its first folder, if a tenant's name begins so. Otherwise empty.
+  [[nodiscard]] std::string tenants_folder_in(const std::string& name) const;
   [[nodiscard]] bool hides_a_tenant(const RegionRecord& named) const;
   // For a region that leaves its name for another, or with null for none. True if a grantee loses.
   bool move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const;

@@ -8,14 +8,36 @@ std::uint64_t Catalog::hash_name(TenantId owner, std::string_view name) {
   return std::hash<std::string_view>()(name) + mix(owner);
 }
 
-bool Catalog::hides_a_tenant(const RegionRecord& named) const {
-  const std::size_t slash = named.spec.name.find('/');
-  if (!named.published || named.replaced || slash == std::string::npos) return false;
-  const std::string folder = named.spec.name.substr(0, slash + 1);
+std::string Catalog::tenants_folder_in(const std::string& name) const {
+  const std::size_t slash = name.find('/');
+  if (slash == std::string::npos) return "";
+  const std::string folder = name.substr(0, slash + 1);
   const auto within = tenant_names_.lower_bound(folder);
-  return (tenant_names_.contains(folder.substr(0, slash)) ||
-          (within != tenant_names_.end() && within->first.starts_with(folder))) &&
-         !has_folder(named.tenant, folder);
+  const bool is_a_tenants = tenant_names_.contains(folder.substr(0, slash)) ||
+                            (within != tenant_names_.end() && within->first.starts_with(folder));
+  return is_a_tenants ? folder : "";
+}
+
+bool Catalog::hides_a_tenant(const RegionRecord& named) const {
+  if (!named.published || named.replaced) return false;
+  const std::string folder = tenants_folder_in(named.spec.name);
+  return !folder.empty() && !has_folder(named.tenant, folder);
+}
+
+std::vector<Path> Catalog::names_in(const Edit& edit) const {
+  std::vector<Path> names;
+  const auto add = [&](const RegionRecord& region) {
+    if (!region.published || region.replaced) return;
+    const std::string& name = region.spec.name;
+    names.push_back({region.tenant, tenants_folder_in(name).empty() ? name : ""});
+  };
+  for (const auto& [key, value] : edit) {
+    const RegionId id = region_in_key(key);
+    if (id == 0) continue;
+    if (regions_.contains(id)) add(regions_.at(id));
+    if (value) add(unpack<RegionRecord>(*value));
+  }
+  return names;
 }
 
 std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {

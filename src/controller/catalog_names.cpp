@@ -10,10 +10,6 @@ namespace {
 // Names are UTF-8, so this follows all that begin with the prefix, and precedes all later ones.
 std::string past(const std::string& prefix) { return prefix + '\xff'; }
 
-std::string without_root(const std::string& name) {
-  return name.substr(name.starts_with('/') ? 1 : 0);
-}
-
 }  // namespace
 
 const RegionRecord& Catalog::region(TenantId owner, const std::string& name) const {

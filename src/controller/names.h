@@ -16,4 +16,9 @@ void check_parts(std::string_view what, const std::string& name, bool may_be_a_f
 // work.
 void check_new_name(std::string_view what, const std::string& name);
 
+// A leading '/' only says that the rest is the asker's own name.
+inline std::string without_root(const std::string& name) {
+  return name.substr(name.starts_with('/') ? 1 : 0);
+}
+
 }  // namespace ff

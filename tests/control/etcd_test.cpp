@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "base/parallel.h"
 #include "control/deployment_fixture.h"
+#include "known_issue.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/etcd_client.h"
@@ -160,18 +161,51 @@ TEST_F(EtcdTest, AMissingRecordIsNotTakenForADeletion) {
   expect_stored("a", 100);
 }
 
-TEST_F(EtcdTest, AFullEtcdIsNamedUntilItIsMended) {
+class FullEtcd : public EtcdTest {
+ protected:
+  void set_full(bool is_full) {
+    const Json member = etcd("maintenance/status", Json::object())["header"]["member_id"];
+    const char* action = is_full ? "ACTIVATE" : "DEACTIVATE";
+    etcd("maintenance/alarm", {{"action", action}, {"alarm", "NOSPACE"}, {"memberID", member}});
+  }
+  // Leaves the node's lessor dead, and gives a job whose node doesn't know "sealed" by name.
+  fairfetch::Job fill_and_kill() {
+    up();
+    attach().create("sealed", {1, FF_REGION_SEALED}).seal();
+    fairfetch::Job job = attach(1);
+    ControllerClient(cluster->config()).call("/leases/begin", {{"node", 1}}, kPatience);
+    set_full(true);
+    cluster->kill(Role::kController, 0);
+    return job;
+  }
+};
+
+TEST_F(FullEtcd, RegionsAreOpenedAfterTheControllersRestart) {
+  const fairfetch::Job job = fill_and_kill();
+  cluster->start(Role::kController, 0);
+  EXPECT_TRUE(succeeds_in_time([&] { read(job.open("sealed"), 0); }));
+}
+
+TEST_F(FullEtcd, SoTheyAreIfItHasMoved) {
+  const fairfetch::Job job = fill_and_kill();
+  change_config([](ClusterConfig& config) {
+    std::string& listen = config.controllers[0].listen;
+    listen = "localhost" + listen.substr(listen.rfind(':'));
+  });
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(succeeds_in_time([&] { attach(1); }));
+  expect_known_issue([&] { EXPECT_NO_THROW(std::ignore = job.open("sealed")); });
+}
+
+TEST_F(FullEtcd, IsNamedUntilItIsMended) {
   up();
   store("a", 100);
-  Json alarm{{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}};
-  alarm["memberID"] = etcd("maintenance/status", Json::object())["header"]["member_id"];
-  etcd("maintenance/alarm", alarm);
+  set_full(true);
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "database space exceeded"));
   expect_stored("a", 100);
   EXPECT_THAT(cluster->status()["problems"].dump(), HasSubstr("quota"));
 
-  alarm["action"] = "DEACTIVATE";
-  etcd("maintenance/alarm", alarm);
+  set_full(false);
   EXPECT_TRUE(status_comes_to([](const Json& status) { return status["problems"].empty(); }));
   add_tenant();
 }

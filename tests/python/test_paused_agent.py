@@ -54,11 +54,35 @@ def test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old(lo
                 renaming.join()
 
 
+def test_a_name_that_has_not_changed_is_shown_without_that_wait():
+    def overtakes_the_change():
+        name = f"moved-{time.monotonic_ns()}"
+        writer.store(name, np.zeros(9))
+        silent.open(name)
+        pause(agent)
+        try:
+            with ThreadPoolExecutor(1) as pool:
+                renaming = pool.submit(writer.rename, name, f"new-{name}")
+                wait_for(lambda: f"new-{name}" in output(FAIRFETCH, "region", "list"))
+                with pytest.raises(fairfetch.Error, match="no region"):
+                    reader.open("none")
+                assert not list(reader.entries("none"))
+                time.sleep(0.5)
+                return not renaming.done()
+        finally:
+            os.kill(agent, signal.SIGCONT)
+
+    agent = first("agent")
+    with fairfetch.Job() as silent, fairfetch.Job(node=1) as writer:
+        with fairfetch.Job(node=1) as reader:
+            wait_for(overtakes_the_change)  # A busy machine can spoil a try.
+
+
 @pytest.mark.parametrize("look, crowd", [("opening", 4), ("listing", 140)])
 def test_those_that_wait_for_it_hold_up_no_other_tenant(look, crowd):
-    def wait_in_a_look(job):
+    def wait_in_a_look(job, name):
         with contextlib.suppress(fairfetch.Error):
-            job.open("none") if look == "opening" else list(job.entries("none"))
+            job.open(name) if look == "opening" else list(job.entries(name))
 
     def overtakes_them():
         name = f"{look}-{time.monotonic_ns()}"
@@ -69,7 +93,7 @@ def test_those_that_wait_for_it_hold_up_no_other_tenant(look, crowd):
             with ThreadPoolExecutor(crowd + 1) as pool:
                 pool.submit(writer.rename, name, f"new-{name}")
                 time.sleep(0.2)
-                looks = [pool.submit(wait_in_a_look, job) for job in jobs]
+                looks = [pool.submit(wait_in_a_look, job, name) for job in jobs]
                 time.sleep(0.3)
                 with pytest.raises(fairfetch.Error, match="no region"):
                     other.open("none")

@@ -84,18 +84,18 @@ FileId id_of(const FileDescriptor& file) {
   return {status.st_dev, status.st_ino, status.st_mtim.tv_sec * kSecond + status.st_mtim.tv_nsec};
 }
 
-std::string read_boot() {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  return boot;
-}
-
 FileId read_pid_space() {
   struct stat status {};
   return stat("/proc/self/ns/pid", &status) == 0 ? FileId{status.st_dev, status.st_ino} : FileId{};
 }
 
 }  // namespace
+
+std::string read_boot() {
+  std::string boot;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+  return boot;
+}
 
 void Signature::own(FullRegionId region) const { lock_byte(file_, byte_of(region)); }
 

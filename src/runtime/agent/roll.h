@@ -38,6 +38,9 @@ class Signature {
   Owner owner_;
 };
 
+// The kernel's id for this start of the machine. Empty if it can't be read.
+std::string read_boot();
+
 // Whether a process that has attached to any agent of this folder may still live.
 [[nodiscard]] bool is_anyone_on_rolls(const std::filesystem::path& directory);
 

@@ -12,9 +12,11 @@
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
 #include "controller/footprint.h"
+#include "controller/names.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/disk_status.h"
+#include "runtime/control/seat.h"
 #include "runtime/control/sync_call.h"
 #include "runtime/control/wait_until.h"
 
@@ -43,7 +45,9 @@ RegionInfo completed(RegionInfo region, const State& state) {
 RegionInfo leased(RegionInfo region, const Json& request, const State& state, Edit& edit) {
   if (request.contains("node")) {
     const NodeId node = request.at("node");
-    if (!state.leases->lease(node, state.catalog.lease_token(node), region.id))
+    const std::uint64_t token = state.catalog.lease_token(node);
+    // A lessor that has ended frees nothing, and etcd may be too full to erase its token.
+    if (!state.leases->lease(node, token, region.id) && seat_of(token) != state.seat)
       state.catalog.set_lease_token(node, 0, edit);
   }
   return completed(std::move(region), state);
@@ -77,7 +81,7 @@ Json end_agent(const Json& request, const State& state, Edit& edit) {
 
 // Each copy of the call makes another token, so a late one can't revive an outdated list.
 Json begin_collection(const Json& request, const State& state, Edit& edit) {
-  const Collection collection{random_id() | 1, state.sequence};
+  const Collection collection{new_lease_token(state.seat), state.sequence};
   state.catalog.set_lease_token(request.at("node"), collection.token, edit);
   state.leases->begin(request.at("node"), collection.token);
   return pack(collection);
@@ -398,6 +402,7 @@ void check_caller(const Json& request, const State& state) {
 struct Audience {
   Concerns concerns;
   bool needs_map = false;  // It takes a right, which the map counts.
+  std::vector<ShownNames> shown;
 
   [[nodiscard]] bool has_nodes() const {
     return needs_map || concerns.is_everything || !concerns.subjects.empty();
@@ -421,8 +426,22 @@ struct Audience {
     if (call != open_region && call != page_of_regions) return;
     const TenantId asker = request.at("tenant");
     concerns.owners.insert(asker);
-    if (call == open_region)
-      concerns.owners.insert(catalog.locate(asker, request.at("name")).owner);
+    if (call == open_region) {
+      shown.push_back({catalog.locate(asker, request.at("name"))});
+    } else {
+      const std::string prefix = packed<ListQuery>(request, "query").prefix;
+      shown.push_back({{asker, without_root(prefix)}, /*is_prefix=*/true});
+    }
+    concerns.owners.insert(shown.back().path.owner);
+    shown.push_back({{asker, ""}});  // Its folders decide whose name it means.
+  }
+  [[nodiscard]] bool may_show_a_change(const Ledger& ledger) const {
+    bool may = false;
+    ledger.peek([&](const State& state) {
+      const Nanos now = clock_now();
+      for (const ShownNames& names : shown) may = may || state.recent_names.may_include(names, now);
+    });
+    return may;
   }
   void add_everyone() { needs_map = concerns.is_everything = concerns.ends_handles = true; }
   void add_publication(RegionId id, bool is_repeat, const Catalog& catalog) {

@@ -7,6 +7,7 @@
 #include "controller/transitions.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/disk_status.h"
+#include "runtime/control/seat.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/net/memory_reserve.h"
@@ -87,7 +88,9 @@ Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
       check_period_ns_(2 * config.timing.lease_ns),
       on_map_(std::move(on_map)),
       provenance_(config, controller),
-      etcd_(config) {}
+      etcd_(config) {
+  state_.seat = seat_at(config.controllers.at(controller).listen);
+}
 
 bool Ledger::update(const Decision& decide, bool is_announced) {
   return submit({decide, is_announced});
@@ -415,7 +418,7 @@ void Ledger::load() {
   std::optional<State> state;
   const auto build = [&] {
     if (state) return state->map;
-    state = State{.leases = &feed_->leases, .feed = feed_};
+    state = State{.leases = &feed_->leases, .feed = feed_, .seat = state_.seat};
     records.for_each([&](const auto& key, const auto& value) { state->apply(key, value); });
     return state->map;
   };
@@ -431,6 +434,7 @@ void Ledger::load() {
   feed_->seals.restart(seals_in(*state));
   const std::lock_guard lock(peek_);
   std::swap(state_, *state);
+  state_.recent_names.restart(clock_now());
   feed_->leases.restart(state_.sequence, state_.catalog.standings(),
                         state_.catalog.replaced_versions(), clock_now());
 }
@@ -495,6 +499,7 @@ void Ledger::adopt(std::span<const Edit> commits) {
     log_.note(edit);
     ++state_.sequence;
     const std::vector<CatalogChange> changes = state_.catalog.changes_in(edit);
+    state_.recent_names.on_commit(state_.catalog.names_in(edit), clock_now());
     for (const auto& [key, value] : edit) state_.apply(key, value);
     feed_->seals.add(seals_in(state_, &edit));
     feed_->on_commit(state_.catalog.standings(), changes, clock_now());

@@ -19,6 +19,7 @@
 #include "base/latency_buckets.h"
 #include "controller/catalog.h"
 #include "controller/catalog_feed.h"
+#include "controller/recent_names.h"
 #include "runtime/control/commit_log.h"
 #include "runtime/control/compactor.h"
 #include "runtime/control/provenance.h"
@@ -37,6 +38,8 @@ class Ledger {
     Sequence sequence = 0;        // Of the last commit.
     LeaseBook* leases = nullptr;  // Only in memory, so a decision changes it at once.
     std::shared_ptr<const CatalogFeed> feed = std::make_shared<CatalogFeed>();
+    RecentNames recent_names;
+    std::uint32_t seat = 0;  // This controller's: see seat.h.
 
     void apply(const std::string& key, const std::optional<std::string>& value);
   };
