@@ -27,6 +27,13 @@ struct Part {
   Matrix rows;
   Matrix out;
   std::unique_ptr<Bags> bags;
+
+  [[nodiscard]] bool is_still_within() const {
+    const auto end = [&] {
+      return bags->distinct().empty() ? 0 : std::ranges::max(bags->distinct()) + 1;
+    };
+    return table == nullptr || still_has(*table, static_cast<long long>(given.table_rows), end);
+  }
 };
 
 struct Workspace {
@@ -328,6 +335,7 @@ PyObject* Lookup::pool() {
   return with_reference(PyList_New(0), [&](PyObject* results) {
     return with_errors([&]() -> PyObject* {
       if (!make_outputs(results) || !run(read_and_pool)) return nullptr;
+      if (!std::ranges::all_of(parts_, &Part::is_still_within)) return nullptr;
       if (keeps_bags_ != 0 && !keep_bags(results)) return nullptr;
       Py_IncRef(results);
       return results;

@@ -28,6 +28,7 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
       !table.numpy.load(numpy, row_copy_type)) {
     return -1;
   }
+  table.self = self;
   table.address = reinterpret_cast<ff_region*>(address);
   table.row_axes = PyTuple_Size(row_shape);
   if (table.row_axes > table.row_shape.size()) {
@@ -56,12 +57,22 @@ PyObject* shorten(PyObject* self, PyObject* given) {
   return lengthen(self, given);
 }
 
+// _confirm(end) raises unless the table still has the rows below that, which have been read.
+PyObject* confirm(PyObject* self, PyObject* given) {
+  const long long end = PyLong_AsLongLong(given);
+  if (PyErr_Occurred() != nullptr) return nullptr;
+  return with_table(self, [&](const Rows& table, PyObject* handle) {
+    return handle == Py_None || still_has(table, end, [&] { return end; }) ? none() : nullptr;
+  });
+}
+
 void destroy(PyObject* self) {
   Py_DecRef(reinterpret_cast<Rows*>(self)->arguments);
   free_instance(self);
 }
 
-std::array<PyMethodDef, 8> methods{{
+std::array<PyMethodDef, 9> methods{{
+    {"_confirm", confirm, METH_O},
     {"_shorten", shorten, METH_O},
     {"_lengthen", lengthen, METH_O},
     {"_hint", table_methods::hint, METH_O},

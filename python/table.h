@@ -41,6 +41,7 @@ PyObject* with_reference(PyObject* object, const Use& use) {
 // The base class of Table, with what that has worked out once. Python zeroes it.
 struct Rows {
   PyObject head;
+  PyObject* self;       // Not a reference of its own.
   PyObject* arguments;  // Of __init__. It owns the objects below.
   PyObject* check;      // Raises the error for a status.
   PyObject* dtype;
@@ -50,11 +51,26 @@ struct Rows {
   long long rows;
   long long row_bytes;
   long long offset;
-  bool may_grow;  // Only Table can tell then where a negative id counts from.
+  bool may_grow;             // Only Table can tell then where a negative id counts from.
+  std::uint64_t reopenings;  // Of the region, when its length was last confirmed.
   Numpy numpy;
   std::size_t row_axes;
   std::array<Py_ssize_t, Numpy::kMaxAxes> row_shape;
 };
+
+// A restore from a backup can undo appends. So a call that has used rows below `end()`, trusting a
+// length of `known`, ends with this. False, with an exception set, if the table lacks them.
+template <typename End>
+bool still_has(const Rows& table, long long known, const End& end, bool has_written = false) {
+  if (!table.may_grow) return true;
+  const std::uint64_t reopenings = ff_region_reopenings(table.address);
+  if (reopenings == table.reopenings && known <= table.rows) return true;
+  PyObject* result = PyObject_CallMethod(table.self, "_require_rows", "Ki",
+                                         static_cast<unsigned long long>(end()), int{has_written});
+  if (result != nullptr) reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
+  Py_DecRef(result);
+  return result != nullptr;
+}
 
 // The rows that some ids name. They are copied, since another thread may change the ids.
 class RowIds {
@@ -64,6 +80,7 @@ class RowIds {
 
   explicit RowIds(const Rows& table, Kind kind = kRows)
       : table_(table),
+        known_(table.rows),
         least_(kind == kRows && !table.may_grow ? -table.rows : 0),
         most_(kind == kRows ? table.rows - 1 : table.rows) {}
   RowIds(const RowIds&) = delete;
@@ -84,6 +101,10 @@ class RowIds {
   }
 
   [[nodiscard]] std::span<const std::uint64_t> all() const { return all_; }
+  [[nodiscard]] bool are_still_within(bool has_written = false) const {
+    const auto end = [&] { return all_.empty() ? 0 : std::ranges::max(all_) + (known_ - most_); };
+    return still_has(table_, known_, end, has_written);
+  }
   [[nodiscard]] Shape shape() const { return shape_; }
   [[nodiscard]] ff_rows part(void* data) const {
     return {.region = table_.address,
@@ -144,6 +165,7 @@ class RowIds {
   }
 
   const Rows& table_;
+  const long long known_;
   const long long least_;
   const long long most_;
   std::array<std::uint64_t, 64> few_;

@@ -69,7 +69,7 @@ namespace table_methods {
 PyObject* subscript(PyObject* self, PyObject* given) {
   return with_ids(self, given, "_look_up_slowly", [](const Rows& table, const RowIds& ids) {
     return with_reference(new_rows(table, ids.shape()), [&](PyObject* rows) {
-      const bool succeeded = read_part(table, ids.part(data_in(rows)));
+      const bool succeeded = read_part(table, ids.part(data_in(rows))) && ids.are_still_within();
       return succeeded ? table.numpy.as_result(new_reference(rows)) : nullptr;
     });
   });
@@ -93,7 +93,8 @@ PyObject* take(PyObject* self, PyObject* arguments) {
     if (data == nullptr || !table.numpy.as_array(out)->is_writable()) {
       return PyErr_Occurred() != nullptr ? nullptr : PyBool_FromLong(0);
     }
-    return read_part(table, ids.part(data)) ? PyBool_FromLong(1) : nullptr;
+    return read_part(table, ids.part(data)) && ids.are_still_within() ? PyBool_FromLong(1)
+                                                                      : nullptr;
   });
 }
 
@@ -121,7 +122,8 @@ PyObject* ranges(PyObject* self, PyObject* arguments) {
       return with_reference(new_rows(table, {&begins[count], 1}), [&](PyObject* values) {
         ff_rows part = starts.part(data_in(values));
         part.stops = stops.all().data();
-        return read_part(table, part) ? PyTuple_Pack(2, values, offsets) : nullptr;
+        const bool succeeded = read_part(table, part) && stops.are_still_within();
+        return succeeded ? PyTuple_Pack(2, values, offsets) : nullptr;
       });
     });
   });
@@ -148,7 +150,11 @@ PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
         return reading == nullptr ? ff_read_rows(parts.data(), parts.size())
                                   : ff_read_rows_start(parts.data(), parts.size(), reading);
       });
-      return succeeded ? new_reference(arrays) : nullptr;
+      const auto is_within = [&](const RowIds& ids) {
+        return reading != nullptr || ids.are_still_within();
+      };
+      if (!succeeded || !std::ranges::all_of(lookups.all_ids, is_within)) return nullptr;
+      return new_reference(arrays);
     });
   });
 }

@@ -57,7 +57,9 @@ PyObject* update(PyObject* /*nothing*/, PyObject* arguments) {
     const bool succeeded =
         updates.last_table == nullptr ||
         succeeds_without_gil(*updates.last_table, [&] { return updates.write(); });
-    return succeeded ? PyBool_FromLong(1) : nullptr;
+    const auto is_within = [](const RowIds& ids) { return ids.are_still_within(true); };
+    if (!succeeded || !std::ranges::all_of(updates.all_ids, is_within)) return nullptr;
+    return PyBool_FromLong(1);
   });
 }
 

@@ -46,6 +46,10 @@ FF_API ff_status ff_add_rows(const ff_rows* parts, size_t count, const ff_elemen
 FF_API ff_status ff_compare_swap(ff_region* region, uint64_t offset, size_t length,
                                  const void* expected, const void* desired);
 
+/* How often a later agent has opened the region again for this handle. Only then can a restore from
+ * a backup have taken back what the program has read, such as a table's length. */
+FF_API uint64_t ff_region_reopenings(const ff_region* region);
+
 /* A read that goes on while the program does other work. It moves as a prefetch until someone calls
  * ff_reading_wait. Any of the process's threads may use it, and a forked child may only free it. */
 typedef struct ff_reading ff_reading;

@@ -1,4 +1,4 @@
-# A table kept rows that a restore had undone (partly open)
+# A table kept rows that a restore had undone
 
 **Found by.** Independent testing of backups.
 
@@ -12,4 +12,9 @@
 
 **Cost.** One read for each writable table that is unpickled.
 
-**Left.** Until something asks for the length, an id below the old one reads no header: `test_an_undone_row_is_refused_before_the_length_is_asked_for`. Reading it for every lookup would cost a round trip beside any appender. The library would have to tell the package of a restore, which has not been built.
+**Ids below the old length.** Those read no header, so they still gave zeros. Reading it for every lookup would cost a round trip beside any appender.
+But no program is served after a restore until a new agent has opened its regions again. The library counts that (`ff_region_reopenings`). A lookup or a write that ends under a new count reads the length, and raises `IndexError` if it has used a row beyond it.
+The check follows the call, since the call itself may be what finds the new agent. `test_an_undone_row_is_refused_before_the_length_is_asked_for` tries seven kinds of call.
+
+That costs one load for each call on a writable table, and one read after each restart of the agent. A future keeps no ids, so one that is the first to meet a shorter table raises whatever its rows.
+Refusing every handle after a restore would have been simpler, but would end programs whose tables never grew.

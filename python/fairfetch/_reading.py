@@ -33,13 +33,13 @@ class Reading(Future[Any]):
         self._owner: Optional[Owner] = Owner(_FREE, needed)
         self._arrays = start(self._owner.place())
         needed += self._arrays
-        self._make_result = result
+        self._make_result: Optional[Callable[[list[NDArray[Any]]], Any]] = result
         self._is_awaited = False
         self.set_running_or_notify_cancel()
 
     def _collect(self, call: Callable[..., int], *arguments: int) -> None:
-        owner = self._owner
-        if owner is None:
+        owner, make_result = self._owner, self._make_result
+        if owner is None or make_result is None:
             return
         reading = ctypes.c_void_p.from_address(owner.place())
         status = call(reading, *arguments) if self._arrays else 0
@@ -48,11 +48,12 @@ class Reading(Future[Any]):
         with contextlib.suppress(InvalidStateError):  # Another thread was first.
             try:
                 check(status)
-            except Error as error:
+                result = make_result([a if a.ndim else a[()] for a in self._arrays])
+            except (Error, IndexError) as error:
                 self.set_exception(error)
             else:
-                self.set_result(self._make_result([a if a.ndim else a[()] for a in self._arrays]))
-        self._owner = None
+                self.set_result(result)
+        self._owner = self._make_result = None  # Both keep tables open.
 
     def _await_elsewhere(self) -> None:
         if not self._is_awaited and self._owner is not None:

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._abi import BLOCK_SIZE, NUMPY_API, Rows, check
+from ._abi import BLOCK_SIZE, NUMPY_API, Error, Rows, Status, check
 from ._appends import Appends
 from ._elements import as_rows, element_of
 from ._layout import Layout, Shape, find_layout
@@ -127,6 +127,18 @@ class Table(Rows):
         if not self.region._reaches(self._offset + rows * self._row_bytes):
             raise ValueError(f"region '{self.region.name}' is shorter than its .npy header says")
         return self._grow_to(rows)
+
+    def _require_rows(self, end: int, has_written: bool) -> None:
+        """For the base class, once the cluster may have been restored from a backup."""
+        try:
+            length = len(self)
+        except Error as error:
+            if not has_written:
+                raise
+            raise Error(Status.WRITE_UNKNOWN, f"can't confirm the write: {error}") from error
+        if length < end:
+            others = ", and only those were written" if has_written else ""
+            raise IndexError(f"a restore has left the table only {length} rows{others}")
 
     def append(self, rows: ArrayLike) -> range:
         """Adds rows at the end, and gives their ids. Any number of nodes may do so at once."""
@@ -327,6 +339,7 @@ class Table(Rows):
         if out.nbytes > 0:
             start = np.array(rows.start * self._row_bytes + self._offset)
             self.region._gather_into(start, out.nbytes, out)
+            self._confirm(rows.stop)
         return out
 
     def _converted(self, ids: Union[ArrayLike, slice]) -> NDArray[np.int64]:
@@ -378,7 +391,20 @@ def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) 
     from ._reading import Reading  # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
 
     pairs = tuple(lookups)
-    return Reading(_handles_of(pairs), lambda place: gather(pairs, place), result)
+    lengths: list[int] = []
+
+    def start(place: int) -> list[NDArray[Any]]:
+        arrays = gather(pairs, place)
+        lengths.extend(table._rows for table, _ in pairs)
+        return arrays
+
+    def finish(arrays: list[NDArray[Any]]) -> Any:
+        for table, length in zip(tables, lengths):
+            table._confirm(length)
+        return result(arrays)
+
+    handles, tables = _handles_of(pairs), [table for table, _ in pairs]
+    return Reading(handles, start, finish)
 
 
 def update(updates: Updates, adds: bool) -> None:

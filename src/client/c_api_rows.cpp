@@ -183,6 +183,10 @@ ff_status ff_reading_wait(ff_reading* reading) {
   });
 }
 
+uint64_t ff_region_reopenings(const ff_region* region) {
+  return region != nullptr ? region->handle->reopenings.load() : 0;
+}
+
 // A child leaves its copy of the parent's alone. See forks.h.
 void ff_reading_free(ff_reading* reading) {
   if (reading == nullptr || reading->forks != ff::fork_count()) return;

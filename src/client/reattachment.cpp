@@ -82,7 +82,7 @@ bool Reattachment::take(const Step& step, Nanos until) {
     if (status == FF_OK) {
       handle.writable = writable;
       handle.id = static_cast<RegionId>(handle.full_id);
-      handle.was_reopened = true;
+      ++handle.reopenings;
     }
     handle.refusal = static_cast<Status>(status);
     if (status != FF_OK) handle.id = 0;

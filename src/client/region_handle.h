@@ -34,6 +34,7 @@ struct RegionHandle {
   std::atomic<bool> is_closed = false;
   // Why the present agent would not open it again, or FF_OK.
   std::atomic<Status> refusal = FF_OK;
+  std::atomic<std::uint64_t> reopenings = 0;
   ServedMap served;  // As in Restoration. It needs a ForkGuard.
 
   // For hints: it was declared an index; some of its rows have been read as pieces.
@@ -42,7 +43,6 @@ struct RegionHandle {
 
   // What a seal must know, and a new agent doesn't.
   std::atomic<bool> has_unknown_write = false;
-  std::atomic<bool> was_reopened = false;
   std::atomic<std::uint32_t> loading_writes = 0;  // Pending, if it is to be sealed.
 
   // As last heard. The reference lasts as long as the handle.

@@ -11,6 +11,17 @@ import pytest
 from harness import FAIRFETCH, output
 
 import fairfetch
+from fairfetch.table import gather
+
+USES = {
+    "row": lambda table: table[15],
+    "slice": lambda table: table[14:16],
+    "take": lambda table: table.take([1, 15], np.empty((2, 4))),
+    "ranges": lambda table: table.ranges([9], [12]),
+    "gather": lambda table: gather([(table, [15])]),
+    "future": lambda table: table.take_async([15]).result(),
+    "add": lambda table: table.add([15], np.zeros((1, 4))),
+}
 
 
 def sockets(folder, names):
@@ -19,7 +30,7 @@ def sockets(folder, names):
 
 @pytest.fixture(scope="module")
 def outlived(tmp_path_factory):
-    """Two handles and a pickle that have seen 20 rows, of which 11 are left."""
+    """Handles and a pickle that have seen 20 rows, of which 11 are left."""
     live, backup = os.environ["FAIRFETCH_DIR"], tmp_path_factory.mktemp("kept") / "backup"
     with fairfetch.Job() as job:
         job.store("log", np.ones((10, 4)), writable=True).append(np.ones((1, 4)))
@@ -28,7 +39,7 @@ def outlived(tmp_path_factory):
     output(FAIRFETCH, "cluster", "up")
     with fairfetch.Job(timeout_ms=60_000) as job:
         job.table("log").append(np.ones((9, 4)))
-        kept = job.table("log"), job.table("log"), pickle.dumps(job.table("log"))
+        kept = job.table("log"), [job.table("log") for _ in USES], pickle.dumps(job.table("log"))
         output(FAIRFETCH, "cluster", "down")
         shutil.rmtree(live)
         shutil.copytree(backup, live)
@@ -47,7 +58,9 @@ def test_so_does_a_pickles(outlived):
     assert pickle.loads(outlived[2]).shape == (11, 4)
 
 
-@pytest.mark.xfail(strict=True, reason="an id below the known length reads no header")
-def test_an_undone_row_is_refused_before_the_length_is_asked_for(outlived):
+@pytest.mark.parametrize("use", USES)
+def test_an_undone_row_is_refused_before_the_length_is_asked_for(outlived, use):
+    table = outlived[1].pop()
     with pytest.raises(IndexError):
-        outlived[1][15]
+        USES[use](table)
+    assert table[10].all()
