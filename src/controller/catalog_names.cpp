@@ -10,6 +10,16 @@ namespace {
 // Names are UTF-8, so this follows all that begin with the prefix, and precedes all later ones.
 std::string past(const std::string& prefix) { return prefix + '\xff'; }
 
+// Catalog::permission for all grantees, in one pass.
+std::map<TenantId, Permission> permissions_on(std::string_view name, const TenantRecord& owner) {
+  std::map<TenantId, Permission> all;
+  for (const RegionGrant& grant : owner.grants) {
+    if (grant.region == name) all[grant.grantee] = grant.permission;
+    if (grant.region == kEveryRegion) all.try_emplace(grant.grantee, grant.permission);
+  }
+  return all;
+}
+
 }  // namespace
 
 const RegionRecord& Catalog::region(TenantId owner, const std::string& name) const {
@@ -205,14 +215,16 @@ bool Catalog::move_grants(const RegionRecord& region, const std::string* name, E
   // What follows the region also binds the versions that it replaces.
   const bool replaces = name != nullptr &&
                         (named(owner, *name) != nullptr || !earlier_versions(owner, *name).empty());
+  const TenantRecord& record = tenant(owner);
+  auto on_old = permissions_on(old_name, record);
+  auto on_new = permissions_on(new_name, record);
+  auto on_all = permissions_on(kEveryRegion, record);
   std::set<TenantId> losers;
-  for (const RegionGrant& grant : tenant(owner).grants) {
-    if ((grant.region != new_name && grant.region != old_name) || !tenants_.contains(grant.grantee))
-      continue;
-    const Permission before = permission(grant.grantee, owner, old_name);
-    const Permission there = permission(grant.grantee, owner, new_name);
-    if (there < before || (replaces && before < there &&
-                           before < permission(grant.grantee, owner, std::string(kEveryRegion))))
+  for (const RegionGrant& grant : record.grants) {
+    if (!tenants_.contains(grant.grantee)) continue;
+    const Permission before = on_old[grant.grantee];
+    const Permission there = on_new[grant.grantee];
+    if (there < before || (replaces && before < there && before < on_all[grant.grantee]))
       losers.insert(grant.grantee);
   }
   if (!losers.empty()) count_lost_grants(losers, edit);

@@ -31,17 +31,22 @@ const RegionGrant* grant_on(const std::string& name, TenantId grantee, const Ten
 }
 
 // False if nothing changes.
-bool follow(const RegionGrant& grant, const std::string& name, TenantRecord& owner) {
-  const auto there = std::ranges::find_if(owner.grants, [&](const RegionGrant& other) {
-    return other.grantee == grant.grantee && other.region == name;
-  });
-  if (there == owner.grants.end()) {
-    owner.grants.push_back({name, grant.grantee, grant.permission, 0, /*has_followed=*/true});
-    return true;
+bool follow(const std::vector<RegionGrant>& grants, const std::string& name, TenantRecord& owner) {
+  std::map<TenantId, std::size_t> places;
+  for (std::size_t at = 0; at < owner.grants.size(); ++at) {
+    if (owner.grants[at].region == name) places[owner.grants[at].grantee] = at;
   }
-  if (!there->has_followed || there->permission <= grant.permission) return false;
-  there->permission = grant.permission;
-  return true;
+  bool has_changed = false;
+  for (const RegionGrant& grant : grants) {
+    const auto [place, is_new] = places.try_emplace(grant.grantee, owner.grants.size());
+    if (is_new)
+      owner.grants.push_back({name, grant.grantee, grant.permission, 0, /*has_followed=*/true});
+    RegionGrant& there = owner.grants[place->second];
+    const bool narrows = there.has_followed && grant.permission < there.permission;
+    if (narrows) there.permission = grant.permission;
+    has_changed |= is_new || narrows;
+  }
+  return has_changed;
 }
 
 }  // namespace
@@ -301,13 +306,11 @@ void Catalog::end_grants(const RegionRecord& region, Edit& edit,
            (grant.region == region.spec.name && grant.permission >= on_all[grant.grantee]);
   };
   bool has_changed = std::erase_if(owner.grants, ends) > 0;
-  for (const RegionGrant& grant : tenant(region.tenant).grants) {
-    if (next_name == nullptr || grant.region != region.spec.name || ends(grant) ||
-        !tenants_.contains(grant.grantee)) {
-      continue;
-    }
-    has_changed |= follow(grant, *next_name, owner);
-  }
+  std::vector<RegionGrant> lasting;
+  std::ranges::copy_if(owner.grants, std::back_inserter(lasting), [&](const RegionGrant& grant) {
+    return grant.region == region.spec.name && tenants_.contains(grant.grantee);
+  });
+  if (next_name != nullptr) has_changed |= follow(lasting, *next_name, owner);
   if (!has_changed) return;
   if (next_name != nullptr) fit_grants(owner, edit);
   update_tenant(owner, edit);
