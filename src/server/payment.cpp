@@ -9,11 +9,21 @@ struct Item {
   BlockHead owner;
 };
 
+// They were when the payment began. But a mend replaces a block's debts, and those are due only
+// once it has been committed again.
+bool are_due(const BlockDebts& debts, RegionId table, const PaidBlock& block) {
+  const BlockKey key{table, block.head.block};
+  Bytes others = debts.of(key).subspan(debts.due(key).size());
+  const auto first = take_debt(others);
+  return !first || first->head.sequence > block.sequence;
+}
+
 // By rising offset, and only the last for each.
 std::optional<std::vector<Item>> due_items(const BlockDebts& debts, const Paid& paid) {
   std::vector<Item> items;
   items.reserve(2 * paid.blocks.size());
   for (const PaidBlock& block : paid.blocks) {
+    if (!are_due(debts, paid.region, block)) return std::nullopt;
     const std::ptrdiff_t first = std::ssize(items);
     for (Bytes rest = debts.due({paid.region, block.head.block});
          const auto debt = take_debt(rest);) {

@@ -13,7 +13,7 @@ struct Payment {
 
   // Patches that set all that is due now, for a state of this shape. Patches that had waited could
   // undo a later step's payment, so they are made afresh for each try. After the first, only for
-  // the blocks that are `left`. Empty if a debt is damaged.
+  // the blocks that are `left`. Empty if a debt is damaged, or no longer due.
   std::optional<std::vector<std::byte>> patches(const BlockDebts& debts, const RegionShape& shape,
                                                 Bytes left);
 };

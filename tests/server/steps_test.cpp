@@ -2,6 +2,7 @@
 
 #include "protocol/state_layout.h"
 #include "server/lone_server.h"
+#include "server/payment.h"
 
 namespace ff {
 namespace {
@@ -137,6 +138,20 @@ TEST_F(Steps, AStateIsCorruptWhileTheRowOfItsUnfinishedStepIs) {
   run_for(100 * kMillisecond);
   const std::array pieces{piece_at(kStates.block)};
   EXPECT_EQ(read(gather_of(kStates.region, pieces, session, 2)).gaps.at(0), Reason::kCorrupt);
+}
+
+// A payment with nothing to write would drop the debts.
+TEST_F(Steps, APaymentFailsIfAMendHasReplacedItsDebtsMeanwhile) {
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  const BlockCopy copy = server.store().next(0, kRows).value();
+  BlockDebts debts;
+  debts.replace(0, kRows, std::as_bytes(std::span(copy.debts)));
+  const PaidBlock block{{kRows.block}, copy.version.sequence};
+  Payment payment{.paid = {kRows.region, kStates.region, {block}}};
+  EXPECT_FALSE(payment.patches(debts, {2 * kBlockBytes}, {}));
+  debts.make_due(kRows, block.sequence);
+  EXPECT_FALSE(payment.patches(debts, {2 * kBlockBytes}, {}).value().empty());
 }
 
 // A rebuild brings a new map for every few shards.

@@ -90,6 +90,11 @@ TEST(Trials, ReachTheRareBranches) {
   EXPECT_EQ(unseen, std::set<std::string>{});
 }
 
+TEST(Trials, SeedsThatOnceLostAStepsStateHold) {
+  for (const std::uint64_t seed : {15309, 18429})
+    EXPECT_EQ(run_trial(kFirstMendableSeed + seed).failure, "");
+}
+
 TEST(Trials, ASeedReplaysExactly) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
     std::ostringstream first;
