@@ -95,7 +95,8 @@ TEST_F(JobLivesTest, AReturnThatIsCutShortDeletesNothing) {
     const JobIdentity& identity = job.get()->client.link().identity();
     const std::vector<JobCall> many(100'000, {.verb = JobVerb::kDeclareIndex});
     Reattachment attempt(AgentSocket::connect(identity.socket()), identity.attach, {handle}, many);
-    ASSERT_TRUE(wait_until(kPatience, [&] { return attempt.advance(0) || handle->was_reopened; }));
+    ASSERT_TRUE(
+        wait_until(kPatience, [&] { return attempt.advance(0) || handle->reopenings != 0; }));
   }
   worker.reset();
   ASSERT_TRUE(comes_to_regions(1));
