@@ -15,5 +15,4 @@ The pager then says so, and the job ends with `SIGBUS` before the child runs.
 
 **Cost.** Where forks are reported, each reported change takes one read of `/proc/self/fdinfo`. A fault takes the same calls as before. Neither was timed.
 
-**Left.** The look at `/proc` and the next poll are two steps. A first fault that is withdrawn before the look, and a second that comes between the two and is withdrawn too, would still pass for a change,
-if the userfaultfd was changing for another reason. Linux has no call that reads only faults.
+**Missed at first.** [A second withdrawn fault still passed for a change](fault-passes-for-a-drop.md).

@@ -2,8 +2,30 @@
 #include "mapping/areas.h"
 #include "mapping/readable.h"
 #include "mapping/space.h"
+#include "mapping/tripwire.h"
 
 namespace ff::paging {
+namespace {
+
+bool has_report(const Userfault& userfault) {
+  const timespec at_once{};
+  pollfd news{userfault.descriptor(), POLLIN};
+  return await_readable({&news, 1}, &at_once);
+}
+
+// Linux says only whether anything waits, and how many faults do. A fault may come and be withdrawn
+// between two such questions, so there is no answer if anything has come meanwhile.
+std::optional<bool> is_change_next(const Userfault& userfault) {
+  static Tripwire tripwire;
+  bool is_next = false;
+  const auto ask = [&] {
+    is_next = !userfault.has_faults() && has_report(userfault) && !userfault.has_faults();
+  };
+  if (tripwire.trips_during(userfault.descriptor(), ask) && is_next) return std::nullopt;
+  return is_next;
+}
+
+}  // namespace
 
 void Space::await_fork(PageTable& child) { fork_ = {.table = &child}; }
 
@@ -19,12 +41,10 @@ void Space::thaw(const PageTable* child) {
 // withdraw the fault that was to be read, and a change that takes its place has no known order with
 // a fork that has begun by then.
 void Space::read_in_order() {
-  const timespec at_once{};
-  pollfd news{userfault_.descriptor(), POLLIN};
-  while (await_readable({&news, 1}, &at_once)) {
+  while (has_report(userfault_)) {
     const bool is_changing = userfault_.is_changing();
-    const bool expects_change =
-        is_changing && !userfault_.has_faults() && await_readable({&news, 1}, &at_once);
+    const std::optional<bool> expects_change = is_changing ? is_change_next(userfault_) : false;
+    if (!expects_change.has_value()) continue;
     std::optional<Place> stamp;
     if (is_changing && brake_.is_changing() && userfault_.is_changing()) {
       stamp = stamps_.add();
@@ -37,7 +57,7 @@ void Space::read_in_order() {
     for (Change& change : changes) {
       if (change.kind == Change::Kind::kForked) {
         on_fork(std::move(change.child));
-      } else if (expects_change || !brake_.is_changing()) {
+      } else if (*expects_change || !brake_.is_changing()) {
         apply(change, stamp);
       } else {
         apply(change, stamps_.add());

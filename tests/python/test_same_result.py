@@ -179,6 +179,14 @@ def test_a_drop_that_takes_a_faults_place_spares_the_child(may_refuse: bool) -> 
     assert result.returncode == 0 or (may_refuse and is_refused), result.stderr
 
 
+@needs_ptrace
+def test_no_withdrawn_fault_passes_for_a_drop() -> None:
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, "fault_passes_for_a_drop")
+    if result.returncode == 77:
+        pytest.skip("the pager can't be traced")
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize("case", ["guard_by_ring", "guard_by_direct_ring", "guard_by_liburing"])
 def test_a_guard_by_io_uring_is_followed_or_refused(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "4M", tmp_path)
@@ -248,12 +256,17 @@ def test_paging_goes_on_with_no_right_that_the_program_gave_up(case: str, tmp_pa
         pytest.param("last_thread_ends", marks=needs_plain_build),
         pytest.param("no_descriptors", marks=needs_plain_build),
         *"robust_mutex priority_mutex".split(),
-        pytest.param("spanning_mutex", marks=pytest.mark.xfail(reason="it looks at one page")),
     ],
 )
 def test_mappings_work_in_unusual_processes(case: str) -> None:
     printed = output(BIN / "mapping_program", case)
     assert printed == ("ended\n" if case == "last_thread_ends" else "")
+
+
+@needs_plain_build
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks at one page")
+def test_a_robust_mutex_may_span_two_pages() -> None:
+    output(BIN / "mapping_program", "spanning_mutex")
 
 
 def test_an_old_kernel_maps_only_sealed_regions() -> None:
@@ -262,7 +275,12 @@ def test_an_old_kernel_maps_only_sealed_regions() -> None:
 
 
 @needs_root
-@pytest.mark.xfail(reason="Linux reports no fault in its system calls to such a user")
+@pytest.mark.xfail(
+    Path("/proc/sys/vm/unprivileged_userfaultfd").read_text() == "0\n",
+    strict=True,
+    raises=AssertionError,
+    reason="Linux reports no fault in its system calls to such a user",
+)
 def test_any_user_may_read_a_file_into_a_new_mapping() -> None:
     with local_cluster():
         folder = Path(os.environ["FAIRFETCH_DIR"])

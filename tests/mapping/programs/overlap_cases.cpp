@@ -75,14 +75,15 @@ void forks_beside_dropping() {
 }
 
 // Once a fork has copied the memory, it waits for this userfaultfd, and only then tells the pager.
-int hold_back_forks() {
-  void* low = Direct::map(reinterpret_cast<void*>(1UL << 32), kPage, kReadWrite, kAnonymous);
-  const auto own = static_cast<int>(::syscall(SYS_userfaultfd, O_NONBLOCK));
+// Of two, it waits first for the one with the lower address.
+int hold_back_forks(std::uintptr_t address = 1UL << 32) {
+  void* low = Direct::map(reinterpret_cast<void*>(address), kPage, kReadWrite, kAnonymous);
+  const auto own = static_cast<int>(direct(SYS_userfaultfd, O_NONBLOCK));
   uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_EVENT_FORK};
   uffdio_register watch{.range = {reinterpret_cast<std::uintptr_t>(low), kPage},
                         .mode = UFFDIO_REGISTER_MODE_MISSING};
-  if (::ioctl(own, UFFDIO_API, &api) != 0) ::_exit(77);
-  expect(::ioctl(own, UFFDIO_REGISTER, &watch) == 0);
+  if (direct(SYS_ioctl, own, UFFDIO_API, &api) != 0) ::_exit(77);
+  expect(direct(SYS_ioctl, own, UFFDIO_REGISTER, &watch) == 0);
   return own;
 }
 
@@ -131,12 +132,23 @@ pid_t find_pager() {
   return peer.pid;
 }
 
-// Lets a stopped tracee run until it is about to read one report.
-void step_to_a_read(pid_t pager) {
+void seize(pid_t pager) {
+  if (::ptrace(PTRACE_SEIZE, pager, 0, PTRACE_O_TRACESYSGOOD) != 0) ::_exit(77);
+  expect(::ptrace(PTRACE_INTERRUPT, pager, 0, 0) == 0 && ::waitpid(pager, nullptr, 0) == pager);
+}
+
+void step_once(pid_t pager) {
+  expect(::ptrace(PTRACE_SYSCALL, pager, 0, 0) == 0 && ::waitpid(pager, nullptr, 0) == pager);
+}
+
+// Lets a stopped tracee run until it is about to read one report, or to make that other call.
+void step_to_a_read(pid_t pager, std::uint64_t other = -1) {
   __ptrace_syscall_info call{};
-  while (call.op != PTRACE_SYSCALL_INFO_ENTRY || call.entry.nr != SYS_read ||
-         call.entry.args[2] != sizeof(uffd_msg)) {
-    expect(::ptrace(PTRACE_SYSCALL, pager, 0, 0) == 0 && ::waitpid(pager, nullptr, 0) == pager);
+  const auto reads = [&] {
+    return call.entry.nr == SYS_read && call.entry.args[2] == sizeof(uffd_msg);
+  };
+  while (call.op != PTRACE_SYSCALL_INFO_ENTRY || !(reads() || call.entry.nr == other)) {
+    step_once(pager);
     ::ptrace(PTRACE_GET_SYSCALL_INFO, pager, sizeof call, &call);
   }
 }
@@ -177,8 +189,7 @@ void drop_takes_a_faults_place() {
   while (droppers_call < 0) ::usleep(100);
   evict_everything();
 
-  if (::ptrace(PTRACE_SEIZE, pager, 0, PTRACE_O_TRACESYSGOOD) != 0) ::_exit(77);
-  expect(::ptrace(PTRACE_INTERRUPT, pager, 0, 0) == 0 && ::waitpid(pager, nullptr, 0) == pager);
+  seize(pager);
   step = 1;
   step_to_a_read(pager);
   ::pthread_kill(toucher.native_handle(), SIGUSR1);
@@ -187,6 +198,86 @@ void drop_takes_a_faults_place() {
   for (std::array<char, 16> call{}; std::strtol(call.data(), nullptr, 10) != SYS_madvise;) {
     expect(::pread(droppers_call, call.data(), call.size() - 1, 0) > 0);
   }
+  ::ptrace(PTRACE_DETACH, pager, 0, 0);
+}
+
+// A thread that is made now, and acts when it is told to.
+class Actor {
+ public:
+  explicit Actor(const auto& act)
+      : thread_([this, act] {
+          call_ = ::open("/proc/thread-self/syscall", O_RDONLY);
+          while (!may_act_) ::usleep(100);
+          act();
+        }) {
+    while (call_ < 0) ::usleep(100);
+  }
+
+  void start() { may_act_ = true; }
+  // Returns once it sleeps in that system call, or with -1 in a fault.
+  void start_until(long number) {
+    start();
+    for (std::array<char, 16> call{}; std::strtol(call.data(), nullptr, 10) != number;) {
+      expect(::pread(call_, call.data(), call.size() - 1, 0) > 0);
+    }
+  }
+  void signal(int number) { ::pthread_kill(thread_.native_handle(), number); }
+
+ private:
+  std::atomic<int> call_ = -1;
+  std::atomic<bool> may_act_ = false;
+  std::jthread thread_;
+};
+
+// As above, but an earlier fork keeps the memory changing. The pager finds no fault where it counts
+// them, and one that is soon withdrawn where it then asks whether anything waits.
+void fault_passes_for_a_drop() {
+  const pid_t pager = find_pager();
+  if (pager == 0) return change_overtakes_a_fork<false, true>();
+  const Words memory = filled(1);
+  const int own = hold_back_forks();
+  static std::atomic<int> withdrawn = 0;
+  std::signal(SIGUSR1, [](int) {
+    for (++withdrawn; withdrawn != 0;) ::usleep(100);
+  });
+  const auto withdraw = [](Actor& toucher) {
+    const int before = withdrawn;
+    for (toucher.signal(SIGUSR1); withdrawn == before;) ::usleep(100);
+  };
+  const Words untouched = map_words(kBytes);
+  const auto touch = [&] {
+    *static_cast<volatile std::uint64_t*>(&untouched[untouched.size() / 2]) = 0;
+  };
+  const auto fork_and_check = [&] {
+    const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+    if (child == 0) expect(holds(memory, 1)), ::_exit(0);
+    join(static_cast<pid_t>(child));
+  };
+  std::array touchers{Actor(touch), Actor(touch)};
+  std::array forkers{Actor(fork_and_check), Actor(fork_and_check)};
+  int second = -1;
+  Actor dropper([&] {
+    Direct::advise(memory, MADV_DONTNEED);
+    for (const int each : {second, own, own}) let_fork_go(each);
+    withdrawn = 0;
+  });
+  evict_everything();
+
+  seize(pager);
+  forkers[0].start();
+  await_fork(own);
+  second = hold_back_forks(1UL << 31);
+  touchers[0].start_until(-1);
+  step_to_a_read(pager, SYS_openat);
+  withdraw(touchers[0]);
+  step_to_a_read(pager, SYS_pselect6);
+  touchers[1].start_until(-1);
+  step_once(pager);
+  withdraw(touchers[1]);
+  step_to_a_read(pager, SYS_pselect6);
+  forkers[1].start();
+  await_fork(second);
+  dropper.start_until(SYS_madvise);
   ::ptrace(PTRACE_DETACH, pager, 0, 0);
 }
 
@@ -334,6 +425,7 @@ Cases overlap_cases() {
           {"drop_overtakes_a_direct_fork", change_overtakes_a_fork<false, true>},
           {"replacement_overtakes_a_direct_fork", change_overtakes_a_fork<true, true>},
           {"drop_takes_a_faults_place", drop_takes_a_faults_place},
+          {"fault_passes_for_a_drop", fault_passes_for_a_drop},
           {"drop_between_two_forks", drop_between_two_forks},
           {"direct_forks_beside_dropping", direct_forks_beside_dropping},
           {"forks_of_both_kinds", forks_of_both_kinds<false>},
