@@ -122,6 +122,7 @@ and names are those of their day, and [the manual](../README.md) describes the p
 - [appends](appends.md): Appending to a table from several nodes
 - [ragged-tables](ragged-tables.md): Strings and lists
 - [pyg-loader](pyg-loader.md): Typed graphs, and one read for a batch's features
+- [limits-of-files-that-stay](limits-of-files-that-stay.md): What the mount and fsspec can't tell
 - [limits-of-tables-that-stay](limits-of-tables-that-stay.md): Three limits of graphs and optimizers that stay
 
 ## Measuring

@@ -8,6 +8,6 @@
 
 **Fix.** None is possible here, since those threads wait before any of this package's code runs. The same query in SQL, or on the mount, doesn't hang.
 
-**Test.** None, since it is DuckDB's bug.
+**Test.** `test_duckdbs_method_unites_files_by_name` is expected to fail.
 
 **Cost.** None.

@@ -18,4 +18,4 @@ If the thread has a profile function already, `close` discards the file and rais
 
 **Cost.** Until the manager returns, the file isn't there yet, and each of the thread's calls takes a little longer.
 
-**Left.** A `close` on another thread, as by `await asyncio.to_thread(file.close)`, has no exception and no block among its callers. It counts as one that the program has asked for, like one in a `finally`.
+**Left.** A `close` on another thread, as by `await asyncio.to_thread(file.close)`, has no exception and no block among its callers. It counts as one that the program has asked for, like one in a `finally`. `test_a_failed_block_may_have_another_thread_close_its_file` is expected to fail.

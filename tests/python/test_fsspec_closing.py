@@ -234,6 +234,18 @@ def test_duckdb_learns_the_size_of_a_file_that_it_is_writing(files):
         assert database.execute("select count(*) from 'fairfetch://a/*.csv'").fetchone() == (50000,)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB is among its callers")
+def test_a_function_in_a_query_is_not_taken_for_duckdb(files):
+    def appears_early(name: str) -> bool:
+        with contextlib.closing(files.open(f"fairfetch://{name}", "wb")) as file:
+            write_half(file)
+            return name in files.find("")
+
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.create_function("appears_early", appears_early, side_effects=True)
+        assert database.execute("select appears_early('schema.sql')").fetchone() == (False,)
+
+
 @contextlib.contextmanager
 def swallow_in_a_generator(files):
     file = files.open("file", "w")

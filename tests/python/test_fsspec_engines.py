@@ -3,6 +3,7 @@
 import concurrent.futures
 import os
 import signal
+import subprocess
 import sys
 import threading
 
@@ -71,3 +72,31 @@ def test_a_query_is_right_or_fails_when_a_process_is_killed(victim):
             is_over.set()
             list(askers)
     assert {answer for each in answers.values() for answer in each} <= {RIGHT, None}
+
+
+UNION = """
+import duckdb, fsspec, threading, time
+files, is_helped = fsspec.filesystem("fairfetch"), threading.Event()
+urls = [f"fairfetch://union{number}.parquet" for number in range(20)]
+database = duckdb.connect(config={"threads": 2})
+database.register_filesystem(files)
+for url in urls:
+    database.execute(f"copy (select 1 a) to '{url}' (use_tmp_file false)")
+
+def open_slowly(url, mode, plain=files.open):
+    if threading.get_ident() != threading.main_thread().ident and not is_helped.is_set():
+        is_helped.set()
+        time.sleep(10)
+    elif url != urls[0]:
+        is_helped.wait()
+    return plain(url, mode)
+
+rows = database.read_parquet(urls, union_by_name=True)
+files.open = open_slowly
+rows.sum("a")
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits with the GIL")
+def test_duckdbs_method_unites_files_by_name():
+    subprocess.run([sys.executable, "-c", UNION], timeout=15, check=True)

@@ -117,3 +117,11 @@ def test_under_a_profiler_the_close_raises_the_blocks_exception(files):
     finally:
         sys.setprofile(None)
     assert not stored(files)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that thread is in no block")
+def test_a_failed_block_may_have_another_thread_close_its_file(files):
+    stack = contextlib.AsyncExitStack()
+    stack.push_async_callback(asyncio.to_thread, files.open("file", "wb").close)
+    fail_in_a_task(stack)
+    assert not stored(files)
