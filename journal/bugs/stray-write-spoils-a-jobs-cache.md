@@ -6,7 +6,7 @@
 
 **Cause.** Each process fetches its own misses and stores them in pages that the job shares, so those are writable in all of them.
 
-**Options.** Each was timed alone, outside the library, at random places in 256 MiB of shared memory. The figures are ns of a thread's CPU time, the least and most of three runs on a very busy AMD EPYC VM.
+**Options that were dropped.** Each was timed alone, outside the library, at random places in 256 MiB of shared memory. The figures are ns of a thread's CPU time, the least and most of three runs on a very busy AMD EPYC VM.
 
 | | 128 bytes | 4 KB | why not |
 |---|---|---|---|
@@ -15,8 +15,13 @@
 | `mprotect` around each store | 7,266 to 8,406 | 5,941 to 8,776 | The page is open to the process's other threads meanwhile. |
 | A hit, as now | 116 to 239 | 622 to 776 | |
 | A checksum at each hit | 209 to 438 | 738 to 994 | It is the one that could work, for rows and whole blocks. But a pinned row of 8 bytes would need its whole block checked, and a row's header has no room for it. Not built. |
-| Protection keys | | | This machine has none, so they could not be tested. |
 
-**Fix.** None yet. Other jobs are not harmed, since the agent sends nothing from those pages.
+**Fix.** The writable part of the cache has a memory protection key (src/cache/write_guard.h). A thread may write to it only inside the functions that change the cache, which covers the tables as well as the bytes.
+Giving the right for a whole call would have been simpler, but a buffer that is too short for `ff_gather` is the likeliest stray write of all.
+Every way into the library gives its thread the right to read, since older threads and signal handlers start with none.
 
-**Test.** `PinsTest.AStrayWriteInOneProcessSpoilsNothingForAnother` is expected to fail.
+**Still open.** A process that can get no key is as before. Intel's servers have had keys since 2017, and AMD's since 2021, but some hypervisors hide them, and most ARM processors have none.
+
+**Test.** `PinsTest.AStrayWriteInOneProcessSpoilsNothingForAnother`, which is expected to fail where there are no keys, and `AThreadThatHasNoRightToAnyKeyUsesTheCache`.
+
+**Cost.** One of a process's 15 keys. Rights change twice for each batch of rows that is stored or marked, and four times for each missed block. A hit that changes no mark changes none.

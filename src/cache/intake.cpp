@@ -28,6 +28,7 @@ Intake::Offer Intake::Cell::offer() const {
 }
 
 bool Intake::offer(const Offer& offer, Bytes block, std::uint32_t member) const {
+  const CacheWriting writing;
   for (int left = kCellsTried; left > 0; --left) {
     const std::size_t index = head_->next.fetch_add(1, std::memory_order_relaxed) & cell_mask_;
     Cell& cell = cells_[index];

@@ -16,6 +16,7 @@
 
 #include "cache/leases.h"
 #include "cache/stamps.h"
+#include "cache/write_guard.h"
 
 namespace ff {
 
@@ -41,8 +42,12 @@ class Intake {
   }
 
   // Marks are shared by blocks, so one may be lost. That costs a second fetch at worst.
-  void mark(BlockKey key) const { mark_of(key).key.store(key.bits(), std::memory_order_relaxed); }
+  void mark(BlockKey key) const {
+    const CacheWriting writing;
+    mark_of(key).key.store(key.bits(), std::memory_order_relaxed);
+  }
   void unmark(BlockKey key) const {
+    const CacheWriting writing;
     if (is_marked(key)) mark_of(key).key.store(0, std::memory_order_release);
   }
   [[nodiscard]] bool is_marked(BlockKey key) const {

@@ -17,7 +17,9 @@ struct RowCache {
   }
   // Of hinted rows that were dropped unread, since any of the job's threads last asked.
   [[nodiscard]] std::uint64_t take_wasted_bytes() const {
-    return state->wasted_bytes == 0 ? 0 : state->wasted_bytes.exchange(0);
+    if (state->wasted_bytes == 0) return 0;
+    const CacheWriting writing;
+    return state->wasted_bytes.exchange(0);
   }
 
   [[nodiscard]] std::size_t homes_in_use(IndexSize size) const {

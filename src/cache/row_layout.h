@@ -9,6 +9,7 @@
 #pragma once
 
 #include "cache/row_index.h"
+#include "cache/write_guard.h"
 
 namespace ff {
 
@@ -86,6 +87,7 @@ struct PinnedBlock {
 
   void note_read() {
     if (is_unread.load(std::memory_order_relaxed) != 0) [[unlikely]] {
+      const CacheWriting writing;
       is_unread.store(0, std::memory_order_relaxed);
     }
   }

@@ -36,6 +36,7 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
                                     Purpose purpose) {
   has_indexed_ = true;
   std::array<Group, 4> groups;
+  std::optional<CacheWriting> writing;  // From the first mark that changes.
   const std::size_t count = (pieces.size() + kLead - 1) / kLead;
   const auto part = [&](std::size_t number) {
     return pieces.subspan(number * kLead, std::min(kLead, pieces.size() - number * kLead));
@@ -47,7 +48,8 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
       search(part(at), groups[at % groups.size()], pieces.size() <= kShortBatch);
     }
     if (const std::size_t at = step - 2; at < count) {
-      unread_bytes += check(part(at), groups[at % groups.size()], places + at * kLead, purpose);
+      unread_bytes +=
+          check(part(at), groups[at % groups.size()], places + at * kLead, purpose, writing);
     }
   }
   return unread_bytes;
@@ -93,7 +95,7 @@ void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects
 }
 
 std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
-                             Purpose purpose) {
+                             Purpose purpose, std::optional<CacheWriting>& writing) {
   const std::byte* const bytes = cache_->bytes;
   const RegionId region = region_;
   const Stamp changed = std::max(dropped_, written_);
@@ -124,7 +126,10 @@ std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, 
         place.where_ |= RowPlace::kUnread;
       }
       const RowCell marked = cell.with(after(purpose, cell.marks()));
-      if (marked.bits != cell.bits) RowIndex::mark(*group.slots[at], marked);
+      if (marked.bits != cell.bits) {
+        if (!writing) writing.emplace();
+        RowIndex::mark(*group.slots[at], marked);
+      }
     }
     places[at] = place;
   }

@@ -5,6 +5,8 @@
 // or stale, and mean nothing until `confirm` has passed them.
 #pragma once
 
+#include <optional>
+
 #include "cache/row_cache.h"
 
 namespace ff {
@@ -139,7 +141,7 @@ class RowLookup {
   void start(std::span<const Piece> pieces, Group& group) const;
   void search(std::span<const Piece> pieces, Group& group, bool expects_rows) const;
   std::size_t check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
-                    Purpose purpose);
+                    Purpose purpose, std::optional<CacheWriting>& writing);
   std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   std::size_t find_pinned(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   [[nodiscard]] const std::byte* join(RowPlace place, std::span<std::byte> out) const;

@@ -80,6 +80,7 @@ void RowWriter::sit(const RowCache& cache, Seat seat) {
 }
 
 void RowWriter::recover() {
+  const CacheWriting writing;
   RowSeat& seat = cache_->seats[seat_];
   std::uint64_t filling = PinnedBlock::kFilling + seat_;
   cache_->pinned_blocks[seat.pinned_block % cache_->pinned_blocks.size()]
@@ -136,6 +137,7 @@ void RowWriter::fit_index(std::span<const Piece> pieces) {
 
 void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
                     const std::byte* rows, Arrival arrival) {
+  const CacheWriting writing;
   std::atomic<std::uint32_t>& is_writing = cache_->seats[seat_].is_writing;
   is_writing.store(1, kRelaxed);
   const bool is_hinted = arrival == Arrival::kHinted;

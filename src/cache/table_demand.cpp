@@ -40,6 +40,7 @@ bool note_demand(const RowCache& cache, const TableMisses& misses) {
   }
   if (last_block < cache.pinned(misses.region).size()) return false;
 
+  const CacheWriting writing;
   RowState& state = *cache.state;
   const std::uint64_t table = mix(misses.first_block) + misses.region;
   TableDemand& demand = state.demands[table % state.demands.size()];

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "cache/write_guard.h"
 #include "client/forks.h"
 
 namespace ff {
@@ -51,6 +52,7 @@ std::shared_ptr<const MemoryMap> Attachment::map_cache(Attachment* earlier) cons
       !map_over(memory->bytes().subspan(split), files_[kStampsFile].get(), Sharing::kReadOnly)) {
     check_system(-1, "can't map the job's cache", FF_FULL);
   }
+  guard_cache(memory->bytes().first(split));
   return memory;
 }
 

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "base/no_cancellation.h"
+#include "client/call_scope.h"
 #include "client/client_job.h"
 #include "client/failures.h"
 
@@ -26,7 +26,7 @@ namespace ff {
 // Runs a call's body, which returns a status or nothing.
 template <typename Body>
 Status guarded(Body body) noexcept {
-  const NoCancellation uncancelled;
+  const CallScope scope;
   try {
     if constexpr (std::is_void_v<decltype(body())>) {
       body();

@@ -30,7 +30,7 @@ void unpin(ff_region& region, bool awaits_agent) {
 
 // It leaves the message of an earlier failure as it is.
 void try_to_unpin(ff_region& region) noexcept try {
-  const ff::NoCancellation uncancelled;
+  const ff::CallScope scope;
   unpin(region, /*awaits_agent=*/false);
 } catch (const std::exception&) {
   return;  // The pin has gone with its region or its agent, or else goes with its handle.

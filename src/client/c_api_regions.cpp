@@ -304,7 +304,7 @@ ff_status ff_inherit(ff_job* job) {
 
 void ff_detach(ff_job* job) {
   if (job == nullptr) return;
-  const ff::NoCancellation uncancelled;
+  const ff::CallScope scope;
   // Closing each in turn means that their names and space are free by the time this returns.
   const ff::Nanos deadline = job->client.call_deadline();
   while (!job->regions.empty()) close_by(&job->regions.front(), deadline);
@@ -460,7 +460,7 @@ ff_status ff_declare_index(ff_region* index, size_t id_bytes, ff_region* target,
 }
 
 void ff_close(ff_region* region) {
-  const ff::NoCancellation uncancelled;
+  const ff::CallScope scope;
   if (region == nullptr) return;
   const ff::Nanos deadline = region->job->client.call_deadline();
   ff::end_shared_pin(*region);

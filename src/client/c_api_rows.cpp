@@ -190,7 +190,7 @@ uint64_t ff_region_reopenings(const ff_region* region) {
 // A child leaves its copy of the parent's alone. See forks.h.
 void ff_reading_free(ff_reading* reading) {
   if (reading == nullptr || reading->forks != ff::fork_count()) return;
-  const ff::NoCancellation uncancelled;
+  const ff::CallScope scope;
   if (reading->started) reading->started->cancel("the reading was freed");
   delete reading;
 }

@@ -376,7 +376,7 @@ ff_status ff_snapshot_publish(ff_snapshotting* snapshot, ff_region* const* copie
 }
 
 void ff_snapshot_free(ff_snapshotting* snapshot) {
-  const ff::NoCancellation uncancelled;
+  const ff::CallScope scope;
   delete snapshot;
 }
 

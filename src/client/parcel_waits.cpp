@@ -6,6 +6,7 @@
 #include "base/crowding.h"
 #include "base/futex.h"
 #include "base/relax_cpu.h"
+#include "cache/write_guard.h"
 #include "client/waiter.h"
 
 namespace ff {
@@ -52,6 +53,7 @@ void await_bell(const Attachment& agent, std::atomic<std::uint32_t>& bell, Nanos
   const Nanos deadline = now + patience_ns;
   if (poll_until(agent, find_couriers(agent.desks()), now, deadline, is_over) || now >= deadline)
     return;
+  const CacheWriting writing;
   const std::uint32_t word = bell.fetch_or(1) | 1;
   if (!is_over()) futex_wait(bell, word, deadline - now);
 }

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "base/no_cancellation.h"
+#include "client/call_scope.h"
 #include "client/forks.h"
 
 namespace ff {
@@ -57,7 +57,7 @@ void ThreadState::on_key_destroyed(void* /*state*/) {
 }
 
 void ThreadState::end(ThreadState* state) {
-  const NoCancellation uncancelled;
+  const CallScope scope;
   if (state->number_) {
     const ForkGuard guard;
     ThreadEndWatch::tell_all(*state->number_);

@@ -1,3 +1,6 @@
+#include <sys/mman.h>
+
+#include <csignal>
 #include <thread>
 
 #include "base/random.h"
@@ -255,17 +258,59 @@ TEST_F(PinsTest, AWorkerThatJoinsAfterASealLearnsOfIt) {
   EXPECT_TRUE(worker.passes());
 }
 
+bool has_protection_keys() { return pkey_free(pkey_alloc(0, PKEY_DISABLE_ACCESS)) == 0; }
+
 TEST_F(PinsTest, AStrayWriteInOneProcessSpoilsNothingForAnother) {
   const auto stored = store("table", FF_REGION_SEALED);
   const auto table = job.open("table");
+  const auto words = gather_words(stored, 0);
   table.pin();
-  const auto scribble = [&] {
-    job.inherit();
-    const RowCache& rows = attachment_of(job).rows();
-    *rows.start_of(rows.pinned(table.get()->handle->id)[0].page) = std::byte{1};
+  const auto is_stopped = [&](const std::function<void(std::byte*)>& scribble) {
+    Child worker([&] {
+      job.inherit();
+      const RowCache& rows = attachment_of(job).rows();
+      std::byte* const page = rows.start_of(rows.pinned(table.get()->handle->id)[0].page);
+      struct sigaction action {};
+      action.sa_flags = SA_SIGINFO;
+      action.sa_sigaction = [](int, siginfo_t* fault, void*) {
+        _exit(fault->si_code == SEGV_PKUERR ? 0 : 1);
+      };
+      sigaction(SIGSEGV, &action, nullptr);
+      scribble(page);
+      _exit(1);
+    });
+    return worker.passes();
   };
-  const auto is_spoilt = [&] { return Child(scribble).passes() && gather_words(table, 0)[0] != 0; };
-  expect_known_issue([&] { EXPECT_FALSE(wait_until(30 * kSecond, is_spoilt)); });
+  const auto check = [&] {
+    const std::uint64_t offset = 7 * kBlockBytes;
+    EXPECT_TRUE(is_stopped([](std::byte* page) { *page = std::byte{1}; }));
+    EXPECT_TRUE(is_stopped([&](std::byte* page) { ff_read(table.get(), 7, page); }));
+    EXPECT_TRUE(is_stopped([&](std::byte* page) { ff_gather(table.get(), &offset, 1, 8, page); }));
+    EXPECT_EQ(gather_words(table, 0), words);
+  };
+  has_protection_keys() ? check() : expect_known_issue(check);
+}
+
+// So it is with a thread that began before the first job, or has jumped out of a signal handler.
+TEST_F(PinsTest, AThreadThatHasNoRightToAnyKeyUsesTheCache) {
+  const auto stored = store("table", FF_REGION_SEALED);
+  const auto words = gather_words(stored, 0);
+  std::optional own = attach(0);
+  std::optional table = own->open("table");
+  const auto without_rights = [](const std::function<void()>& call) {
+    std::jthread([&] {
+      for (int key = 1; key < 16 && has_protection_keys(); ++key)
+        pkey_set(key, PKEY_DISABLE_ACCESS);
+      call();
+    }).join();
+  };
+  const std::uint64_t offset = 64;
+  without_rights([&] { table->hint({&offset, 1}, 64); });
+  without_rights([&] { EXPECT_EQ(gather_words(*table, 0), words); });
+  without_rights([&] { table->pin(); });
+  without_rights([&] { EXPECT_EQ(gather_words(*table, 0), words); });
+  without_rights([&] { table.reset(); });
+  without_rights([&] { own.reset(); });
 }
 
 }  // namespace
