@@ -195,8 +195,12 @@ FF_API ff_status ff_rename(ff_job* job, const char* from, const char* to, int re
  * are zero, but for any that a write of the whole last block has set. Every handle, on any node,
  * can use them at once: it asks for the size when it is given an offset past the end. */
 FF_API ff_status ff_grow(ff_region* region, uint64_t size_bytes);
-/* Brings the size that ff_describe gives up to date, after others have made the region grow. */
+/* Makes the size that ff_describe gives include every ff_grow that has returned. */
 FF_API ff_status ff_refresh(ff_region* region);
+/* Others may write into a growth before its call returns. So if ff_refresh would leave a shared
+ * region smaller than `needed_bytes`, this asks a controller, and nothing has been written beyond a
+ * size that is still smaller. UINT64_MAX finds the end. */
+FF_API ff_status ff_refresh_to(ff_region* region, uint64_t needed_bytes);
 FF_API void ff_close(ff_region* region);
 FF_API void ff_describe(const ff_region* region, ff_region_info* info);
 /* How many of the region's bytes its first block holds, and each of the others: FF_BLOCK_SIZE,

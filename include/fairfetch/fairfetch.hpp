@@ -97,6 +97,7 @@ class Region {
   void publish() const { check(ff_publish(get())); }
   void grow(std::uint64_t size_bytes) const { check(ff_grow(get(), size_bytes)); }
   void refresh() const { check(ff_refresh(get())); }
+  void refresh_to(std::uint64_t needed_bytes) const { check(ff_refresh_to(get(), needed_bytes)); }
   [[nodiscard]] ff_region* get() const { return region_.get(); }
 
  private:

@@ -9,14 +9,6 @@ A snapshot and a private copy were shorter than their headers said.
 
 **Fix.** They ask a controller, which each of them needs anyway. A snapshot asks about 128 regions in a call. `len(table)` now finds the size with a hint, and so no longer reads the last row's block.
 
-**Still open.** `File` and the mount end a file at the size that their node has heard of. That lasts half a lease, or until a controller is back if the one that was enforcing the growth has died.
-
-| option | why not |
-|---|---|
-| Asking a controller at each end of file | An open file could not be read to its end while the controllers are down. |
-| Making writers wait until all nodes know of a growth | Once the controllers are down, a node can't tell a growth that has returned from one that has not, so appends into spare room would stop. |
-| Having the servers keep each region's size | It would work, and is a change of protocol that has not been tried. |
-
-**Test.** tests/python/test_late_news.py. Its `test_a_file_reaches_it` is expected to fail.
+**Test.** tests/python/test_late_news.py. `File` and the mount had [the same bug](a-file-ends-before-a-growth-in-use.md).
 
 **Cost.** One call to a controller for each such copy of a shared region. A snapshot's writers wait for it too, though never beyond their round.

@@ -217,6 +217,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_rename": (c_int, c_void_p, c_char_p, c_char_p, c_int),
     "ff_grow": (c_int, c_void_p, c_uint64),
     "ff_refresh": (c_int, c_void_p),
+    "ff_refresh_to": (c_int, c_void_p, c_uint64),
     "ff_open_many": (c_int, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p),
     "ff_create_many": (c_int, c_void_p, c_void_p, c_void_p, c_size_t, c_void_p, c_void_p),
     "ff_publish_many": (c_int, c_void_p, c_size_t, c_void_p),

@@ -33,7 +33,7 @@ class File(io.RawIOBase):
     @property
     def size(self) -> int:
         if not self.region._is_frozen and not self.closed:
-            self.region.refresh()
+            return self.region._find_end()
         return self.region.size_bytes
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -113,10 +113,12 @@ class File(io.RawIOBase):
         self._check_open()
         self._check_position(position)
         start, wanted = operator.index(position), -1 if size is None else operator.index(size)
-        if 0 <= wanted <= self.region.size_bytes - start:
-            return wanted
-        left = max(self.size - start, 0)
-        return left if wanted < 0 else min(wanted, left)
+        if wanted < 0:
+            return max(self.size - start, 0)
+        end = self.region.size_bytes
+        if start + wanted > end and not self.region._is_frozen:
+            end = self.region._find_end(start + wanted)
+        return min(wanted, max(end - start, 0))
 
     def _head_at(self, position: int, size: Optional[int]) -> bytes:
         """A table's header counts its rows, so it is read before them, and before the size."""

@@ -2,14 +2,13 @@
 
 import ctypes
 import math
+import operator
 from typing import Any, Iterator, Literal, Optional, Union, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._abi import (
-    BLOCK_SIZE, Error, Handle, RegionInfo, RegionOptions, Status, check, lib, text, unsigned,
-)
+from ._abi import BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned
 from ._membership import Membership
 from ._values import bytes_of, pieces
 
@@ -17,6 +16,7 @@ Kind = Literal["shared", "sealed", "private"]
 Data = Union[NDArray[Any], bytes, bytearray, memoryview]
 
 STEP_BYTES = 16 << 20  # Of a long copy. Between steps, Ctrl-C can interrupt.
+_ANY_SIZE = (1 << 64) - 1
 _NO_BYTES = ctypes.c_char * 0
 
 
@@ -135,8 +135,7 @@ class Region:
 
     def _private_copy(self) -> "Region":
         first = self.gather(0, min(self.size_bytes, self.first_block_bytes))
-        self._reaches(1 << 62)  # A table's header may count rows that others have appended.
-        size = self.size_bytes
+        size = self._find_end()  # A table's header may count rows that others have appended.
         # A region that ends with a full block gets the same padding, for rows as long as a block.
         beyond_first = size - self.first_block_bytes
         if beyond_first >= 0:
@@ -247,20 +246,13 @@ class Region:
 
     def holds(self, size_bytes: int) -> bool:
         """Whether it is so large by now."""
-        if size_bytes > self.size_bytes:
-            self.refresh()
-        return size_bytes <= self.size_bytes
+        return size_bytes <= self.size_bytes or size_bytes <= self._find_end(size_bytes)
 
-    def _reaches(self, size_bytes: int) -> bool:
-        """Like `holds`, but a growth counts though its call has yet to return."""
-        try:
-            if size_bytes > self.size_bytes:
-                last = _as_positions(size_bytes - 1).tobytes()
-                check(lib.ff_hint_ranges(self._handle, last, 1, 1))  # It needs no server.
-        except Error as error:
-            if error.status != Status.OUT_OF_RANGE:
-                raise
-        return self.holds(size_bytes)
+    def _find_end(self, needed_bytes: int = _ANY_SIZE) -> int:
+        """Its size. If that is less than is needed, nothing has been written beyond it."""
+        check(lib.ff_refresh_to(self._handle, min(operator.index(needed_bytes), _ANY_SIZE)))
+        self._describe()
+        return self.size_bytes
 
     def seal(self) -> None:
         """Ends the loading of a sealed region, and lets others open it."""

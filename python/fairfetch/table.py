@@ -41,7 +41,7 @@ def _present_layout(region: Region, dtype: Optional[DTypeLike], row_shape: Shape
         try:
             return find_layout(region.name, size_bytes, read, dtype, row_shape)
         except ValueError:
-            if region.kind == "sealed" or not region._reaches(size_bytes + 1):  # After an append.
+            if region.kind == "sealed" or not region.holds(size_bytes + 1):  # After an append.
                 raise
 
 
@@ -124,7 +124,7 @@ class Table(Rows):
             return self._rows
         if rows < known:  # The cluster has been restored from a backup.
             self._shorten(rows)
-        if not self.region._reaches(self._offset + rows * self._row_bytes):
+        if not self.region.holds(self._offset + rows * self._row_bytes):
             raise ValueError(f"region '{self.region.name}' is shorter than its .npy header says")
         return self._grow_to(rows)
 

@@ -395,10 +395,12 @@ ff_status ff_grow(ff_region* region, uint64_t size_bytes) {
   });
 }
 
-ff_status ff_refresh(ff_region* region) {
+ff_status ff_refresh(ff_region* region) { return ff_refresh_to(region, 0); }
+
+ff_status ff_refresh_to(ff_region* region, uint64_t needed_bytes) {
   return guarded([&] {
     require(region);
-    refresh_size(*region);
+    refresh_size(*region, needed_bytes);
   });
 }
 

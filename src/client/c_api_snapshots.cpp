@@ -51,15 +51,16 @@ std::vector<const RegionInfo*> describe_anew(const Regions& regions) {
   return infos;
 }
 
-// Another node may be using a growth that this one has yet to hear of. Refreshes that are sent
-// together make the agent ask a controller.
-std::vector<const RegionInfo*> describe_surely(ff_job& job, const Regions& regions) {
+// As after ff_refresh_to for the end of each, with one call to a controller for many.
+std::vector<const RegionInfo*> describe_to_ends(ff_job& job, const Regions& regions) {
   Regions shared = regions;
   std::erase_if(shared, [](const auto* each) { return each->handle->kind != RegionKind::kShared; });
   const ff_status status = ManyCalls(shared.size(), nullptr).run([&](ManyCalls& many) {
     many.send(
         [&](std::size_t at) {
-          return JobCall{.verb = JobVerb::kRefresh, .handle = shared[at]->handle->number};
+          return JobCall{.verb = JobVerb::kRefresh,
+                         .handle = shared[at]->handle->number,
+                         .size_bytes = UINT64_MAX};
         },
         [&](std::span<const std::size_t> /*places*/, std::vector<JobCall> calls) {
           const JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
@@ -184,7 +185,7 @@ class Snapshot {
   }
 
   void copy() {
-    const auto sources = describe_surely(job_, joined(tables_, opened_states_));
+    const auto sources = describe_to_ends(job_, joined(tables_, opened_states_));
     if (!keep_marks(sizes_of(sources))) return;
     if (list_states() != states_) {
       obstacle_ = "its tables keep getting new optimizers";

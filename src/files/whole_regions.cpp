@@ -22,16 +22,6 @@ std::span<std::byte> batch_buffer() {
   return buffer;
 }
 
-// Unlike a refresh, a look past the end finds a growth whose call has yet to return.
-void refresh_surely(const fairfetch::Region& region) {
-  const std::uint64_t past_any_end = INT64_MAX;
-  try {
-    region.hint({&past_any_end, 1}, 1);
-  } catch (const fairfetch::Error& error) {
-    if (error.status() != FF_OUT_OF_RANGE) throw;
-  }
-}
-
 }  // namespace
 
 void load_region(const fairfetch::Region& region, const ByteSource& source) {
@@ -76,7 +66,7 @@ std::uint64_t unload_region(const fairfetch::Region& region,
   const std::size_t head = head_bytes(region);
   if (head != 0) {
     copy(0, head);
-    refresh_surely(region);
+    region.refresh_to(UINT64_MAX);
   }
   const std::uint64_t size = region.info().size_bytes;
   for (std::uint64_t offset = head, hinted = head + kBatchBytes; offset < size;

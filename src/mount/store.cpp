@@ -55,7 +55,7 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
   offset += first;
   out = out.subspan(first);
   if (version.info().kind != FF_REGION_SEALED && offset + out.size() > version.info().size_bytes) {
-    version.refresh();
+    patiently([&] { version.refresh_to(offset + out.size()); });
   }
   const std::uint64_t size = version.info().size_bytes;
   const std::size_t length = std::min(out.size(), size - std::min(size, offset));

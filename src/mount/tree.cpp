@@ -167,7 +167,7 @@ Facts Tree::facts(InodeNumber number) {
   Inode inode = find(number);
   if (const auto draft = inode.draft.lock()) inode.facts.size_bytes = draft->size_bytes();
   if (const auto version = inode.version.lock(); version && inode.facts.kind == Facts::kShared) {
-    patiently([&] { version->refresh(); });
+    patiently([&] { version->refresh_to(UINT64_MAX); });
     inode.facts.size_bytes = version->info().size_bytes;
   }
   return inode.facts;

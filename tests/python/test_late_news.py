@@ -13,6 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import FAIRFETCH, first, local_cluster, output, tcp_sockets, wait_for
+from mounts import mounted
 
 import fairfetch
 
@@ -66,11 +67,12 @@ def cluster():
 
 
 @contextlib.contextmanager
-def late_node(without_news, name):
+def late_node(without_news, name, beforehand=lambda: None):
     """A job on node 0, and its table, to which node 1 has appended a row of twos."""
     with fairfetch.Job(node=1) as grower, fairfetch.Job(node=1) as appender, fairfetch.Job() as job:
         grown = grower.empty(name, (0, 8), "i8")
         longer, table = appender.table(name), job.table(name)
+        beforehand()
         with ThreadPoolExecutor(1) as thread, without_news():
             thread.submit(grown.region.grow, 1 << 20)
             wait_for(lambda: longer.region.holds(1 << 20))
@@ -102,9 +104,33 @@ def test_get_writes_it(late, tmp_path):
     assert np.load(tmp_path / "got.npy").tolist() == [[2] * 8]
 
 
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="a file ends where its node has heard")
-def test_a_file_reaches_it(cluster):
-    for turn in range(10):  # On a busy machine the node may hear by other means.
-        with late_node(cluster, f"file-{turn}") as (_, table):
-            content = fairfetch.File(table.region).read()
-        assert np.load(io.BytesIO(content)).tolist() == [[2] * 8]
+@pytest.mark.parametrize("size", [-1, 1 << 21])
+def test_a_file_reaches_it(late, size):
+    content = fairfetch.File(late[1].region).read(size)
+    assert np.load(io.BytesIO(content)).tolist() == [[2] * 8]
+
+
+@pytest.mark.parametrize("end", ["read", "seek"])
+def test_so_does_one_that_is_open_on_the_mount(cluster, end):
+    with contextlib.ExitStack() as stack:
+        folder, files = stack.enter_context(mounted())[0], []
+
+        def open_it():
+            files.append(stack.enter_context(open(folder / end, "rb", buffering=0)))
+
+        with late_node(cluster, end, open_it):
+            if end == "read":
+                assert os.pread(files[0].fileno(), 2, (1 << 20) - 1) == b"\0"
+            else:
+                assert files[0].seek(0, os.SEEK_END) == 1 << 20
+
+
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="only a controller knows its end")
+def test_an_open_file_is_read_to_its_end_with_no_controller():
+    with fairfetch.Job() as job:
+        file = fairfetch.File(job.create("open", 10))
+        output(FAIRFETCH, "cluster", "stop", "controller", 0)
+        try:
+            assert file.read() == bytes(10)
+        finally:
+            output(FAIRFETCH, "cluster", "start", "controller", 0)

@@ -112,6 +112,7 @@ class JobSession {
       case JobVerb::kPublish:
       case JobVerb::kDelete:
       case JobVerb::kSync:
+      case JobVerb::kRefresh:
         return replies_to({&call, 1}, call).front();
       case JobVerb::kEach:
         return {.parts = replies_to(call.parts, call)};
@@ -133,8 +134,6 @@ class JobSession {
         return snapshot(call.snapshot);
       case JobVerb::kGrow:
         return grow(call);
-      case JobVerb::kRefresh:
-        return refresh(handle(call.handle), call.size_bytes);
       case JobVerb::kList:
         return {.listed = node_.catalog.list(tenant_.id, call.query)};
       case JobVerb::kDeclareIndex:
@@ -233,7 +232,7 @@ class JobSession {
       fail(FF_INVALID, "a call has from 1 to {} parts, all of one kind", kMaxParts);
     }
     if (calls[0].verb == JobVerb::kSync) return ask_about_disks(calls, whole.sync_up_to);
-    if (calls[0].verb == JobVerb::kRefresh) return learn_sizes(calls);
+    if (calls[0].verb == JobVerb::kRefresh) return refresh(calls);
     Replies replies;
     for (auto& [status, refusal, region, is_replaced] : answer_each(calls, whole)) {
       replies.push_back(status == FF_OK ? describe(std::move(region))
@@ -566,31 +565,35 @@ class JobSession {
 
   // Other nodes may use a growth while it is still being enforced. So only a controller can say
   // that a shared region is too small.
-  JobReply refresh(Handle& own, std::uint64_t needed_bytes) {
-    const auto suffices = [&](const std::optional<RegionInfo>& known) {
-      return known && !own.may_have_grown &&
-             (known->size_bytes >= needed_bytes || known->kind != RegionKind::kShared);
-    };
-    if (const auto known = known_size(own); suffices(known)) return describe(*known);
-    try {
-      const RegionAnswer found = node_.catalog.reopen(tenant_.id, name_, {own.full_id}).at(0);
-      found.check();
-      own.may_have_grown = false;
-      return update(found.region);
-    } catch (const Error&) {
-      if (const auto known = known_size(own); suffices(known)) return describe(*known);
-      throw;
+  std::optional<Replies> known_sizes(Calls calls) {
+    Replies replies;
+    for (const JobCall& call : calls) {
+      const auto known = known_size(handle(call.handle));
+      if (!known || handle(call.handle).may_have_grown ||
+          (known->size_bytes < call.size_bytes && known->kind == RegionKind::kShared)) {
+        return std::nullopt;
+      }
+      replies.push_back(describe(*known));
     }
+    return replies;
   }
 
-  Replies learn_sizes(Calls calls) {
+  Replies refresh(Calls calls) {
+    if (auto known = known_sizes(calls)) return std::move(*known);
     std::vector<FullRegionId> ids;
     for (const JobCall& call : calls) ids.push_back(handle(call.handle).full_id);
-    for (const RegionAnswer& found : node_.catalog.reopen(tenant_.id, name_, ids)) {
-      found.check();
-      update(found.region);
+    try {
+      Replies replies;
+      for (const RegionAnswer& found : node_.catalog.reopen(tenant_.id, name_, ids)) {
+        found.check();
+        handle(calls[replies.size()].handle).may_have_grown = false;
+        replies.push_back(update(found.region));
+      }
+      return replies;
+    } catch (const Error&) {
+      if (auto known = known_sizes(calls)) return std::move(*known);
+      throw;
     }
-    return Replies(calls.size());
   }
 
   JobReply snapshot(const SnapshotCall& call) {
