@@ -23,8 +23,11 @@ class SteppedArray {
  public:
   static constexpr std::size_t kBytes = kItems * sizeof(Item);
 
-  // The array lies at the start of the file, whose descriptor must stay open.
+  // The array lies at the start of the file, whose descriptor must stay open until `forget_file`.
   explicit SteppedArray(int file) : file_(file) { cover(1); }
+
+  // Items that are covered from now on are this process's alone. No thread may be in `cover`.
+  void forget_file() { file_ = kNoFile; }
 
   // How many of the first items can be used.
   [[nodiscard]] std::uint32_t size() const { return size_.load(std::memory_order_acquire); }

@@ -1,6 +1,5 @@
 #include "client/agent_clock.h"
 
-#include "base/beacon.h"
 #include "client/attachment.h"
 
 namespace ff {
@@ -23,10 +22,10 @@ Nanos AgentClock::measure() {
   // A restored program may hold copies of the beacon and the leases, which stood still with it.
   if (agent_->is_lost()) return kNever;
   const Nanos before = clock_now();
-  const Nanos agent = read_beacon(agent_->beacon());
+  const Nanos agent = agent_->agents_time();
   const Nanos wall = read_clock(CLOCK_REALTIME);
   const Nanos after = clock_now();
-  if (after < before || after > before + kSlowMeasurement) return agent;
+  if (agent == kNever || after < before || after > before + kSlowMeasurement) return agent;
   offset_ns_ = agent - before;
   wall_offset_ns_ = wall - before;
   most_lag_ns_ = most_coarse_lag();

@@ -3,7 +3,6 @@
 #include <random>
 #include <thread>
 
-#include "base/beacon.h"
 #include "base/clock.h"
 #include "client/absences.h"
 #include "client/failures.h"
@@ -33,7 +32,7 @@ bool is_lasting_change(const JobCall& call) {
 
 // The agent's clock is read first, so that a pause in between can only shorten the call.
 JobCall with_deadline(JobCall call, Nanos deadline, const Attachment& agent) {
-  call.deadline = read_beacon(agent.beacon());
+  call.deadline = agent.agents_time();
   call.deadline += deadline - clock_now();
   return call;
 }

@@ -26,7 +26,11 @@ AgentSocket::AgentSocket(LocalSocket socket, std::filesystem::path path, LocalSo
   close_in_children(socket_->fd());
 }
 
-AgentSocket::~AgentSocket() {
+AgentSocket::~AgentSocket() { close(); }
+
+void AgentSocket::close() {
+  is_lost_ = true;
+  if (!socket_) return;
   const ForkGuard guard;
   stop_closing_in_children(socket_->fd());
   socket_.reset();

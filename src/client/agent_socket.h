@@ -29,6 +29,9 @@ class AgentSocket {
   // Empty if the agent has gone. Throws its refusal.
   std::optional<JobReply> take_reply(std::vector<FileDescriptor>* files = nullptr);
 
+  // It then counts as lost. No thread may be in another call, but for those that use only its path.
+  void close();
+
   [[nodiscard]] bool is_owed_a_reply() const { return owed_ != 0; }
   [[nodiscard]] bool is_lost() const;
   // The agent has removed its socket's file, as in a clean stop, or a later one has replaced it.

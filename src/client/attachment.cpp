@@ -3,8 +3,10 @@
 #include <fcntl.h>
 #include <sys/eventfd.h>
 
+#include <functional>
 #include <thread>
 
+#include "base/beacon.h"
 #include "base/clock.h"
 #include "cache/write_guard.h"
 #include "client/forks.h"
@@ -24,9 +26,8 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       heirs_(std::make_shared<HeirsFile>(std::move(files_[kHeirsFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),
       channels_(files_[kRingsFile].get()),
-      desks_(
-          files_[kDesksFile].get(), greeting.staff,
-          [this](std::uint32_t courier) { eventfd_write(files_[kJobFiles + courier].get(), 1); }),
+      desks_(files_[kDesksFile].get(), greeting.staff,
+             [this](std::uint32_t courier) { ring(kJobFiles + courier); }),
       cache_memory_(map_cache(earlier)),
       cache_(CacheLayout(cache_blocks_), cache_memory_->data()),
       rows_(CacheLayout(cache_blocks_), cache_memory_->data()) {
@@ -36,6 +37,7 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
     if (file.get() >= 0) close_in_children(file.get());
   }
   for (const JobFile mapped : {kLeasesFile, kCacheFile}) close(mapped);
+  open_files_ = own_share_ = std::shared_ptr<void>(this, std::mem_fn(&Attachment::close_files));
 }
 
 std::shared_ptr<const MemoryMap> Attachment::map_cache(Attachment* earlier) const {
@@ -58,7 +60,26 @@ std::shared_ptr<const MemoryMap> Attachment::map_cache(Attachment* earlier) cons
 
 Attachment::~Attachment() {
   if (cache_memory_.use_count() > 1) drop_cache();
+  own_share_.reset();
+}
+
+bool Attachment::is_lost() const {
+  const auto share = open_files_.lock();
+  return !share || socket_->is_lost();
+}
+
+Nanos Attachment::agents_time() const {
+  const auto share = open_files_.lock();
+  return share ? read_beacon(beacon()) : kNever;
+}
+
+void Attachment::close_files() {
+  const ForkGuard guard;
+  channels_.forget_file();
+  desks_.forget_file();
+  heirs_.reset();
   for (std::size_t file = 0; file < files_.size(); ++file) close(static_cast<JobFile>(file));
+  socket_->close();
 }
 
 void Attachment::close(JobFile file) {
@@ -79,6 +100,7 @@ void Attachment::retire() {
   close(kRollFile);
   drop_cache();
   is_retired_ = true;
+  own_share_.reset();
 }
 
 // Only once, since the addresses may then pass to a later attachment.
@@ -133,7 +155,7 @@ void Attachment::await_events(Nanos deadline) const {
       if (is_lost()) return;
       if (now > deadline) fail(FF_TIMEOUT, "the agent did not answer in time");
       rings().events.add(number);
-      eventfd_write(files_[kPlannerBell].get(), 1);
+      ring(kPlannerBell);
       std::this_thread::sleep_for(std::chrono::microseconds(50));
     }
   }
@@ -144,12 +166,16 @@ void Attachment::ring(std::atomic<Listener>& listener, JobFile bell) const {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (listener.load(std::memory_order_relaxed) != Listener::kPolling &&
       listener.exchange(Listener::kPolling) != Listener::kPolling) {
-    eventfd_write(files_[bell].get(), 1);
+    ring(bell);
   }
 }
 
+void Attachment::ring(std::size_t bell) const {
+  if (const auto share = open_files_.lock()) eventfd_write(files_[bell].get(), 1);
+}
+
 void Attachment::ring_anyway() const {
-  for (const JobFile bell : {kDemandBell, kPlannerBell}) eventfd_write(files_[bell].get(), 1);
+  for (const JobFile bell : {kDemandBell, kPlannerBell}) ring(bell);
 }
 
 }  // namespace ff

@@ -24,7 +24,7 @@ class Attachment {
   [[nodiscard]] AgentSocket& socket() const { return *socket_; }
   [[nodiscard]] JobName job_name() const { return job_name_; }
   [[nodiscard]] MemberId member() const { return member_; }
-  [[nodiscard]] bool is_lost() const { return socket_->is_lost(); }
+  [[nodiscard]] bool is_lost() const;
 
   // It then reads as zeros or as a later attachment's, so whoever copies from it must check
   // has_dropped_cache afterwards.
@@ -43,7 +43,8 @@ class Attachment {
   }
   // For a region that was closed when the agent had gone: tells the next one.
   void let_go(RegionId region) const;
-  // Once another has taken its place: drops the cache, which idle threads would otherwise keep.
+  // Once another has taken its place: lets go of the cache and the descriptors, which idle threads
+  // would otherwise keep.
   void retire();
   [[nodiscard]] bool is_retired() const { return is_retired_.load(std::memory_order_relaxed); }
 
@@ -53,7 +54,9 @@ class Attachment {
   [[nodiscard]] const LeaseTable& leases() const {
     return *reinterpret_cast<const LeaseTable*>(leases_.data());
   }
-  [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }
+  [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }  // Until it is retired.
+  // By its beacon, or kNever once that has been closed.
+  [[nodiscard]] Nanos agents_time() const;
   [[nodiscard]] const std::shared_ptr<const HeirsFile>& heirs() const { return heirs_; }
 
   [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
@@ -84,7 +87,9 @@ class Attachment {
 
  private:
   void ring(std::atomic<Listener>& listener, JobFile bell) const;
+  void ring(std::size_t bell) const;
   void close(JobFile file);
+  void close_files();
   [[nodiscard]] std::shared_ptr<const MemoryMap> map_cache(Attachment* earlier) const;
 
   std::unique_ptr<AgentSocket> socket_;
@@ -103,6 +108,10 @@ class Attachment {
   std::shared_ptr<const MemoryMap> cache_memory_;
   CacheReader cache_;
   RowCache rows_;
+  // A closed descriptor's number may pass to one of the program's files. So a thread takes a share
+  // of this for each use of one, and whoever lets go of the last closes them.
+  std::shared_ptr<void> own_share_;
+  std::weak_ptr<void> open_files_;
   alignas(kCacheLine) mutable std::atomic<int> writers_ = 0;
 };
 

@@ -1,6 +1,5 @@
 #include "client/cached_opens.h"
 
-#include "base/beacon.h"
 #include "client/forks.h"
 
 namespace ff {
@@ -23,7 +22,7 @@ bool CachedOpens::Glance::confirms(const Opened& opened) const {
 CachedOpens::Glance CachedOpens::glance() const {
   const std::shared_ptr<Attachment> agent = link_.attachment();
   const bool has_gone = agent->is_lost() || agent->socket().has_successor();
-  return {agent, has_gone ? kNever : read_beacon(agent->beacon())};
+  return {agent, has_gone ? kNever : agent->agents_time()};
 }
 
 std::shared_ptr<RegionHandle> CachedOpens::open(const std::string& name) {

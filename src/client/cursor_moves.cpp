@@ -2,7 +2,6 @@
 //
 // In between, its channel is in *limbo*: memory that no agent reads or writes. There, a
 // ticket that has yet to be done has the state FF_UNAVAILABLE.
-#include "base/beacon.h"
 #include "client/cursor.h"
 
 namespace ff {
@@ -102,7 +101,7 @@ void Cursor::check_for_successor() {
 
 // The beacon outlives the agent, as the permit does.
 void Cursor::check_permit() try {
-  has_permit_ = agent_->leases().has_permit(read_beacon(agent_->beacon()));
+  has_permit_ = agent_->leases().has_permit(agent_->agents_time());
 } catch (const std::exception&) {
   has_permit_ = false;  // The program has closed the descriptor.
 }

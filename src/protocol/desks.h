@@ -18,8 +18,9 @@ class Desks {
     return make_shared_file("fairfetch-desks", Array::kBytes + sizeof(DeskIndex));
   }
 
-  // The descriptor must stay open. It may be kNoFile.
+  // The descriptor must stay open until `forget_file`. It may be kNoFile.
   Desks(int file, Staff staff, Ring ring);
+  void forget_file() { desks_.forget_file(); }
 
   Desk& operator[](std::uint32_t desk) const { return desks_[desk]; }
   [[nodiscard]] DeskIndex& index() const { return *reinterpret_cast<DeskIndex*>(index_.data()); }

@@ -210,7 +210,6 @@ def test_an_agent_keeps_nothing_of_removed_tenants():
     wait_for(lambda: kept() == before)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a thread moves on at its next call")
 def test_an_idle_thread_keeps_no_descriptor_of_an_agent_that_has_gone():
     with fairfetch.Job() as job, ThreadPoolExecutor(1) as idle:
         table = job.store("idle", np.ones(9))
