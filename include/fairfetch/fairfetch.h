@@ -257,10 +257,10 @@ FF_API ff_status ff_delete_many(ff_job* job, const char* const* names, size_t co
 /* ---- Reads and writes: each block is a linearizable register ---- */
 
 FF_API ff_status ff_read(ff_region* region, uint64_t block, void* out);
-/* Returns once two servers hold the block and no cache can serve an older one. At its deadline it
- * gives FF_TIMEOUT if the block is sure to stay as it was, and else FF_WRITE_UNKNOWN, which may
- * come up to a lease later. Such a write may yet show, but never replaces one that begins
- * afterwards. */
+/* Returns once every server that keeps a copy of the block has it, and no cache can serve an older
+ * one. At its deadline it gives FF_TIMEOUT if the block is sure to stay as it was, and else
+ * FF_WRITE_UNKNOWN, which may come up to a lease later. Such a write may yet show, but never
+ * replaces one that begins afterwards. */
 FF_API ff_status ff_write(ff_region* region, uint64_t block, const void* data);
 
 /* The buffer holds `count` blocks. They travel together, but are not one atomic operation. A block

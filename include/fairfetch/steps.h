@@ -42,7 +42,7 @@ typedef struct ff_step {
  * call makes a new one. No row of the table may span blocks. */
 FF_API ff_status ff_open_state(const ff_step* step, ff_rows* state);
 
-/* Takes all the steps together, in one round trip, and returns once two servers hold them. A row
+/* Takes all the steps together, in one round trip, and returns once every copy has them. A row
  * and its state change together and at most once, whatever fails, so concurrent steps leave each
  * row as some serial order would. Otherwise it is like ff_write_rows. A gradient that isn't finite
  * gives FF_INVALID, before anything is written. */

@@ -6,6 +6,6 @@
 
 **Fix.** A region knows its place in the list.
 
-**Test.** None, since only a clock shows it.
+**Test.** `CachedOpensTest.ACloseTakesNoMoreWorkAmongManyOpenings`.
 
 **Cost.** Eight bytes for each open region.

@@ -11,6 +11,8 @@ namespace ff {
 
 class SparedIds {
  public:
+  SparedIds() {}  // NOLINT(modernize-use-equals-default): only outputs that are added are set.
+
   void add_output(const void* data, std::uint64_t bytes) {
     if (count_ < kMostCompared) outputs_[count_] = place_of(data, bytes);
     ++count_;
@@ -40,7 +42,7 @@ class SparedIds {
     return {begin, begin + bytes};
   }
 
-  std::array<Place, kMostCompared> outputs_{};
+  std::array<Place, kMostCompared> outputs_;
   std::size_t count_ = 0;
   std::vector<std::vector<std::uint64_t>> copies_;
 };

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/clock.h"
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
@@ -94,6 +95,22 @@ TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
   EXPECT_TRUE(comes_to_one_region());
   may_end.reach();
   EXPECT_TRUE(child.passes());
+}
+
+// An opening makes system calls, and such a close none. If each close searched the others, they
+// would take the thread many times the work of the openings.
+TEST_F(CachedOpensTest, ACloseTakesNoMoreWorkAmongManyOpenings) {
+  seal(1);
+  std::vector<fairfetch::Region> regions;
+  const auto work = [] { return read_clock(CLOCK_THREAD_CPUTIME_ID); };
+  const Nanos start = work();
+  while (regions.size() < 200'000) {
+    fairfetch::Region region = open();
+    if (region.get()->handle == open().get()->handle) regions.push_back(std::move(region));
+  }
+  const Nanos opened = work();
+  while (!regions.empty()) regions.pop_back();
+  EXPECT_LT(work() - opened, 10 * (opened - start));
 }
 
 }  // namespace
