@@ -99,4 +99,5 @@ rows.sum("a")
 
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits with the GIL")
 def test_duckdbs_method_unites_files_by_name():
-    subprocess.run([sys.executable, "-c", UNION], timeout=15, check=True)
+    with local_cluster():
+        subprocess.run([sys.executable, "-c", UNION], timeout=15, check=True)
