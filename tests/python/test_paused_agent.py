@@ -29,18 +29,29 @@ def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
             region.read(0)
 
 
-@pytest.mark.parametrize("look", ["listing", "opening"])
+@pytest.mark.parametrize("look", ["listing", "opening", "creation", "renaming", "deletion"])
 def test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old(look):
     with fairfetch.Job(node=0) as silent, fairfetch.Job(node=1) as writer:
         writer.store(f"old-{look}", np.zeros(9))
         old = silent.open(f"old-{look}")._id
         with fairfetch.Job(node=1) as reader:
+            reader.store(f"third-{look}", np.zeros(9))
+            refused = {
+                "creation": lambda: reader.create(f"new-{look}", 1),
+                "renaming": lambda: reader.rename(f"third-{look}", f"new-{look}", replace=False),
+                "deletion": lambda: reader.delete(f"old-{look}"),
+            }
 
             def is_shown():
                 if look == "listing":
                     return old not in [entry.version for entry in reader.entries("old-")]
-                with contextlib.suppress(fairfetch.Error):
-                    return reader.open(f"new-{look}")._id == old
+                if look == "opening":
+                    with contextlib.suppress(fairfetch.Error):
+                        return reader.open(f"new-{look}")._id == old
+                elif f"new-{look}" in output(FAIRFETCH, "region", "list"):
+                    with pytest.raises(fairfetch.Error, match="exists|no region"):
+                        refused[look]()
+                    return True
 
             renaming = threading.Thread(target=writer.rename, args=(f"old-{look}", f"new-{look}"))
             agent, began = first("agent"), time.monotonic()

@@ -175,11 +175,15 @@ Json publish_all(const Json& request, const State& state, Edit& edit) {
   return state.catalog.publish_all(intent, edit);
 }
 
-Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
+// An operator gives its name.
+TenantId asker_of(const Json& request, const Catalog& catalog) {
   const Json& tenant = request.at("tenant");
-  const Lineage lineage = state.catalog.resolve_own(
-      tenant.is_string() ? named_tenant(request, "tenant", state).id : tenant.get<TenantId>(),
-      request.at("name"));
+  return tenant.is_string() ? catalog.tenant(tenant.get<std::string>()).id : tenant.get<TenantId>();
+}
+
+Json resolve_region(const Json& request, const State& state, Edit& /*edit*/) {
+  const Lineage lineage =
+      state.catalog.resolve_own(asker_of(request, state.catalog), request.at("name"));
   return Json::array({pack(lineage), state.catalog.receipts().count(),
                       state.catalog.region(lineage.owner, lineage.name).info.id});
 }
@@ -421,22 +425,47 @@ struct Audience {
     concerns.ends_handles |= is_repeat || old->info.kind != RegionKind::kSealed;
     if (old != nullptr) concerns.subjects.insert(old->info.id);
   }
+  void add_shown(TenantId asker, ShownNames names) {
+    concerns.owners.insert({asker, names.path.owner});
+    shown.push_back(std::move(names));
+    shown.push_back({{asker, ""}});  // Its folders decide whose name it means.
+  }
   // Before the call, since a refusal shows what a name means too.
   void add_look(Call call, const Json& request, const Catalog& catalog) {
-    if (call != open_region && call != page_of_regions) return;
-    const TenantId asker = request.at("tenant");
-    concerns.owners.insert(asker);
-    if (call == open_region) {
-      shown.push_back({catalog.locate(asker, request.at("name"))});
-    } else {
+    if (call == open_region || call == resolve_region) {
+      const TenantId asker = asker_of(request, catalog);
+      add_shown(asker, {catalog.locate(asker, request.at("name"))});
+    } else if (call == page_of_regions) {
+      const TenantId asker = asker_of(request, catalog);
       const std::string prefix = packed<ListQuery>(request, "query").prefix;
-      shown.push_back({{asker, without_root(prefix)}, /*is_prefix=*/true});
+      add_shown(asker, {{asker, without_root(prefix)}, /*is_prefix=*/true});
     }
-    concerns.owners.insert(shown.back().path.owner);
-    shown.push_back({{asker, ""}});  // Its folders decide whose name it means.
+  }
+  // A name may also be refused for a region above it or below it.
+  void add_refusal(Call call, const Json& request, const Catalog& catalog) {
+    const auto add_own = [&](TenantId owner, const std::string& name) {
+      add_shown(owner, {{owner, name.substr(0, name.find('/'))}, /*is_prefix=*/true});
+    };
+    const auto add_hidden = [&](RegionId id) {
+      const auto found = catalog.regions().find(id);
+      if (found != catalog.regions().end()) add_own(found->second.tenant, found->second.spec.name);
+    };
+    if (call == create_region) {
+      const auto draft = packed<RegionRecord>(request, "draft");
+      add_own(draft.tenant, catalog.locate(draft.tenant, draft.spec.name).name);
+    } else if (call == publish_region) {
+      add_hidden(request.at("id"));
+    } else if (call == publish_all) {
+      std::ranges::for_each(packed<Intent>(request, "intent").regions, add_hidden);
+    } else if (call == rename_region) {
+      const auto [from, to, replace, id] = packed<Renaming>(request, "renaming");
+      add_own(from.owner, from.name);
+      add_own(from.owner, catalog.locate(from.owner, to).name);
+    }
   }
   [[nodiscard]] bool may_show_a_change(const Ledger& ledger) const {
     bool may = false;
+    if (shown.empty()) return may;
     ledger.peek([&](const State& state) {
       const Nanos now = clock_now();
       for (const ShownNames& names : shown) may = may || state.recent_names.may_include(names, now);
@@ -634,6 +663,11 @@ struct Shortage {
   }
 };
 
+bool is_about_a_name(const Error& error) {
+  return error.status() == FF_EXISTS || error.status() == FF_NOT_FOUND ||
+         error.status() == FF_INVALID || error.status() == FF_DENIED;
+}
+
 bool needs_room(Call call) { return call == create_region || call == grow_region; }
 
 Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
@@ -647,6 +681,7 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
     try {
       replies[at] = decide_once(call, calls[at], at, state, edit, audience);
     } catch (const Error& error) {
+      if (is_about_a_name(error)) audience.add_refusal(call, calls[at], state.catalog);
       if (needs_room(call) && !shortage) shortage = Shortage::behind(error, calls[at], state);
       throw;
     }
@@ -691,6 +726,12 @@ Json after(const std::optional<Silence>& silence, Json reply) {
   return {{"reply", reply}, {"node", silence->node}, {"wait_ns", silence->wait_ns}};
 }
 
+// The same for a call that has changed no name. `outcome` has its "reply", or its refusal.
+Json after_showing(Json outcome, const Silence& silence) {
+  outcome.update({{"node", silence.node}, {"wait_ns", silence.wait_ns}, {"is_made", false}});
+  return outcome;
+}
+
 Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKeeper& keeper,
            const Enforcer& enforcer) try {
   // A caller that waited for a failing etcd would give up first, and never learn the cause.
@@ -699,8 +740,19 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
   }
   if (needs_room(call)) enforcer.await_suspects((deadline - clock_now()) / 2);
   Audience audience;
-  Json reply = call == grow_region ? commit_growth(request, deadline, ledger, keeper, audience)
-                                   : commit(call, request, deadline, ledger, keeper, audience);
+  const auto await_names = [&] {
+    return audience.may_show_a_change(ledger) ? enforcer.await_names(audience.concerns.owners)
+                                              : std::nullopt;
+  };
+  Json reply;
+  try {
+    reply = call == grow_region ? commit_growth(request, deadline, ledger, keeper, audience)
+                                : commit(call, request, deadline, ledger, keeper, audience);
+  } catch (const Error& error) {
+    const auto silence = is_about_a_name(error) ? await_names() : std::nullopt;
+    if (!silence) throw;
+    return after_showing({{"status", error.status()}, {"error", error.what()}}, *silence);
+  }
   if (needs_room(call)) enforcer.await_room();
   if (call == publish_all) ledger.update([](const State&, Edit&) {});  // It carries that out.
   if (call == register_agent && reply.contains("registration") &&
@@ -712,9 +764,11 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     ledger.feed()->leases.heard(request.at("node"), 0, request.at("settled"));
     keeper.reflect_catalog();
   }
-  if (!audience.shown.empty() && audience.may_show_a_change(ledger))
-    return after(enforcer.await_names(std::move(audience.concerns.owners)), std::move(reply));
-  if (!audience.has_nodes()) return reply;
+  if (!audience.has_nodes()) {
+    const auto silence = await_names();
+    return silence ? after_showing({{"reply", std::move(reply)}}, *silence) : std::move(reply);
+  }
+  if (!audience.may_show_a_change(ledger)) audience.concerns.owners.clear();
   keeper.reflect_catalog();
   const auto silence = enforcer.await_nodes(std::move(audience.concerns), audience.needs_map);
   keeper.reflect_catalog();  // The nodes have said by now whether they hold what was replaced.

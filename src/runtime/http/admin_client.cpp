@@ -119,12 +119,16 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
 Json outwait_silent_nodes(Json reply, Nanos deadline) {
   if (!reply.contains("wait_ns")) return reply;
   const Nanos wait_ns = reply.at("wait_ns");
+  const NodeId node = reply.at("node");
   if (clock_now() + wait_ns > deadline) {
+    if (!reply.value("is_made", true))
+      fail(FF_UNAVAILABLE, "the name is being changed, and that waits for node {}", node);
     fail(FF_UNAVAILABLE,
          "{}, but node {} can't be reached, and its jobs may use what it took away for {} s more",
-         kChangeIsMade, reply.at("node").get<NodeId>(), (wait_ns + kSecond - 1) / kSecond);
+         kChangeIsMade, node, (wait_ns + kSecond - 1) / kSecond);
   }
   std::this_thread::sleep_for(std::chrono::nanoseconds(wait_ns));
+  if (reply.contains("error")) throw Error(reply.at("status"), reply.at("error"));
   return std::move(reply.at("reply"));
 }
 
