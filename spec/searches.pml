@@ -11,6 +11,7 @@
 /* The map. Only server 0 is drained. */
 byte epoch = 1;
 bool is_up[2] = true, is_draining, is_emptied, is_merging;
+bool is_forgotten; /* Server 1, so that a successor that has its disk can join. */
 byte holder;
 bool is_readable[2] = true;
 byte empty_under; /* The map of server 0's heartbeat that says so, which is on its way. */
@@ -30,6 +31,8 @@ inline ask(s) {
 
 #ifdef WITHOUT_WAITING_FOR_A_SERVER_THAT_IS_DOWN
 #define IS_STRANDED false
+#elif defined(WITHOUT_WAITING_FOR_A_SUCCESSOR)
+#define IS_STRANDED (!is_up[0] && !is_emptied || !is_up[1] && !is_forgotten)
 #else
 #define IS_STRANDED (!is_up[0] && !is_emptied || !is_up[1])
 #endif
@@ -67,7 +70,8 @@ end:
   :: atomic { epoch < EPOCHS ->
        if
        :: is_up[0] = !is_up[0]
-       :: is_up[1] = !is_up[1]
+       :: is_up[1] = !is_up[1]; is_forgotten = false
+       :: !is_up[1] -> is_forgotten = true
        :: is_merging = !is_merging
        :: is_up[0] && is_up[1] && (holder == 0 || !is_draining) -> holder = 1 - holder
        :: is_draining && HAS_SAID_EMPTY -> is_emptied = true

@@ -23,11 +23,12 @@ bool is_last_copy(const ClusterMap& map, const News& news, const ShardConfig& sh
 
 }  // namespace
 
-void forget(ClusterMap& map, std::size_t id) {
+void forget(ClusterMap& map, std::size_t id, bool has_successor) {
   if (id >= map.servers.size() || (map.servers[id].incarnation == 0 && !map.servers[id].forgotten))
     fail(FF_NOT_FOUND, "no server {} has ever joined this cluster", id);
   ServerEntry& server = map.servers[id];
   server.forgotten = true;
+  server.has_successor = has_successor;
   server.up = server.draining = false;
   server.unconfirmed_since = 0;
 }

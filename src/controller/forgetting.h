@@ -12,7 +12,7 @@ namespace ff {
 
 // Notes the operator's word in the map. The next `repair` takes the server's copies for gone.
 // Throws FF_NOT_FOUND if no server has had this id.
-void forget(ClusterMap& map, std::size_t id);
+void forget(ClusterMap& map, std::size_t id, bool has_successor = false);
 
 // Whether the join comes empty, in the place of a process at another address.
 bool has_moved(const ClusterMap& map, ServerId id, const News::Join& join);

@@ -48,14 +48,16 @@ struct ServerEntry {
   std::string rack;  // Empty: unnamed.
   GroupId group = 0;
   DiskState disk;
+  // It was forgotten while another process waited for its id. That one may have its disk.
+  bool has_successor = false;
 
   // Files stay behind when a server changes its group, and the map doesn't say which.
   [[nodiscard]] bool may_have_files() const {
-    return incarnation != 0 && !forgotten && !disk.is_emptied;
+    return (forgotten ? has_successor : incarnation != 0) && !disk.is_emptied;
   }
   [[nodiscard]] bool takes_copies() const { return up && unconfirmed_since == 0; }
   FF_FIELDS(incarnation, address, host, capacity_blocks, up, draining, unconfirmed_since, joined,
-            came_empty, lease_ns, forgotten, rack, group, disk)
+            came_empty, lease_ns, forgotten, rack, group, disk, has_successor)
   bool operator==(const ServerEntry&) const = default;
 };
 

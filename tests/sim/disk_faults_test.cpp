@@ -162,6 +162,22 @@ TEST_F(DiskFaults, AServerThatHasLeftTheGroupMayHaveTheLastCopyUntilItIsForgotte
   EXPECT_THAT(read(region), ElementsAre(FF_DATA_LOST));
 }
 
+TEST_F(DiskFaults, ReadsWaitForTheSuccessorOfAForgottenServer) {
+  expect_reads_to_wait_for_the_third_keeper([](ServerEntry& /*server*/) {});
+  forget(keepers[2], /*has_successor=*/true);
+  EXPECT_THAT(read(region), ElementsAre(FF_TIMEOUT));
+  start(keepers[2]);
+  EXPECT_THAT(read(region), ElementsAre(FF_OK));
+}
+
+TEST_F(DiskFaults, ButNotOnceThatHasBeenForgottenToo) {
+  expect_reads_to_wait_for_the_third_keeper([](ServerEntry& /*server*/) {});
+  forget(keepers[2], /*has_successor=*/true);
+  wait(3 * kSecond);
+  forget(keepers[2]);
+  EXPECT_THAT(read(region), ElementsAre(FF_DATA_LOST));
+}
+
 TEST_F(DiskFaults, AFileThatIsCopiedBackUnderARunningServerIsFound) {
   const std::vector<std::byte> copy = file(0);
   cut_power();

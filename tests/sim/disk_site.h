@@ -110,8 +110,8 @@ class DiskSite : public Cluster, JobPort {
     nodes[0].start();
     attach();
   }
-  void forget(ServerId id) {
-    control.edit([id](ClusterMap& next) { ff::forget(next, id); });
+  void forget(ServerId id, bool has_successor = false) {
+    control.edit([=](ClusterMap& next) { ff::forget(next, id, has_successor); });
   }
 
   // For each file, on how many disks it is.

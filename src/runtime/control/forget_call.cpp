@@ -16,12 +16,12 @@ ClusterMap without(const std::set<ServerId>& ids, const ClusterMap& map,
                    const std::vector<ServerReport>& reports) {
   ClusterMap next = map;
   for (const ServerId id : ids) {
-    forget(next, id);
-    const ServerReport& report = reports[id];
+    const bool is_heard = id < map.servers.size() && reports[id].heard;
     // The map may have admitted a successor since the report.
-    const bool is_successor = report.has_moved && report.incarnation != map.servers[id].incarnation;
-    if (report.heard && !is_successor && !map.servers[id].forgotten)
-      refuse_to_forget_live_server(id);
+    const bool has_successor =
+        is_heard && reports[id].has_moved && reports[id].incarnation != map.servers[id].incarnation;
+    forget(next, id, has_successor);
+    if (is_heard && !has_successor && !map.servers[id].forgotten) refuse_to_forget_live_server(id);
   }
   return next;
 }
