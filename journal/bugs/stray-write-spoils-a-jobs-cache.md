@@ -25,3 +25,4 @@ Every way into the library gives its thread the right to read, since older threa
 **Test.** `PinsTest.AStrayWriteInOneProcessSpoilsNothingForAnother`, which is expected to fail where there are no keys, and `AThreadThatHasNoRightToAnyKeyUsesTheCache`.
 
 **Cost.** One of a process's 15 keys. Rights change twice for each batch of rows that is stored or marked, and four times for each missed block. A hit that changes no mark changes none.
+Two changes took 52 ns on a busy Xeon VM, where a missed block took its thread about 9,000. With and without a key, hits and misses differed by less than the noise. Whole programs were not timed.

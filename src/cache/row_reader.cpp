@@ -18,6 +18,11 @@ RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
                                        : RowMarks{1, marks.hint};
 }
 
+void mark(RowSlot& slot, RowCell marked, std::optional<CacheWriting>& writing) {
+  if (!writing) writing.emplace();
+  RowIndex::mark(slot, marked);
+}
+
 }  // namespace
 
 struct RowLookup::Group {
@@ -126,10 +131,7 @@ std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, 
         place.where_ |= RowPlace::kUnread;
       }
       const RowCell marked = cell.with(after(purpose, cell.marks()));
-      if (marked.bits != cell.bits) {
-        if (!writing) writing.emplace();
-        RowIndex::mark(*group.slots[at], marked);
-      }
+      if (marked.bits != cell.bits) mark(*group.slots[at], marked, writing);
     }
     places[at] = place;
   }
