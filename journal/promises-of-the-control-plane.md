@@ -11,7 +11,7 @@ Each of these promises was narrowed to end a loss or a wrong answer. This entry 
 | After a full stop, the cluster recovers without every holder. | No. The missing server may be the only one that was not restored, and all else has the same bytes as if it had died during a plain stop. Where the folders show a loss of power, which no backup does, half are enough. |
 | Every restore is noticed. | No. If every witness is restored, emptied or forgotten, the cluster has exactly the bytes that it had at the backup. Two kinds of witness were being ignored, and now count: [servers that lost power](bugs/old-etcd-is-believed-after-a-power-cut.md), and a controller's folder that was put back. |
 | A forgotten server may live on. | Yes, and it does: its shards go on only once every node has heard, or has no permit. |
-| Two agents may run with one node id. | Not with this protocol. A confirmation names a node, so the second agent's would count for the first one's programs. One that has been replaced gets no change made, and its successor waits out a permit. Counting starts in maps and leases would end the assumption, and has not been tried. |
+| Two agents may run with one node id. | Yes: [the second ousts the first](bugs/two-agents-spoke-for-one-node.md), unless it has an exact image of its folder, or most servers were replaced with it. |
 | Private regions outlive a restore. | No. Their latest bytes were only in the servers' memory, which the restore has replaced. They stay where the agent's record shows that nothing was undone. |
 | They outlive a full stop without `/dev/shm`. | Yes, if [the folder has stayed](bugs/restore-with-no-folder-undoes-a-workers-write.md). Without both, no. |
 | An open version outlives any absence of its node, or the loss of its files. | It does until its room is needed. Beyond that, no: a host that is gone for good looks the same, and would keep room that every tenant may need. |

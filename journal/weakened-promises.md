@@ -31,7 +31,7 @@ A weaker promise is no fix, so each was looked at again. The states come from re
 | A restore deletes private regions, and so did every full stop without the host's `/dev/shm`. | **Restored** for a full stop, if [the agent's folder has stayed](bugs/restore-with-no-folder-undoes-a-workers-write.md). For a restore, or with neither, there is **[no fix possible](promises-of-the-control-plane.md)**. |
 | A forgotten server gave lost blocks back from any save. Then, of two, only the one that was heard last did. | **Restored** for [either of them](bugs/a-forgotten-base-gave-nothing-back.md). A copy that may have missed a write is an **accepted refusal**, since it would give old bytes back. |
 | An open file on the mount kept its version, but then not after its region was deleted by other means. | **Accepted refusal** for the mount's own `unlink` of an open unsealed region. For `ff_delete` there is **[no fix possible](bugs/mount-unlinks-an-open-region.md)**, since it promises that no later call succeeds. |
-| The simulator's seeds with damage fell from 10,000 and 20,000 to 4,000 each. | **Still open.** No longer run of the present code is recorded. |
+| The simulator's seeds with damage fell from 10,000 and 20,000 to 4,000 each. | **Restored.** Runs of 10,000 and 20,000 found [timeouts](bugs/state-of-a-corrupt-row-timed-out.md) and [a missed step](bugs/a-mend-dropped-an-unpaid-debt.md), which are fixed. |
 
 ## Limits and assumptions that were added
 
@@ -41,7 +41,7 @@ A weaker promise is no fix, so each was looked at again. The states come from re
 | NumPy and PyTorch are assumed to obey the read-only flag. | **Accepted refusal** for `np.add.at` and DLPack on a row or a slice. **[Still open](bugs/write-that-ignores-the-flag-is-lost.md)** for `torch.from_numpy` and `torch.as_tensor`, which only warn, and after `np.asarray`. |
 | An unprivileged program is assumed to leave a mapping alone, and any program to give it no advice through io_uring. | **[No fix possible](bugs/unfiltered-calls-on-a-mapping.md)**, short of taking `sudo` and io_uring from every program that has a mapping. It is a known issue again. |
 | A restore is assumed to leave a witness, and its backup to be of a stopped cluster. | **[No fix possible](promises-of-the-control-plane.md).** Two more kinds of witness now count. |
-| A forgotten server is assumed to have ended, and each node id to have one running agent. | **Restored** for [the server](bugs/replaced-servers-went-on-serving.md), unless its successor runs on [an exact image of its machine](bugs/copied-folders-unfence-cut-off-servers.md). **[Still open](promises-of-the-control-plane.md)** for two agents. |
+| A forgotten server is assumed to have ended, and each node id to have one running agent. | **Restored** for [the server](bugs/replaced-servers-went-on-serving.md), unless its successor runs on [an exact image of its machine](bugs/copied-folders-unfence-cut-off-servers.md). **Restored** for [two agents](bugs/two-agents-spoke-for-one-node.md), with that exception too, and unless most servers are replaced with the first. |
 | `invalidate_cache()` is the caller's word that no query is unfinished. | **Accepted refusal**: such a query now raises. If one thread fetches from it just while another makes a new one, there is **[no fix possible](bugs/duckdb-applies-an-old-footer.md)**. |
 | DuckDB's `read_parquet` with `union_by_name` can hang. | **[No fix possible](bugs/duckdb-hangs-on-its-own-lock.md)** outside DuckDB. |
 | A mapping needs spare addresses and descriptors to follow a restarted agent, or ends with `SIGBUS`. | **Restored** for [a passing shortage](bugs/mapping-dies-of-a-passing-shortage.md). **Still open** for one that outlasts the timeout, or leaves a thread no addresses to wait in. |

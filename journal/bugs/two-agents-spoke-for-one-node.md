@@ -8,7 +8,6 @@
 
 **Fix.** Such a start is a *takeover*, which the map lists. No earlier start takes that map, so it gets no more permits, leases or news, and confirms nothing later. The successor's 5 s begin once half of the voters have the map.
 The ousted agent closes its sockets and stays idle. If it ended, a supervisor would start it again, and the two would oust each other for ever.
-A start after a crash under another boot id is a takeover too, since a machine that was made from an image of a disk has all else that the original has.
 
 | option | why not |
 |---|---|
@@ -17,7 +16,9 @@ A start after a crash under another boot id is a takeover too, since a machine t
 
 **Test.** `Successors.AnAgentServesNothingOnceAnotherWithItsIdDoes`, `Takeovers.EndTheFirstAgentsPermitWhicheverServersAreCutOffWithIt` with a planted bug, and `TAKEOVER` in spec/permits.pml.
 
-**Cost.** One map for each takeover. An agent whose host has crashed starts 5 s later, and only once half of the servers are heard or forgotten.
+**Cost.** One map for each takeover. Such an agent starts only once half of the servers are heard or forgotten.
 
 **What remains.** If most servers have been replaced, they can never confirm the map, so only the rest are waited for. Should those servers and the old agent all run on beyond a partition, that node is stale: the expected failure
 `Successors.NorIfItsReadersAgentIsStartedElsewhereToo`. No fix is possible. The other side sees just what it would if those hosts had been destroyed, and a cluster must be able to recover from that.
+
+An exact image of the machine has the same folder, so its agent takes nothing over. Counting a new boot id as a takeover was tried, and [undone](up-waited-for-an-agent-that-took-over.md).

@@ -29,10 +29,7 @@ bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, cons
 }
 
 bool may_serve_on(const AgentRecord& last, const AgentRecord& next) {
-  // A machine that has restarted looks just like another that was made from an image of its disk.
-  const bool has_other_boot = !last.folder.boot.empty() && last.folder.boot != next.folder.boot;
-  return !last.has_ended &&
-         (next.folder.is_copy || has_other_boot || next.folder.last_start < last.incarnation);
+  return !last.has_ended && (next.folder.is_copy || next.folder.last_start < last.incarnation);
 }
 
 bool may_have_lost_holds(const AgentRecord& last, const AgentRecord& next) {

@@ -115,7 +115,8 @@ void LocalDaemons::wait_for(Role role, std::size_t id, Readiness wanted) const {
     if (role == Role::kEtcd) return etcd_.is_ready(id);
     if (probe(admin_address(config_, role, id), kSecond) >= wanted) return true;
     if (role == Role::kController) require_etcd_intact();
-    if (role == Role::kServer && !loading) forget_predecessors();
+    // An agent that takes its node over waits for the servers.
+    if (role == Role::kAgent || (role == Role::kServer && !loading)) forget_predecessors();
     return false;
   });
   if (!ready) fail(FF_TIMEOUT, "{} is not ready: {}", daemon.name(), launcher_.explain(daemon));

@@ -1,0 +1,14 @@
+# After a reboot, `cluster up` waited in vain for its agents
+
+**Found by** independent testing of [the fix for two agents](two-agents-spoke-for-one-node.md), which caused it.
+
+**How it showed.** All daemons were killed and the boot id changed. Every `up` then failed after 63 s.
+
+**Cause.** A new boot id made the agent's start a takeover, which waits for the old servers' votes. `up` forgot those servers only after its agents were ready.
+
+**Fix.** `up` also forgets them while it waits for an agent, which one that has lost its folder still needs.
+And a new boot id is no takeover any more. After a power cut, agents would have waited for servers that have yet to start, though half are promised to be enough. A rebooted machine can't be told from one that was made from its image, so that case stays open.
+
+**Test.** tests/python/test_takeovers.py.
+
+**Cost.** None.
