@@ -12,7 +12,7 @@
 4. The VM's host stops a core for a millisecond or more. A probe then has over eight reads under way, so they become a batch and meet the faults above.
 
 **Fix.** A core that serves single reads has a second name, and every other thread of the data path keeps off it at all times. Threads for prefetches leave the last quarter of the cores free, as those for batches did.
-A thread for single reads that found no core keeps trying. Threads that may share a core yield when a poll finds nothing. No thread is confined to under an eighth of the cores, since other clusters on the host may claim the rest.
+A thread for single reads that found no core keeps trying. A courier with no core yields when a poll finds nothing. No thread is confined to under an eighth of the cores, since other clusters on the host may claim the rest.
 
 Each figure is a p99 ratio of `kill` at 12.5 Gb/s, with the cores that the host withheld in brackets. The rows are from two VMs, with runs in turn on each. All were traced but the last of each row on the second.
 
@@ -30,7 +30,10 @@ Each figure is a p99 ratio of `kill` at 12.5 Gb/s, with the cores that the host 
 
 Beside the rows, the last four rows gave the probes 3.5, 1.05, 0.88 and 1.12, pooled over two runs each. [fairness.md](../../docs/fairness.md#results) has the runs of the final code.
 
-**Wrong guesses.** The second row had held in four runs of four, and was taken for the mend. The host had been quiet in three of them.
+**Wrong guesses.** In the rows with yielding, agents' main threads yielded too. Beside the rows that put shares 13 to 46% off in twelve runs of twelve, against 0.3, 0.4, 9 and 21% for the old code in turn with them, so it is undone.
+Without it they were 1.4, 6, 13 and 20% off. Letting those threads, or all that prefetch, claim any core again gave 0.4 to 90%.
+
+The second row had held in four runs of four, and was taken for the mend. The host had been quiet in three of them.
 Earlier tries at how many cores batches may claim, at fewer couriers and at the order of sends gave 0.8 to 13, with the host's noise as large as any effect.
 
 **Test.** `OwnCore.AThreadThatWantsNoCoreKeepsOffThoseForSingleReads` and `OwnCore.AThreadForSingleReadsThatFoundNoCoreTakesOneThatComesFree`. Only a clock shows the yielding.

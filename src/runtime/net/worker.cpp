@@ -190,9 +190,9 @@ void Worker::poll(Nanos now) {
   const auto events = looks ? poller_.wait(0) : std::span<const epoll_event>();
   flush_idly(events.empty(), now);
   if (events.empty()) note_idle();
-  // Others may be waiting for any core but one for single reads. With a high priority, it would
-  // also starve a program there and never notice.
-  const bool is_polite = claimed_core == kNoCore || options_.rank != OwnCore::Rank::kSingleReads;
+  // With a high priority, it would otherwise starve a program on its core and never notice.
+  const bool is_polite = !options_.spin || options_.naps || options_.only_writes ||
+                         (stands_ground_ && !window_.is_fresh(now));
   if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   last_look_.set(now);
