@@ -19,3 +19,5 @@ I had suspected its first window of 128 requests, which the server drops after 2
 **Test.** `Newcomer.NorDoesOneThatIsDueFewBlocks` is an expected failure for the first second, at +15%, and checks a later one.
 
 **Cost.** It happens once for each tenant and server, and is over 10% only below 150 blocks a second. The drills go by measured accuracy, and don't see it.
+
+**A later attempt.** A new record began with a quarter of a used block. That test's newcomer was then 11% short in its first second, and the shares of 900 tenants were up to 56% off in the rig. It was not kept.

@@ -95,3 +95,12 @@ The untraced build at 13910ca, on 32 idle cores. It had the right of way that wa
 
 Asking for more in a hold is the lead to follow: with many jobs, a demand thread's round takes so long that 16 blocks a round may be the agent's limit.
 `slice.toml` was not traced.
+
+## Run again on 0.4.0
+
+| what | result | what is known |
+|---|---|---|
+| Simulated Tarnwell | 6.8 for batches of 256 rows, and up to 3.4 for single reads | Not traced. |
+| A quarter of it, with 1.5 times its jobs | 2.6, and 1.15 with `--free-work` | So there the waits are for threads, and not for links. The simulator still has one pool of threads for each lane, which the daemons have outgrown. Giving it theirs is the next step, and may or may not end the break. |
+| Floods of rows | 2 to 5 for batches of rows in most runs, and shares often 12 to 40% off | [One cause is mended](servers-death-breaks-p99.md), which brought the probes from 3.5 to about 1.1 on a quiet host. Batches share the leftover cores with threads for prefetches. They were not traced. |
+| Sealed reads in a failover | 18 to 99 ms | Not traced. A read asks the other copy after 10 to 15 ms of silence, and that drill's links are 93% full. |
