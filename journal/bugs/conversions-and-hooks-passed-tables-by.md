@@ -12,3 +12,5 @@ A hook takes dense buckets, so it can't be run on rows, and the forward pass rai
 **Test.** `test_a_conversion_that_a_table_cannot_follow_is_refused_until_it_is_undone`, and `refuse_a_hook_that_may_give_no_mean` in `test_ranks`.
 
 **Cost.** A hook of one's own is refused even if it gives the mean.
+
+**Caused by the fix.** Independent testing found that a collection of two dtypes could never be converted back, and that PyTorch's compressing wrappers were refused. Such a collection now gives results in its tables' common dtype, and a wrapper counts as the hook in it.

@@ -8,9 +8,10 @@
 
 **Fix.** An append or a snapshot that meets a lost block writes zeros to those of the spare rows and of their states, and tries once more. A slice that sets all the rows of a lost last block fills it up with zeros.
 Both hold an append's claim on the spare rows meanwhile, so they overwrite nobody's. A block with a lost row stays lost.
+At first an append that covered the lost blocks whole met no error, and so left its rows' states lost. It now looks first.
 
 **Test.** tests/python/test_lost_room.py, and `test_the_states_of_spare_rows_come_back_with_them`.
 
-**Cost.** A write of a slice that ends a grown table first reads its last row.
+**Cost.** A write of a slice that ends a grown table first reads its last row. An append of a block or more first reads a byte in each extent.
 
 **Left.** `get` and `ff_snapshot` copy a region's bytes, and can't take an append's claim. To give zeros for a lost block by the look of a header would be a guess. `test_get_needs_no_lost_spare_room` is expected to fail.

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_penalty_on_the_gradient_is_refused`, and two cases of the refused operations in the same file.
 
-**Cost.** A program that only logs that norm must do so under `no_grad`.
+**Cost.** A program that only logs that norm must detach the gradient.
+
+**Caused by the fix.** Independent testing found that a gradient was refused even after `detach` or `flatten`. Each tensor now remembers those.

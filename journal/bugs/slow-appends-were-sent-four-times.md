@@ -21,3 +21,5 @@ Pieces that began at 64 KiB and grew to fit the term were tried first. They miss
 **Cost.** An append that dies on a slow link holds up others for the term that it would have reached anyway.
 
 **Left.** A job's first large appends still find their term by missing it.
+
+**Caused by the fix.** Independent testing found that a pause of the process was taken for a slow link, so the next call claimed 6.4 s. A time beyond the write's own term no longer counts: `test_a_pause_is_not_taken_for_a_slow_link`.

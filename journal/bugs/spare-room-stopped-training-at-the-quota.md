@@ -11,3 +11,5 @@
 **Test.** `test_a_tables_spare_room_needs_no_state_at_the_quota`.
 
 **Cost.** At the quota, each step on new rows asks the controllers.
+
+**Left.** A new state is still made for all of the spare room, or refused with `FF_FULL`.

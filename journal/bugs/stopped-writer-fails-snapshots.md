@@ -19,5 +19,6 @@ The same choice lies behind three other limits:
 - Calls that each take over 0.1 s and always overlap leave no moment, unless one of them is held for longer than the promised 0.1 s.
 - A silent node may only be cut off, and its call may succeed until its timeout. A snapshot that went ahead sooner would have to fail that call.
 - The gate holds a call for 0.1 s at most. A large call also takes longer while its tenant's share of the link carries the copies, which is why the aim for the whole call is 0.2 s.
+  Keeping one batch of copies in flight beside writers, in place of eight, was tried on a busy machine. With 26 tables of 10 MiB the longest call fell from 140 to 60 ms. With 40 MiB each it stayed at 160 ms, and the snapshot took 6.5 s for 1.8, so it was dropped.
 
 **`replace` for several writable tables** stays refused. Their names now change at one moment, but a program that opens a checkpoint table by table can still open one before that moment and one after. Only a call that opens them all at once could end that.

@@ -6,8 +6,9 @@
 
 **Cause.** The dense optimizer keeps a blank in the switch's place, which had the switch's name. PyTorch gives a saved group's settings to every group with which it shares a name.
 
-**Fix.** Blanks are taken out while PyTorch saves or loads by names. States that go by places keep them.
+**Fix.** Of the saved groups that share a name with an optimizer's group, it is given only the one with its names and keys. A flattened state has one set of settings for each name, so there the blanks are taken out.
+The first fix took them out of every state. Independent testing found that a group with nothing else then went too, which shifted the groups of older checkpoints.
 
-**Test.** `test_two_optimizers_of_one_model_keep_their_own_settings`. An older test had expected the switch's name in the dense group.
+**Test.** `test_two_optimizers_of_one_model_keep_their_own_settings`.
 
-**Cost.** Two more of PyTorch's functions are wrapped.
+**Cost.** Three more of PyTorch's functions are wrapped.

@@ -28,3 +28,7 @@ Only those last two would do without the subclass, which [needs NumPy's name](ro
 
 **What stays.** `torch.frombuffer` passes through no operator. `np.asarray` returns the base class by definition, so `np.add.at` and DLPack are unguarded on its result. `test_so_is_one_to_its_bare_memory` is expected to fail.
 Under PyTorch 2.1 a kernel in Python may make no subclass, and under 2.3 it may, so earlier ones only warn.
+
+**Caused by the fix.** Independent testing found that a module made of such a tensor refused `to` and `float`, which assign to `data`, and that `torch.save` wrote all its memory for each view. A read-only tensor now takes other memory, and views are saved with one storage: `test_a_module_that_was_made_of_rows_can_be_converted` and the next.
+DDP could not wrap such a module either, so a broadcast, or DDP's own `copy_`, now passes if it changes no byte: `wrap_a_model_that_was_made_of_rows`.
+The same testing found that a slice from `job.gather` or `take_async` had never been read-only: `test_a_gathered_slice_is_read_only_too`.

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from ._abi import BLOCK_SIZE, Error, Status, check, lib, new_bytes
 from ._elements import element_of
 from ._layout import Layout
+from ._lost_blocks import require_no_lost_extent
 from ._table_header import TEXT_BYTES, Claim, Header, parse
 from ._values import pieces
 from .region import Region
@@ -147,7 +148,11 @@ class _Append:
 
     def _append(self, rows: NDArray[Any]) -> range:
         claim = self._claim(len(rows))
-        self._write(self._region, self._table.offset_of(claim.start), rows)
+        offset = self._table.offset_of(claim.start)
+        if rows.nbytes >= self._region.block_bytes:
+            # To replace a lost block would hide that its rows' states must be brought back too.
+            require_no_lost_extent(self._region, offset, rows.nbytes)
+        self._write(self._region, offset, rows)
         self._commit(claim)
         return range(claim.start, claim.stop)
 
@@ -221,7 +226,8 @@ class _Append:
             if is_late and has_ended and len(self._terms_ms) > 1:
                 return False
             raise
-        self._times_ns[_size_in_bits(piece)] = _now_ns() - began_ns
+        if (took_ns := _now_ns() - began_ns) <= term_ns:  # Otherwise this process was paused.
+            self._times_ns[_size_in_bits(piece)] = took_ns
         return True
 
     def _commit(self, claim: Claim) -> None:

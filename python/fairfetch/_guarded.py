@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from torch.utils._mode_utils import no_dispatch
 from torch.utils._pytree import tree_flatten, tree_map
 
+from ._calls import arguments_of
 from ._compiling import outside_graphs
 
 # Encloses an operator's write to a plain tensor. It stores the result, or refuses by raising.
@@ -47,7 +48,7 @@ def _alias(plain: torch.Tensor) -> torch.Tensor:
 
 
 def _guarded_in(values: Any) -> list["GuardedTensor"]:
-    return [each for each in tree_flatten(values)[0] if isinstance(each, GuardedTensor)]
+    return [x for x in tree_flatten(values)[0] if isinstance(x, GuardedTensor) and x._writer]
 
 
 def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["GuardedTensor"]:
@@ -64,10 +65,34 @@ def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["G
     return written
 
 
+def _makes_ranks_equal(name: str) -> bool:
+    if name != "aten::copy_":
+        return name == "c10d::broadcast_"
+    wrapper = torch.nn.parallel.DistributedDataParallel
+    return any(map(arguments_of, (wrapper.__init__, wrapper._distributed_broadcast_coalesced)))
+
+
+def _if_nothing_changes(operator: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+    """Has the operator write a clone of its read-only target, whose bytes must stay the same."""
+    target, *others = tree_flatten(arguments[0])[0]
+    if others:
+        _refuse()
+    before = target._plain.clone(memory_format=torch.contiguous_format)
+    after = before.clone()
+    if target is arguments[0]:
+        operator(after, *arguments[1:], **keywords)
+        result = target
+    else:
+        result = [target], operator([after], *arguments[1:], **keywords)[1]
+        result[1].wait()
+    is_same = torch.equal(*(each.flatten().view(torch.uint8) for each in (before, after)))
+    return result if is_same else _refuse()
+
+
 class _Fields(torch.Tensor):  # type: ignore[misc]
     """Out of sight of torch.distributed.checkpoint, which copies a tensor's own attributes."""
 
-    __slots__ = "_plain", "_writer", "_storage"
+    __slots__ = "_plain", "_writer", "_storages"
 
 
 class GuardedTensor(_Fields):
@@ -76,15 +101,18 @@ class GuardedTensor(_Fields):
     __slots__ = ()
     __torch_function__ = torch._C._disabled_torch_function_impl
     _plain: torch.Tensor
-    _writer: Writer
-    _storage: Any
+    _writer: Optional[Writer]  # None once it has been given memory that needs no guard.
+    _storages: dict[str, Any]  # Aliases, by their use. Its views have the same.
 
     @staticmethod
-    def __new__(cls: Any, plain: torch.Tensor, writer: Writer = _refuse) -> Any:
+    def __new__(
+        cls: Any, plain: torch.Tensor, writer: Writer = _refuse, storages: Any = None
+    ) -> Any:
         with torch.inference_mode(False):
             self = torch.Tensor._make_subclass(cls, _alias(plain))
         _forbid_pointers(self)
-        self._plain, self._writer, self._storage = plain, writer, None
+        self._plain, self._writer = plain, writer
+        self._storages = {} if storages is None else storages
         return self
 
     @classmethod
@@ -93,13 +121,17 @@ class GuardedTensor(_Fields):
         cls, operator: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
     ) -> Any:
         given = arguments, keywords or {}
-        if operator._schema.name in _RESHAPING and arguments[0]._writer is _refuse:
+        if operator._schema.name in _RESHAPING and arguments[0]._writer in (_refuse, None):
             return arguments[0]._reshape(lambda each: operator(each, *arguments[1:]))
+        if _makes_ranks_equal(operator._schema.name):
+            targets = _guarded_in(arguments[0])
+            if targets and all(x._writer is _refuse for x in targets):
+                return _if_nothing_changes(operator, *given)
         guarded, written = _guarded_in(given), _written(operator, *given)
         arguments, keywords = tree_map(lambda x: x._plain if isinstance(x, cls) else x, given)
         with contextlib.ExitStack() as stack:
             for each in written:
-                stack.enter_context(each._writer(operator, each._plain))
+                stack.enter_context((each._writer or _refuse)(operator, each._plain))
             result = operator(*arguments, **keywords)
 
         def guard(value: Any) -> Any:
@@ -107,10 +139,23 @@ class GuardedTensor(_Fields):
                 return value if operator._schema.is_mutable else value.clone()  # It has no guard.
             for each in guarded if isinstance(value, torch.Tensor) else ():
                 if torch._C._is_alias_of(value, each._plain):
-                    return each if value is each._plain else cls(value, each._writer)
+                    return each if value is each._plain else each._view(value)
             return value
 
         return tree_map(guard, result)
+
+    def _view(self, plain: torch.Tensor) -> torch.Tensor:
+        return GuardedTensor(plain, self._writer or _refuse, self._storages)
+
+    def _set_data(self, other: torch.Tensor) -> None:
+        """Modules convert parameters in this way. It would part a state from its table."""
+        if self._writer not in (_refuse, None):
+            _refuse()
+        fields: Any = other.detach(), None, {}
+        if isinstance(other, GuardedTensor):
+            fields = other._plain, other._writer, other._storages
+        torch.Tensor.data.__set__(self, other)
+        self._plain, self._writer, self._storages = fields
 
     def _reshape(self, change: Callable[[torch.Tensor], torch.Tensor]) -> torch.Tensor:
         self._plain = change(self._plain.detach())
@@ -118,12 +163,13 @@ class GuardedTensor(_Fields):
             return change(self)
 
     # What follows would reach the memory without passing through an operator.
-    data = property(torch.Tensor.detach, _refuse)
+    data = property(torch.Tensor.detach, _set_data)
     apply_ = map_ = map2_ = __dlpack__ = _refuse
 
     def numpy(self, *, force: bool = False) -> NDArray[Any]:
         array: NDArray[Any] = self._plain.numpy(force=force)
-        array.flags.writeable = False
+        if self._writer:
+            array.flags.writeable = False
         return array
 
     def tolist(self) -> Any:
@@ -134,16 +180,23 @@ class GuardedTensor(_Fields):
 
     def untyped_storage(self) -> Any:
         """It lives as long as the tensor, as PyTorch's own does, for callers go by its id."""
-        if self._storage is None or self._storage.is_shared():  # Sharing moves it away.
+        if self._writer is None:
+            return self._plain.untyped_storage()
+        storage = self._storages.get("shown")
+        if storage is None or storage.is_shared():  # Sharing moves it away.
             alias = _alias(self._plain)
             storage = alias.untyped_storage()
             storage.data_ptr = storage.data_ptr().__int__  # Libraries find tied weights by it.
             _forbid_pointers(alias)
-            self._storage = storage
-        return self._storage
+            self._storages["shown"] = storage
+        return storage
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        return _alias(self._plain).requires_grad_(self.requires_grad).__reduce_ex__(protocol)
+        alias = _alias(self._plain) if self._writer else self._plain.detach()
+        if self._writer and alias.numel() and arguments_of(torch.save) is not None:
+            storage = self._storages.setdefault("saved", alias.untyped_storage())  # Only once.
+            alias.set_(storage, alias.storage_offset(), alias.shape, alias.stride())
+        return alias.requires_grad_(self.requires_grad).__reduce_ex__(protocol)
 
     def __copy__(self) -> torch.Tensor:
         return self.detach()

@@ -6,6 +6,7 @@ from ._abi import Error, Status
 from .region import Region
 
 _BLOCKS_AT_ONCE = 1024
+_EXTENT_BLOCKS = 32  # So many in a row lie in one shard.
 
 
 def _has_loss(region: Region, starts: range) -> bool:
@@ -33,6 +34,12 @@ def _lost_among(region: Region, starts: range) -> list[range]:
 def next_block_start(region: Region, offset: int) -> int:
     """The first from this offset on, which is beyond the first block."""
     return offset + (region.first_block_bytes - offset) % region.block_bytes
+
+
+def require_no_lost_extent(region: Region, offset: int, length: int) -> None:
+    """It reads a byte in each extent of these bytes."""
+    last, step = offset + length - 1, _EXTENT_BLOCKS * region.block_bytes
+    region.gather([*range(next_block_start(region, offset), last, step), last], 1)
 
 
 def lost_spans(region: Region, offset: int) -> Iterator[range]:

@@ -1,5 +1,6 @@
 """PyTorch optimizers for the tables of our modules."""
 
+import threading
 from typing import Any, Callable, ClassVar, Iterable, Iterator, NoReturn, Optional, Union
 
 import torch
@@ -219,6 +220,10 @@ class _Optimizer(Trainer):
                 "freeze both, or leave the frozen one out of the optimizer"
             )
 
+    def _hooks_lock(self) -> Any:
+        """For hooks that last one call, so that they stand nearest to it whatever is registered."""
+        return self.__dict__.setdefault("_lock", threading.RLock())
+
     def state_dict(self) -> dict[str, Any]:
         """It has copies of the states, which a large table's has in a temporary file."""
         def add_tables(_: object, saved: dict[str, Any]) -> dict[str, Any]:
@@ -230,7 +235,7 @@ class _Optimizer(Trainer):
 
         if not _HAS_HOOKS:
             return add_tables(self, super().state_dict())
-        with self.register_state_dict_post_hook(add_tables, prepend=True):  # Before the program's.
+        with self._hooks_lock(), self.register_state_dict_post_hook(add_tables, prepend=True):
             saved: dict[str, Any] = super().state_dict()
         return saved
 
@@ -247,14 +252,17 @@ class _Optimizer(Trainer):
                 loads.extend(zip(states, tables))
             return {**given, "state": {}}
 
-        if _HAS_HOOKS:
-            with self.register_load_state_dict_pre_hook(take_tables):  # After the program's.
-                super().load_state_dict(state_dict)
-        else:
-            super().load_state_dict(take_tables(self, state_dict))
-        with writing_in_parts():
+        @writing_in_parts()
+        def load_tables(_: object) -> None:
             for state, saved in loads:
                 state.load(int(saved["step"]), as_array(saved["rows"]))
+
+        if not _HAS_HOOKS:
+            super().load_state_dict(take_tables(self, state_dict))
+            return load_tables(self)
+        with self._hooks_lock(), self.register_load_state_dict_pre_hook(take_tables):
+            with self.register_load_state_dict_post_hook(load_tables, prepend=True):
+                super().load_state_dict(state_dict)
 
 
 class SGD(_Optimizer):

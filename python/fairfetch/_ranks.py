@@ -4,6 +4,7 @@ The ranks exchange their rows' gradients in the same backward passes in which DD
 """
 
 import functools
+import inspect
 import weakref
 from typing import Any, Callable, Optional
 
@@ -197,14 +198,21 @@ def _enclose(name: str, before: Callable[[Rank], None], after: Callable[[Rank], 
     setattr(DistributedDataParallel, name, enclosed)
 
 
+def _gives_the_mean(hook: Any) -> bool:
+    if not str(getattr(hook, "__module__", "")).startswith(_HOOKS_PACKAGE):
+        return False
+    if hook.__name__.endswith("16_compress_wrapper_hook"):
+        return _gives_the_mean(inspect.getclosurevars(hook).nonlocals.get("hook"))
+    return hook.__name__ in _HOOKS_OF_THE_MEAN
+
+
 _register_comm_hook = DistributedDataParallel.register_comm_hook
 
 
 @functools.wraps(_register_comm_hook)
 def _note_hook(self: DistributedDataParallel, state: object, hook: Any) -> None:
     _register_comm_hook(self, state, hook)
-    is_pytorchs = str(hook.__module__).startswith(_HOOKS_PACKAGE)
-    if not (is_pytorchs and hook.__name__ in _HOOKS_OF_THE_MEAN):
+    if not _gives_the_mean(hook):
         _other_hooks[self] = hook.__name__
 
 

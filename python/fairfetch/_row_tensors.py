@@ -22,7 +22,7 @@ def _lift_fresh(tensor: Any) -> Any:
 
 
 def guard_tensors_of_copies(torch: Any) -> None:
-    if torch.__version__ < (2, 3):  # There a kernel can make no subclass.
+    if _libraries or torch.__version__ < (2, 3):  # There a kernel can make no subclass.
         return
     _libraries.append(library := torch.library.Library("aten", "IMPL"))
     library.impl("lift_fresh", _lift_fresh, "CPU")

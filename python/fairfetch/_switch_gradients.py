@@ -23,6 +23,7 @@ _IN_PARTS = (
     "fairfetch.torch.clip_grad_norm_, or look the table up through one module"
 )
 _INDEXING = torch.Tensor.__getitem__, torch.Tensor.__setitem__
+_FLATTENING = "flatten", "ravel", "reshape", "view"  # Any other shape is refused.
 
 
 def _is_whole(index: Any) -> bool:
@@ -37,6 +38,8 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
     """It has the switch's shape. Its memory is unused, but `share_memory_` crashes with none."""
 
     pile: Pile
+    # What the program has done to it, which makes no difference to the rows.
+    is_flat = is_detached = False
 
     @staticmethod
     def __new__(cls: Any, pile: Pile, like: torch.Tensor, **changes: Any) -> Any:
@@ -55,10 +58,18 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
         if function in _INDEXING and isinstance(arguments[0], cls) and not _is_whole(arguments[1]):
             _refuse("an index")  # PyTorch would drop a slice that covers the switch's one number.
         keywords = keywords or {}
+        sources = [each for each in (*arguments, *keywords.values()) if isinstance(each, cls)]
+        is_flat, name = all(each.is_flat for each in sources), getattr(function, "__name__", "")
         order = arguments[1] if len(arguments) > 1 else keywords.get("ord")
-        if function is torch.linalg.norm and order is not None:
+        if function is torch.linalg.norm and order is not None and not is_flat:
             _refuse("a matrix's norm")  # PyTorch would take a vector's, for the switch's one axis.
-        return torch._C._disabled_torch_function_impl(function, types, arguments, keywords)
+        result = torch._C._disabled_torch_function_impl(function, types, arguments, keywords)
+        if isinstance(result, cls) and sources:
+            if name in _FLATTENING:  # It may have given the same tensor.
+                result = cls(result.pile, result)
+            result.is_flat = is_flat or name in _FLATTENING
+            result.is_detached = name == "detach" or all(each.is_detached for each in sources)
+        return result
 
     @classmethod
     @outside_graphs
@@ -210,10 +221,10 @@ def _measure(kind: Any, gradient: RowsGradient, *how: Any, dtype: Any = None) ->
             "each rank has only a part of a table's gradient: for its norm, and to clip it, call "
             "fairfetch.torch.clip_grad_norm_ in every rank"
         )
-    if gradient.pile.lacks_graph and torch.is_grad_enabled():
+    if gradient.pile.lacks_graph and not gradient.is_detached and torch.is_grad_enabled():
         raise RuntimeError(
-            "a table's gradient can't be differentiated, in spite of create_graph: measure it "
-            "under torch.no_grad()"
+            "a table's gradient can't be differentiated, in spite of create_graph: measure its "
+            "detach()"
         )
     _require_whole_rows(gradient.pile)
     parts = gradient.pile.gradients()

@@ -18,6 +18,7 @@ from ._weak import WeakSet
 
 _trainers: "WeakSet[Trainer]" = WeakSet()
 _others: "WeakSet[Optimizer]" = WeakSet()
+_FLATTENS = "flatten_optimizer_state_dict"
 
 
 class Trainer(Optimizer):  # type: ignore[misc]
@@ -96,13 +97,13 @@ def _follow(name: str, sequel: Callable[[Optimizer], None]) -> None:
 
 
 @contextlib.contextmanager
-def _without_blanks(optimizer: Optimizer) -> Iterator[None]:
-    """A group that has nothing else is left out too."""
+def _without_blanks(optimizer: Optimizer, in_groups: bool) -> Iterator[None]:
+    """Hides their states, and perhaps their places, with any group that has nothing else."""
     groups = list(optimizer.param_groups)
     lists = [group["params"] for group in groups]
     blanks = [each for params in lists for each in params if type(each) is _Blank]
     states = {each: optimizer.state.pop(each) for each in blanks if each in optimizer.state}
-    for group in groups:
+    for group in groups if in_groups else ():
         group["params"] = [each for each in group["params"] if type(each) is not _Blank]
     hidden = [at for at, group in enumerate(groups) if lists[at] and not group["params"]]
     for at in reversed(hidden):
@@ -118,26 +119,43 @@ def _without_blanks(optimizer: Optimizer) -> Iterator[None]:
             optimizer.state[blank] = state
 
 
-def _goes_by_places(state: Any) -> bool:
-    groups = state.get("param_groups", ()) if isinstance(state, dict) else ()
-    return any(isinstance(each, int) for group in groups for each in group["params"])
-
-
-def _by_names(helper: Callable[..., Any], model: Any, optimizers: Any, *rest: Any) -> Any:
+def _hiding_blanks(helper: Callable[..., Any], model: Any, optimizers: Any, *rest: Any) -> Any:
+    """Each name has only one state, and in a flattened result only one set of settings."""
+    *given, options = rest
+    is_flat = "state" not in given[0] if given else getattr(options, _FLATTENS, False)
     with contextlib.ExitStack() as stack:
-        for each in () if _goes_by_places(rest[0]) else optimizers:
+        for each in optimizers:
             if any(type(x) is _Blank for group in each.param_groups for x in group["params"]):
-                stack.enter_context(_without_blanks(each))
+                stack.enter_context(_without_blanks(each, is_flat))
         return helper(model, optimizers, *rest)
 
 
-def _hide_blanks_from(helpers: Any) -> None:
-    """They would give one group's settings to any other that has a parameter of the same name."""
-    for name in "_get_optim_state_dict", "_load_optim_state_dict":
-        setattr(helpers, name, functools.partial(_by_names, getattr(helpers, name)))
+def _with_own_groups(split: Callable[..., Any], model: Any, own: Any, state: Any, info: Any) -> Any:
+    """Two saved groups may have a switch's name, and PyTorch would take the settings of both."""
+    def unlikeness(saved: dict[str, Any]) -> tuple[int, int]:
+        return len(names ^ set(saved["params"])), len(group.keys() ^ saved.keys())
+
+    kept = list(state["param_groups"])
+    for group in own.param_groups:
+        if any(type(each) is _Blank or trainers_of(each) for each in group["params"]):
+            names = {name for each in group["params"] for name in info.fqn_param_mapping[each]}
+            rivals = sorted((x for x in kept if names.intersection(x["params"])), key=unlikeness)
+            kept = [each for each in kept if not any(each is other for other in rivals[1:])]
+    return split(model, own, {**state, "param_groups": kept}, info)
 
 
-once_imported("torch.distributed.checkpoint.state_dict", _hide_blanks_from)
+def _adapt_checkpoints(helpers: Any) -> None:
+    """torch.distributed.checkpoint goes by names, and a blank has that of its switch."""
+    wrappers: dict[str, Callable[..., Any]] = {
+        "_get_optim_state_dict": _hiding_blanks,
+        "_load_optim_state_dict": _hiding_blanks,
+        "_split_optim_state_dict": _with_own_groups,
+    }
+    for name, wrapper in wrappers.items():
+        setattr(helpers, name, functools.partial(wrapper, getattr(helpers, name)))
+
+
+once_imported("torch.distributed.checkpoint.state_dict", _adapt_checkpoints)
 _follow("add_param_group", _separate)
 _follow("__setstate__", _separate)
 _follow("zero_grad", _note_clearing)

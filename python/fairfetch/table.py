@@ -384,7 +384,11 @@ def gather(lookups: Lookups, reading: int = 0) -> list[NDArray[Any]]:
     if rows is not None:
         return rows if reading else [each if each.ndim else each[()] for each in rows]
     _handles_of(pairs)
-    return gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading)
+    rows = gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading)
+    return [
+        protected(each).view(RowCopy) if isinstance(ids, slice) else each
+        for each, (_, ids) in zip(rows, pairs)
+    ]
 
 
 def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) -> "Future[Any]":

@@ -1,5 +1,6 @@
 """PyTorch embeddings whose weights are a table."""
 
+import functools
 import sys
 import threading
 import types
@@ -135,10 +136,11 @@ class _Tables(Learner):
         if "weight" in vars(self) or "weight" in self._parameters:
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
         for table, own, wanted in zip(self.tables, self._pooler.dtypes, self._converted_to or ()):
-            if wanted != own:
+            common = functools.reduce(torch.promote_types, self._pooler.dtypes)
+            if wanted not in (own, common):  # A collection's results lose nothing in that.
                 raise RuntimeError(
                     f"this module was converted to {wanted}, but {_described(table)} can't be: "
-                    f"store its rows in that type, or call the module's `to({own})`"
+                    f"store its rows in that type, or call the module's `to({common})`"
                 )
         learn = self._learner()
         return None if learn is None else (self.table_switch, learn)
@@ -358,6 +360,8 @@ class EmbeddingBagCollection(_Tables):
         """
         how = Pooling(self.mode, bool(self.include_last_offset), None)
         results = self._pooler.pool(self._checked(inputs), how, self._learning(), concatenate)
+        if self._converted_to is not None and not concatenate:
+            results = list(map(torch.Tensor.to, results, self._converted_to))
         return results[0] if concatenate else results
 
     def hint(self, inputs: Sequence[Any]) -> None:

@@ -45,7 +45,7 @@ TEST_F(WritePlans, SendEachSourcesBlocksInOrderAndOnceInARound) {
 // If each round went through all that is left, this would outlast any test's limit.
 TEST_F(WritePlans, SpendNothingInARoundOnTheAddsThatMustWait) {
   add(0, 1, 1'000'000);
-  for (int round = 0; round < 10'000; ++round) ASSERT_EQ(send_round().size(), 1);
+  for (int round = 0; round < 30'000; ++round) ASSERT_EQ(send_round().size(), 1);
 }
 
 }  // namespace

@@ -168,6 +168,19 @@ def test_a_slow_link_costs_only_the_first_append_its_writes(job, monkeypatch):
     assert terms == [100, 200, 400, 800] + [100, 800, 800, 100]
 
 
+def test_a_pause_is_not_taken_for_a_slow_link(job, monkeypatch):
+    def scatter_before(*_):
+        terms.extend(terms_of(table))
+        clock[0] += 3 * 10**9
+
+    table, clock, terms = job.store("log", ROWS[:1], writable=True), [0], []
+    monkeypatch.setattr(_appends, "_now_ns", lambda: clock[0])
+    table.region._scatter_before = scatter_before
+    for _ in range(2):
+        table.append(ROWS)
+    assert terms == [100, 100]
+
+
 def test_an_append_ends_whole_though_its_first_terms_are_too_short(job, other, monkeypatch):
     monkeypatch.setattr(_appends, "TERMS_MS", (0, 1, *_appends.TERMS_MS))
     tables = [job.store("log", ROWS[:1], writable=True), other.table("log")] * 4

@@ -11,6 +11,7 @@ import pytest
 from harness import FAIRFETCH, output
 
 import fairfetch
+from fairfetch._row_steps import Method, Step, Terms, take
 from fairfetch.table import gather
 
 USES = {
@@ -20,6 +21,7 @@ USES = {
     "ranges": lambda table: table.ranges([9], [12]),
     "gather": lambda table: gather([(table, [15])]),
     "future": lambda table: table.take_async([15]).result(),
+    "step": lambda table: take([Step(table, np.array([15]), np.zeros((1, 4)), Terms(Method.SGD))]),
     "add": lambda table: table.add([15], np.zeros((1, 4))),
 }
 

@@ -11,7 +11,7 @@ from test_torch_optimizers import Pair, job, names, store  # noqa: F401
 from test_torch_recipes import saved_and_loaded
 from torch.distributed import checkpoint
 from torch.distributed.checkpoint._state_dict_stager import StateDictStager
-from torch.distributed.checkpoint.state_dict import get_state_dict, set_state_dict
+from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_dict, set_state_dict
 
 import fairfetch
 import fairfetch.torch as far
@@ -148,14 +148,17 @@ def test_a_distributed_checkpoint_is_compared_with_a_sealed_table(job, tmp_path)
 @pytest.mark.parametrize("order", [1, -1])
 @pytest.mark.parametrize("kind", [torch.optim.Adam, torch.optim.Adagrad])
 @pytest.mark.parametrize("is_grouped", [False, True])
-def test_two_optimizers_of_one_model_keep_their_own_settings(module, order, kind, is_grouped):
+@pytest.mark.parametrize("flat", [False, True])
+def test_two_optimizers_of_one_model_keep_their_own_settings(module, order, kind, is_grouped, flat):
     def optimizers(rate):
         groups = [{"params": each.parameters()} for each in (model if is_grouped else [model])]
-        return [far.Adam(model, lr=rate), kind(groups, lr=2 * rate)][::order]
+        return [(far.SGD if flat else far.Adam)(model, lr=rate), kind(groups, lr=2 * rate)][::order]
 
     model = torch.nn.Sequential(module, torch.nn.Linear(4, 1))
-    weights, state = get_state_dict(model, optimizers(1))
-    set_state_dict(model, loaded := optimizers(5), model_state_dict=weights, optim_state_dict=state)
+    options, loaded = StateDictOptions(flatten_optimizer_state_dict=flat), optimizers(5)
+    weights, state = get_state_dict(model, optimizers(1), options=options)
+    assert flat or len(state["param_groups"]) == 2 + is_grouped  # Checkpoints go by their places.
+    set_state_dict(model, loaded, model_state_dict=weights, optim_state_dict=state, options=options)
     ours, dense = loaded[::order]
     assert (ours.param_groups[0]["lr"], dense.param_groups[-1]["lr"]) == (1, 2)
     assert dense.state_dict()["param_groups"][-1]["params"][-2:] == [1, 2]
@@ -170,10 +173,13 @@ def test_hooks_reach_the_tables_in_a_state(module):
     def add_one(_, state):
         state["state"][0]["tables"][0]["rows"] = state["state"][0]["tables"][0]["rows"] + 1
 
+    seen = []
+    optimizer.register_load_state_dict_post_hook(lambda _: seen.append(state.rows[0][0]))
+    (state,) = optimizer._states.values()
     with optimizer.register_state_dict_post_hook(add_one):
         optimizer.register_load_state_dict_pre_hook(add_one)
         optimizer.load_state_dict(optimizer.state_dict())
-    assert (optimizer.state_dict()["state"][0]["tables"][0]["rows"] == 2).all()
+    assert (optimizer.state_dict()["state"][0]["tables"][0]["rows"] == 2).all() and seen == [2]
 
 
 def test_a_graph_that_release_0_2_pickled_is_loaded():

@@ -162,7 +162,7 @@ def test_another_optimizer_keeps_the_names_and_places_of_its_parameters(pair):
     dense.zero_grad()
     assert model[0].table_switch.grad.norm() > 0 and list(dense.state_dict()["state"]) == [1, 2]
     (group,) = get_optimizer_state_dict(model, dense)["param_groups"]
-    assert group["params"] == ["1.weight", "1.bias"]
+    assert group["params"] == ["0.table_switch", "1.weight", "1.bias"]
 
 
 def test_optimizers_that_release_0_3_0_pickled_are_loaded(pair):
@@ -215,6 +215,10 @@ def test_a_penalty_on_the_gradient_is_refused(job):  # noqa: F811
     pair.far(torch.tensor([1])).square().sum().backward(create_graph=True)
     with pytest.raises(RuntimeError, match="can't be differentiated"):
         (2 * pair.far.table_switch.grad).norm()
+    gradient = pair.far.table_switch.grad
+    assert torch.linalg.norm(gradient.detach().flatten(), 2) == (-gradient.data).norm() > 0
+    with pytest.raises(RuntimeError, match="a matrix's norm"):
+        torch.linalg.norm([gradient.flatten(), gradient][1], 2)
     assert torch.nn.utils.clip_grad_norm_(pair.far.parameters(), 1) > 0
     pair.optimizer.zero_grad(set_to_none=False)
     pair.backward()

@@ -34,3 +34,14 @@ def test_the_states_of_spare_rows_come_back_with_them(job):  # noqa: F811
     module(torch.tensor(table.append(torch.zeros(500, 10)))).sum().backward()
     optimizer.step()
     assert table[-500:] == pytest.approx(-1)
+
+
+def test_so_they_do_if_an_append_covers_the_lost_blocks_whole(job):  # noqa: F811
+    module = far.Embedding(table := job.empty("wide", (40, 1024), "f4"))
+    table.append(torch.zeros(1, 1024))
+    optimizer = far.Adagrad(module, lr=1)
+    (state,) = optimizer._states.values()
+    lose_all_but(rows_of(table), rows_of(state.rows))
+    module(torch.tensor(table.append(torch.zeros(2, 1024)))).sum().backward()
+    optimizer.step()
+    assert table[-2:] == pytest.approx(-1)

@@ -355,14 +355,24 @@ def refuse_a_hook_that_may_give_no_mean(rank):
         step(model)
     assert not far.table[:].any()
     model = DistributedDataParallel(far := zeros(lr=1))
-    model.register_comm_hook(None, default_hooks.fp16_compress_hook)
+    compressed = default_hooks.fp16_compress_wrapper(default_hooks.allreduce_hook)
+    model.register_comm_hook(None, compressed)
     step(model)
     assert far.table[:].min() == -1
+
+
+def wrap_a_model_that_was_made_of_rows(rank):
+    table = shared(torch.arange(1.0 * ROWS).view(-1, 1))
+    frozen = torch.nn.Embedding.from_pretrained(torch.from_numpy(table[:]))
+    DistributedDataParallel(Model(frozen))
+    with pytest.raises(RuntimeError, match="read-only") if rank else contextlib.nullcontext():
+        distributed.broadcast(torch.from_numpy(table[rank]), 0)
 
 
 @pytest.mark.parametrize(
     "check",
     [
+        wrap_a_model_that_was_made_of_rows,
         keep_frozen,
         stop_in_eval_mode,
         keep_each_modules_gradient_for_its_optimizer,

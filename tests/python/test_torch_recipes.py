@@ -9,6 +9,7 @@ import torch
 from test_torch_passes import ROWS, WIDTH, checkpointed, job, plainly, reentrant, store  # noqa
 from torch.distributed.fsdp.sharded_grad_scaler import ShardedGradScaler
 
+import fairfetch.torch
 from fairfetch.torch import Embedding, EmbeddingBag
 
 IDS = torch.tensor([[1]])
@@ -209,3 +210,9 @@ def test_a_conversion_that_a_table_cannot_follow_is_refused_until_it_is_undone(m
     model[0][0].float()
     loss_of(model).backward()
     assert steps_of(model) == 1
+
+
+def test_a_collection_of_two_dtypes_can_be_converted_to_their_common_one(job):  # noqa: F811
+    rows = torch.ones(ROWS, WIDTH)
+    bags = fairfetch.torch.EmbeddingBagCollection([store(job, rows.half(), "a"), store(job, rows)])
+    assert [each.dtype for each in bags.half().float()([IDS, IDS])] == [torch.float32] * 2

@@ -96,3 +96,20 @@ def test_a_loader_that_makes_no_batches_converts_rows_as_it_does_arrays():
         numbers, words = job.store("numbers", [[1, 2]]), job.store("words", ["a"])
         (batch,) = DataLoader([(numbers[0], numbers[:], words[:])], batch_size=None)
     assert list(map(torch.is_tensor, batch)) == [True, True, False]
+
+
+def test_a_module_that_was_made_of_rows_can_be_converted(table):
+    module = torch.nn.Embedding.from_pretrained(torch.from_numpy(table[:]), freeze=False)
+    with pytest.raises(RuntimeError, match="read-only"):
+        module.cpu().float().weight.data.zero_()
+    module.double().share_memory()(torch.tensor([1])).sum().backward()
+    torch.optim.SGD(module.parameters(), 1).step()
+    assert module.weight.is_shared() and module.weight.dtype == torch.float64
+    assert module.weight[1].tolist() == [3, 4, 5, 6] and table[1].tolist() == [4, 5, 6, 7]
+
+
+def test_views_are_saved_with_one_storage(table, tmp_path):
+    torch.save(list(torch.from_numpy(table[:])), tmp_path / "rows")
+    rows = torch.load(tmp_path / "rows")
+    assert len({each.untyped_storage().data_ptr() for each in rows}) == 1
+    assert np.array_equal(torch.stack(rows), table[:])

@@ -243,3 +243,9 @@ def test_a_bad_update_leaves_the_other_tables_alone(job: fairfetch.Job) -> None:
             job.add([(table, [0], np.ones((1, 2))), bad])
     assert not np.any(table[:])
     job.delete("not updated")
+
+
+def test_a_gathered_slice_is_read_only_too(job):
+    table = job.store("rows", np.ones((8, 2)))
+    for rows in *job.gather([(table, slice(1, 3))]), table.take_async(slice(1, 3)).result():
+        assert rows.shape == (2, 2) and rows.all() and not rows.flags.writeable
