@@ -113,3 +113,8 @@ def test_views_are_saved_with_one_storage(table, tmp_path):
     rows = torch.load(tmp_path / "rows")
     assert len({each.untyped_storage().data_ptr() for each in rows}) == 1
     assert np.array_equal(torch.stack(rows), table[:])
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the compiler can't trace its subclass")
+def test_a_rows_tensor_can_enter_a_whole_graph(table):
+    torch.compile(lambda row: row.cos(), backend="eager", fullgraph=True)(torch.as_tensor(table[3]))
