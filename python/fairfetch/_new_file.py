@@ -17,7 +17,7 @@ from fsspec.transaction import Transaction
 
 from ._abi import Error, Status
 from ._duckdb import end_finder
-from ._failed_blocks import await_result, manager_of_failed_block
+from ._failed_blocks import is_leaving_failed_block
 from ._file_names import refuse_clashes, unrooted
 from ._new_version import NewVersion
 
@@ -28,7 +28,7 @@ class _Closing:
     Only the clean end of its `with` block, or a `close` that the program asks for, finishes it.
     """
 
-    _is_in_block = _is_wrapper_dropped = _is_closed = _awaits_manager = False
+    _is_in_block = _is_wrapper_dropped = _is_closed = False
     _handled_before_block: Optional[BaseException] = None
 
     def __init__(self) -> None:
@@ -48,25 +48,18 @@ class _Closing:
         """The wrappers of `io` call this, and then `close`, when they are collected."""
         self._is_wrapper_dropped = True
 
-    def _end(self, is_finished: bool) -> None:
-        self._awaits_manager = False
-        self.finish() if is_finished else self.discard()
+    def _ends_failed_block(self) -> bool:
+        """Wrappers and writers close their files after an exception too, and don't say so."""
+        has_raised = sys.exc_info()[1] not in (None, self._handled_before_opening)
+        return has_raised and is_leaving_failed_block()
 
     def close(self) -> None:
         is_unasked, self._is_wrapper_dropped = self._is_wrapper_dropped, False
         self._is_closed = True
         may_be_failing = sys.exc_info()[1] not in (None, self._handled_before_block)
-        if is_unasked or self._awaits_manager or self._is_in_block and may_be_failing:
+        if is_unasked or self._is_in_block and may_be_failing:
             return
-        has_raised = sys.exc_info()[1] not in (None, self._handled_before_opening)
-        manager = manager_of_failed_block() if has_raised else None
-        if manager is None:
-            return self.finish()
-        self._awaits_manager = await_result(manager, self._end)
-        del manager  # It may be this frame, and such a cycle would keep the file.
-        if not self._awaits_manager:
-            self.discard()
-            raise  # The block's exception, so that no manager takes the file for stored.
+        self.discard() if self._ends_failed_block() else self.finish()
 
     def __enter__(self) -> Any:
         self._is_in_block, self._handled_before_block = True, sys.exc_info()[1]
@@ -74,7 +67,7 @@ class _Closing:
 
     def __exit__(self, kind: object, *exception: object) -> None:
         self._is_in_block, self._handled_before_block = False, None
-        self._end(kind is None)
+        self.finish() if kind is None else self.discard()
 
 
 class NewFile(_Closing, io.RawIOBase):

@@ -383,17 +383,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         """How a job's listing spells that folder, which it never does with the tenant's name."""
         if not folder or any(self.job.entries(f"{folder}/", by_folder=True)):
             return unrooted(f"{folder}/")
-        for root in folders_of(folder):
-            if self._is_own_root(root, prefix := f"{folder}/".removeprefix(f"{root}/")):
-                return prefix
+        if folder.startswith("/"):
+            return None
+        for root in filter(self._may_be_tenants_root, folders_of(folder)):
+            prefix = f"{folder}/".removeprefix(f"{root}/")
+            for entry in itertools.islice(self.job.entries(prefix), 1):
+                if self._are_one_region(f"{root}/{entry.name}", f"/{entry.name}"):
+                    return prefix
         return None
-
-    def _is_own_root(self, root: str, prefix: str = "") -> bool:
-        """Whether it means the job's tenant, and that has a name which begins with the prefix."""
-        if root.startswith("/") or not self._may_be_tenants_root(root):
-            return False
-        first = itertools.islice(self.job.entries(prefix), 1)
-        return any(self._are_one_region(f"{root}/{each.name}", f"/{each.name}") for each in first)
 
     def _are_one_region(self, name: str, other: str) -> bool:
         with contextlib.suppress(FileNotFoundError, PermissionError):
@@ -422,15 +419,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         """DuckDB calls it for each file that a query names, as it makes the query."""
         if str(path).startswith(_URL):
             self._footers.note_query(caller_of("glob"))
-        pattern = stringify_path(path).removeprefix(_URL)
-        root = max(itertools.filterfalse(has_magic, folders_of(pattern)), default="")
-        if not root or not has_magic(pattern) or not self._is_own_root(root):
-            return super().glob(path, *arguments, **options)
-        # The tenant's name alone is no folder: a file may have it, and `rm` must not take all.
-        found = super().glob(pattern[len(root) + 1:], *arguments, **options)
-        if isinstance(found, list):
-            return [f"{root}/{name}" for name in found]
-        return {(full := f"{root}/{name}"): {**each, "name": full} for name, each in found.items()}
+        return super().glob(path, *arguments, **options)
 
     def find(
         self,

@@ -283,6 +283,7 @@ def test_a_close_publishes_once_the_blocks_exception_is_swallowed(files, manager
     assert files.cat("file") == content
 
 
+@pytest.mark.xfail(strict=True, reason="a close can't know that the exception will be swallowed")
 def test_so_does_one_before_it_is_swallowed(files):
     @contextlib.contextmanager
     def manager():
