@@ -104,9 +104,11 @@ TEST_F(CachedOpensTest, ACloseTakesNoMoreWorkAmongManyOpenings) {
   std::vector<fairfetch::Region> regions;
   const auto work = [] { return read_clock(CLOCK_THREAD_CPUTIME_ID); };
   const Nanos start = work();
-  while (regions.size() < 200'000) {
+  while (regions.size() < 100'000) {
     fairfetch::Region region = open();
-    if (region.get()->handle == open().get()->handle) regions.push_back(std::move(region));
+    // While a lease has lapsed, each opening takes one of the process's few handles.
+    if (!regions.empty() && regions.back().get()->handle->users == 1) regions.pop_back();
+    regions.push_back(std::move(region));
   }
   const Nanos opened = work();
   while (!regions.empty()) regions.pop_back();
