@@ -101,9 +101,12 @@ class RowIds {
   }
 
   [[nodiscard]] std::span<const std::uint64_t> all() const { return all_; }
+  // How many rows the table must have for them.
+  [[nodiscard]] std::uint64_t end() const {
+    return all_.empty() ? 0 : std::ranges::max(all_) + (known_ - most_);
+  }
   [[nodiscard]] bool are_still_within(bool has_written = false) const {
-    const auto end = [&] { return all_.empty() ? 0 : std::ranges::max(all_) + (known_ - most_); };
-    return still_has(table_, known_, end, has_written);
+    return still_has(table_, known_, std::bind_front(&RowIds::end, this), has_written);
   }
   [[nodiscard]] Shape shape() const { return shape_; }
   [[nodiscard]] ff_rows part(void* data) const {

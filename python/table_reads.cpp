@@ -56,6 +56,14 @@ struct Lookups {
     });
   }
 
+  bool add_last_end(PyObject* ends) const {
+    if (ends == Py_None) return true;
+    PyObject* end = PyLong_FromUnsignedLongLong(last_table->may_grow ? all_ids.back().end() : 0);
+    const bool is_added = end != nullptr && PyList_Append(ends, end) == 0;
+    Py_DecRef(end);
+    return is_added;
+  }
+
   PyObject* handles = nullptr;  // A list, which keeps the regions open.
   const Rows* last_table = nullptr;
   std::deque<RowIds> all_ids;
@@ -129,12 +137,15 @@ PyObject* ranges(PyObject* self, PyObject* arguments) {
   });
 }
 
-// _gather(pairs, reading) gives a list of arrays, or None unless it can take each (table, ids) as
-// it is. If `reading` is the place for an ff_reading, and not 0, it only starts to fill them.
+// _gather(pairs, reading, ends) gives a list of arrays, or None unless it can take each (table,
+// ids) as it is. If `reading` is the place for an ff_reading, and not 0, it only starts to fill
+// them. Unless `ends` is None, that list gets what to give each table's _confirm afterwards.
 PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
   PyObject* pairs = nullptr;
   unsigned long long place = 0;
-  if (PyArg_ParseTuple(arguments, "O!K", &PyTuple_Type, &pairs, &place) == 0) return nullptr;
+  PyObject* ends = nullptr;
+  if (PyArg_ParseTuple(arguments, "O!KO", &PyTuple_Type, &pairs, &place, &ends) == 0)
+    return nullptr;
   auto** reading = reinterpret_cast<ff_reading**>(place);
   return with_reference(PyList_New(0), [&](PyObject* handles) {
     return with_reference(PyList_New(PyTuple_Size(pairs)), [&](PyObject* arrays) -> PyObject* {
@@ -143,6 +154,7 @@ PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
         PyObject* rows = lookups.add(PyTuple_GetItem(pairs, at));
         if (rows == nullptr || rows == Py_None) return rows;
         PyList_SetItem(arrays, at, rows);
+        if (!lookups.add_last_end(ends)) return nullptr;
       }
       const std::vector<ff_rows>& parts = lookups.parts;
       if (lookups.last_table == nullptr) return new_reference(arrays);

@@ -7,7 +7,8 @@
 **Cause.** Only openings and listings [waited for such a node](old-name-after-a-new-one.md).
 
 **Fix.** So does the lookup that begins a deletion or a renaming, and every creation, publication or renaming that is refused for its name. The caller waits out the rest of the silence, and then gives the refusal.
+A creation that succeeds shows that its name is free, so it waits too. Further testing found that gap.
 
-**Test.** Three more cases of `test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old`.
+**Test.** Four more cases of `test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old`.
 
 **Cost.** Those calls wait up to 2 s beside a silent node, if their name has just changed. For a refusal, any name in the same top folder counts.

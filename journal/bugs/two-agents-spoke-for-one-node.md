@@ -22,3 +22,5 @@ The ousted agent closes its sockets and stays idle. If it ended, a supervisor wo
 `Successors.NorIfItsReadersAgentIsStartedElsewhereToo`. No fix is possible. The other side sees just what it would if those hosts had been destroyed, and a cluster must be able to recover from that.
 
 An exact image of the machine has the same folder, so its agent takes nothing over. Counting a new boot id as a takeover was tried, and [undone](up-waited-for-an-agent-that-took-over.md).
+
+Independent testing also found that the second host's agent deletes the first one's private regions, since `Roll::is_gone` takes any other boot for a reboot. That is open, and no fix was tried.

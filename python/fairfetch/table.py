@@ -377,14 +377,18 @@ Lookups = Iterable[tuple[Table, Union[ArrayLike, slice]]]
 Updates = Iterable[tuple["Table", Union[ArrayLike, slice], ArrayLike]]
 
 
-def gather(lookups: Lookups, reading: int = 0) -> list[NDArray[Any]]:
+def gather(
+    lookups: Lookups, reading: int = 0, ends: Optional[list[int]] = None
+) -> list[NDArray[Any]]:
     """Given the place for an ff_reading, it only starts to fill the arrays."""
     pairs = tuple(lookups)
-    rows = Rows._gather(pairs, reading)
+    rows = Rows._gather(pairs, reading, ends)
     if rows is not None:
         return rows if reading else [each if each.ndim else each[()] for each in rows]
     _handles_of(pairs)
-    rows = gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading)
+    if ends:
+        ends.clear()
+    rows = gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading, ends)
     return [
         protected(each).view(RowCopy) if isinstance(ids, slice) else each
         for each, (_, ids) in zip(rows, pairs)
@@ -395,20 +399,15 @@ def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) 
     from ._reading import Reading  # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
 
     pairs = tuple(lookups)
-    lengths: list[int] = []
-
-    def start(place: int) -> list[NDArray[Any]]:
-        arrays = gather(pairs, place)
-        lengths.extend(table._rows for table, _ in pairs)
-        return arrays
+    ends: list[int] = []
 
     def finish(arrays: list[NDArray[Any]]) -> Any:
-        for table, length in zip(tables, lengths):
-            table._confirm(length)
+        for table, end in zip(tables, ends):
+            table._confirm(end)
         return result(arrays)
 
     handles, tables = _handles_of(pairs), [table for table, _ in pairs]
-    return Reading(handles, start, finish)
+    return Reading(handles, lambda place: gather(pairs, place, ends), finish)
 
 
 def update(updates: Updates, adds: bool) -> None:

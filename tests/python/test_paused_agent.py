@@ -29,7 +29,7 @@ def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
             region.read(0)
 
 
-@pytest.mark.parametrize("look", ["listing", "opening", "creation", "renaming", "deletion"])
+@pytest.mark.parametrize("look", "listing opening creation renaming deletion draft".split())
 def test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old(look):
     with fairfetch.Job(node=0) as silent, fairfetch.Job(node=1) as writer:
         writer.store(f"old-{look}", np.zeros(9))
@@ -49,6 +49,8 @@ def test_nobody_sees_a_new_version_while_a_silent_node_may_still_open_the_old(lo
                     with contextlib.suppress(fairfetch.Error):
                         return reader.open(f"new-{look}")._id == old
                 elif f"new-{look}" in output(FAIRFETCH, "region", "list"):
+                    if look == "draft":
+                        return reader.create("old-draft", 1, kind="sealed") is not None
                     with pytest.raises(fairfetch.Error, match="exists|no region"):
                         refused[look]()
                     return True

@@ -41,7 +41,8 @@ def outlived(tmp_path_factory):
     output(FAIRFETCH, "cluster", "up")
     with fairfetch.Job(timeout_ms=60_000) as job:
         job.table("log").append(np.ones((9, 4)))
-        kept = job.table("log"), [job.table("log") for _ in USES], pickle.dumps(job.table("log"))
+        unused = [job.table("log") for _ in range(len(USES) + 1)]
+        kept = job.table("log"), unused, pickle.dumps(job.table("log"))
         output(FAIRFETCH, "cluster", "down")
         shutil.rmtree(live)
         shutil.copytree(backup, live)
@@ -66,3 +67,7 @@ def test_an_undone_row_is_refused_before_the_length_is_asked_for(outlived, use):
     with pytest.raises(IndexError):
         USES[use](table)
     assert table[10].all()
+
+
+def test_a_future_gives_a_row_that_is_kept(outlived):
+    assert outlived[1].pop().take_async([3]).result().all()

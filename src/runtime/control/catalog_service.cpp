@@ -439,6 +439,10 @@ struct Audience {
       const TenantId asker = asker_of(request, catalog);
       const std::string prefix = packed<ListQuery>(request, "query").prefix;
       add_shown(asker, {{asker, without_root(prefix)}, /*is_prefix=*/true});
+    } else if (call == create_region) {  // Its success shows that the name is free.
+      const auto draft = packed<RegionRecord>(request, "draft");
+      if (!draft.spec.replace && draft.spec.kind != RegionKind::kPrivate)
+        add_shown(draft.tenant, {catalog.locate(draft.tenant, draft.spec.name)});
     }
   }
   // A name may also be refused for a region above it or below it.
