@@ -17,5 +17,4 @@ But no program is served after a restore until a new agent has opened its region
 The check follows the call, since the call itself may be what finds the new agent. `test_an_undone_row_is_refused_before_the_length_is_asked_for` tries seven kinds of call.
 
 That costs one load for each call on a writable table, and one read after each restart of the agent. A future at first confirmed the whole known length, and so refused rows that were kept, as independent testing found.
-An optimizer's step is not confirmed, which is still open.
 Refusing every handle after a restore would have been simpler, but would end programs whose tables never grew.
