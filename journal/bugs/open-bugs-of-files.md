@@ -7,10 +7,7 @@
 | `mv` of a folder on the mount replaces a writable table with a sealed copy, and loses the writes that come meanwhile. It also lifts revocations of its files. `test_a_moved_folder_keeps_its_writable_table` | After `EXDEV` it copies and unlinks. |
 | On the mount, `sync FILE`, or `fsync` of a descriptor that only reads, doesn't save a writer's unpublished bytes. `test_a_readers_fsync_saves_a_writers_bytes` | It syncs only the reader's version. |
 | On the mount, an unlinked file still has one link, so a lock file's check of that lets two programs in. `test_an_unlinked_file_has_no_links` | The count is a constant. |
-| After another node has renamed a file, a mount that has unpublished appends to it shows its old bytes under both names. `test_a_renamed_files_bytes_leave_its_old_name` | Readers follow the draft, which has its old base. |
 | SIGTERM to the mount silently drops what was written to files that are still open. | It waits only for releases. |
-| An append on the mount gets `ENOSPC` only from `close` if another node has made the file larger. | It takes room for the version that it opened. |
-| While another node keeps renaming a log, an append's `open` can give `ESTALE`, and so can its `close` though its bytes are stored. | Not known. |
 | DuckDB's compressed `COPY` through fsspec publishes its rows so far if it fails late. | Its destructor ends the stream, which passes for success. |
 | pandas' `to_parquet` takes an `io.BufferedWriter` over an fsspec file for a local path, and an empty version is published. | It opens the file's `name` locally. |
 | A `get` over an earlier copy that is killed at its end can leave a table's old rows with its new states, and `put` takes that pair. | Only the table's size is compared. A checksum in the footer would refuse it. |

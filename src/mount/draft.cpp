@@ -99,9 +99,10 @@ void Draft::displace() {
 }
 
 // A mere creation replaces nothing, so it has nothing left to publish, and its close can't fail.
+// Appends go to whatever file has the name when they are published.
 void Draft::lose_name() {
   if (state_ == State::kCreated) note_publication();
-  end(loss_of_name());
+  if (!has_only_appends_ || !is_open_only_to_append()) end(loss_of_name());
 }
 
 SharedMode Draft::open(int mode) {
@@ -140,9 +141,14 @@ Draft::Share Draft::share_of(const Author& author) {
 
 bool Draft::catch_up() {
   const std::scoped_lock lock(mutex_);
-  if (state_ == State::kChanged || state_ == State::kEnded) return has_changes();
+  if (state_ == State::kEnded || !has_only_appends_) return has_changes();
+  settle_append();
   Version latest = store_.open(path_);
   if (latest && latest->id() != id_of(version_) && !is_open_only_to_append()) return false;
+  if (state_ == State::kChanged) {
+    if (is_sealed(latest)) append_to(latest);
+    return id_of(latest) == id_of(version_) || (!latest && makes_file());
+  }
   if (state_ == State::kCreated && (!latest || latest->id() == id_of(version_))) return true;
   if (!is_sealed(latest)) {
     lose_name();
@@ -164,6 +170,17 @@ void Draft::reserve(const Author& author, std::uint64_t size_bytes) {
   settle_append();
   const auto take_room = [&] { store_.reserve(room_, path_, size_bytes); };
   authors_.size() == 1 && authors_.contains(author.handle) ? or_end(take_room) : take_room();
+}
+
+void Draft::reserve_behind_latest(const Author& author, std::uint64_t more_bytes) {
+  check_alive();
+  if (path_.empty() || !has_only_appends_) return;
+  settle_append();
+  if (!version_ && state_ == State::kChanged) return;  // Each write would ask a controller.
+  const auto latest = store_.find(path_);
+  if (!latest || latest->id == id_of(version_)) return;
+  if (!latest->is_sealed) std::rethrow_exception(loss_of_name());
+  reserve(author, latest->size_bytes + (size_bytes() - size_of(version_)) + more_bytes);
 }
 
 void Draft::take_base(std::uint64_t kept_bytes) {
@@ -190,8 +207,9 @@ void Draft::note_author(const Author& author) {
 }
 
 void Draft::note_change(const Author& author, bool is_append) {
-  state_ = State::kChanged;
   has_only_appends_ = has_only_appends_ && is_append;
+  has_borrowed_bytes_ = has_only_appends_ && size_of(version_) != 0;
+  state_ = State::kChanged;
   note_author(author);
 }
 
@@ -224,6 +242,7 @@ std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes by
 
 std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
+  if (!offset) reserve_behind_latest(author, bytes.size());
   const std::size_t written = write_at(author, offset.value_or(size_bytes()), bytes);
   note_change(author, !offset);
   return written;
@@ -264,8 +283,7 @@ void Draft::resize(const Author& author, std::uint64_t size_bytes) {
 
 // Nobody who appends means to replace what another node has put under the name meanwhile, or to
 // bring back what it has taken away.
-std::uint64_t Draft::append_to_latest() {
-  Version latest = store_.open(path_);
+std::uint64_t Draft::append_to(Version latest) {
   if (id_of(latest) == id_of(version_)) return id_of(latest);
   if (latest && !is_sealed(latest)) std::rethrow_exception(loss_of_name());
   file_ = patiently([&] {
@@ -276,6 +294,7 @@ std::uint64_t Draft::append_to_latest() {
   });
   size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
   version_ = std::move(latest);
+  has_borrowed_bytes_ = size_of(version_) != 0;
   return id_of(version_);
 }
 
@@ -310,7 +329,8 @@ void Draft::settle_append() {
 
 void Draft::publish_appends() {
   settle_append();
-  while (state_ == State::kChanged && !replace([id = append_to_latest()] { return id; })) {
+  while (state_ == State::kChanged) {
+    if (replace([id = append_to(store_.open(path_))] { return id; })) return;
     Patience::next_check();
   }
 }
@@ -318,6 +338,8 @@ void Draft::publish_appends() {
 void Draft::publish(bool is_awaited) {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kPublished || path_.empty()) return;
+  // Another's close may have published it just before it ended.
+  if (state_ == State::kEnded && authors_.empty()) return;
   const bool was_interrupted = has_tried_to_publish_.exchange(true);
   const auto predecessor = [&] {
     const bool is_late = was_interrupted || Patience::has_met_outage();
@@ -352,6 +374,7 @@ void Draft::sync() {
   publish();
   std::unique_lock lock(mutex_);
   if (path_.empty()) return;
+  check_alive();
   const Version own = version_;
   const Version latest = store_.open(path_);
   lock.unlock();

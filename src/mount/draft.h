@@ -36,7 +36,7 @@ class Draft {
   // What a handle has done since the last publication, as one process sees it.
   enum class Share : std::uint8_t { kNothing, kOwnWrites, kOthersWrites, kUnsignedChanges };
 
-  // It starts with the bytes of `base`, which is null if `create` follows.
+  // It starts with the bytes of `base`, which is null if the name has no file.
   Draft(Store& store, std::string path, Version base);
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
@@ -44,10 +44,11 @@ class Draft {
     const State state = state_;
     return state == State::kCreated || state == State::kChanged;
   }
-  // Whether its publication would make the file, if the name had none.
+  // Whether its publication would make the file, if the name had none, with these very bytes.
   [[nodiscard]] bool makes_file() const {
     const State state = state_;
-    return state == State::kChanged || (state == State::kCreated && claim_id_ == 0);
+    if (state == State::kChanged) return !has_borrowed_bytes_;
+    return state == State::kCreated && claim_id_ == 0;
   }
   // Whether that is the empty version which holds the name for O_EXCL until the first publication.
   [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
@@ -60,8 +61,8 @@ class Draft {
   bool may_be_mapped();
   Share share_of(const Author& author);
   [[nodiscard]] bool has_mapped_changes() const { return has_mapped_changes_; }
-  // Whether a new writer can join it. With no changes, it must have its name's latest version, and
-  // takes that only if all who have it open merely append. It ends if the name has lost its file.
+  // Whether a new writer can join it. With no changes but appends, it must have its name's latest
+  // version, and takes that only if all who have it open merely append.
   bool catch_up();
 
   // Makes it a new, empty file, which replaces nothing unless it is changed.
@@ -84,7 +85,7 @@ class Draft {
   void sync();
   // Calls `change` while no publication runs, and then takes the path. An empty one is no name.
   void move(std::string path, const std::function<void()>& change);
-  // Another file has been made under its name.
+  // Another file has been made under its name. That ends it, unless all merely append.
   void displace();
 
  private:
@@ -96,13 +97,15 @@ class Draft {
   // Ends the draft if `step` fails, unless it was merely interrupted.
   void or_end(const std::function<void()>& step);
   void reserve(const Author& author, std::uint64_t size_bytes);
+  // Appends will be published behind the latest version, which may be larger than the base.
+  void reserve_behind_latest(const Author& author, std::uint64_t more_bytes);
   // Copies so much of the version to the file. A draft that is never changed needs no file.
   void take_base(std::uint64_t kept_bytes);
   void extend_file(std::uint64_t size_bytes);
   std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes);
   void note_change(const Author& author, bool is_append);
-  // Returns the id of the name's latest version, or 0.
-  std::uint64_t append_to_latest();
+  // Moves the appends behind that version, which may be null. Returns its id, or 0.
+  std::uint64_t append_to(Version latest);
   // False if the name has another version than the predecessor.
   bool replace(const Predecessor& predecessor);
   Sealing seal_room(const Predecessor& predecessor);
@@ -118,6 +121,8 @@ class Draft {
   std::atomic<State> state_ = State::kPublished;
   std::atomic<std::uint64_t> claim_id_ = 0;
   std::atomic<bool> has_mapped_changes_ = false;
+  // It has only appended to its base's bytes, which go wherever another node moves the base.
+  std::atomic<bool> has_borrowed_bytes_ = false;
 
   PatientMutex mutex_;
   std::string path_;

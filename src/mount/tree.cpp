@@ -83,10 +83,10 @@ Facts Tree::refer_to_draft(const std::string& path, const std::shared_ptr<Draft>
                {.draft = draft});
 }
 
-Facts Tree::refer_to_version(const std::string& path, const Found& found, pid_t caller) {
+Facts Tree::refer_to_version(const std::string& path, const Found& found, bool may_be_twin) {
   const Facts facts{.kind = found.is_sealed ? Facts::kSealed : Facts::kShared,
                     .size_bytes = found.size_bytes};
-  return refer(found.id, path, facts, {found.version}, caller == kUnknownCaller);
+  return refer(found.id, path, facts, {found.version}, may_be_twin);
 }
 
 void Tree::forget(InodeNumber number, std::uint64_t references) {
@@ -155,10 +155,15 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
   auto latest = store_.find(path);
   if (is_followed(draft, latest)) return refer_to_draft(path, draft);
   if (had_changes) latest = store_.find(path);  // Its first publication may have come in between.
-  if (latest && latest->is_sealed && of_writing == Chance::kPossible && !had_changes) {
-    return refer_to_draft(path, draft_for(path));
+  if (latest && latest->is_sealed && of_writing == Chance::kPossible) {
+    if (!had_changes) return refer_to_draft(path, draft_for(path));
+    // A reader must not see the changes, and a writer can't be sent back twice. A twin suits both.
+    lock.lock();
+    rewritten_[path].at = clock_now();
+    lock.unlock();
+    return refer_to_version(path, *latest, /*may_be_twin=*/true);
   }
-  if (latest) return refer_to_version(path, *latest, caller);
+  if (latest) return refer_to_version(path, *latest, caller == kUnknownCaller);
   if (was_folder || !is_folder(folder)) refuse(ENOENT);
   return refer_to_folder(folder);
 }
@@ -180,18 +185,18 @@ std::shared_ptr<Draft> Tree::draft_of(const std::string& path) {
 }
 
 std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* creator,
-                                       bool is_exclusive) {
+                                       bool is_exclusive, bool only_appends) {
   const std::scoped_lock naming(naming_);
   auto known = draft_of(path);
   if (!is_exclusive && known && known->catch_up()) return known;
   const Version base = is_exclusive ? store_.claim(path) : store_.open(path);
   if (!base && is_exclusive) refuse(EEXIST);
-  if (!base && creator == nullptr) refuse(ENOENT);
+  if (!base && creator == nullptr && !only_appends) refuse(ENOENT);
   // A copy would take the name from under those who write the region itself.
   if (base && !is_sealed(base)) refuse(EACCES);
   if (is_exclusive && known) known->displace();
   auto draft = std::make_shared<Draft>(store_, path, base);
-  if (is_exclusive || !base) draft->create({creator});
+  if (is_exclusive || (!base && creator != nullptr)) draft->create({creator});
   const std::scoped_lock lock(mutex_);
   if (known) earlier_drafts_[path].push_back(known);
   drafts_[path] = draft;
@@ -260,8 +265,10 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
   const Chance chance = needs_twin ? Chance::kNone : coming_writers_.remove(caller, inode.path);
   // A busy mount may have let go of the draft that the caller's lookup made.
   const bool has_lost_draft = inode.facts.kind == Facts::kDraft && chance != Chance::kNone;
-  if (!draft && (needs_twin ? inode.is_twin : has_lost_draft)) {
-    draft = draft_for(inode.path);
+  const bool has_twin = inode.is_twin && (needs_twin || chance == Chance::kPossible);
+  if (!draft && (has_twin || has_lost_draft)) {
+    const bool only_appends = (flags & kModeFlags) == (O_WRONLY | O_APPEND);
+    draft = draft_for(inode.path, nullptr, /*is_exclusive=*/false, only_appends);
     const std::scoped_lock lock(mutex_);
     Inode& taken = inodes_.at(inode.facts.number).second;
     taken.facts.kind = Facts::kDraft;

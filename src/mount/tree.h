@@ -92,14 +92,14 @@ class Tree {
               const Content& content, bool may_be_twin = false);
   Facts refer_to_folder(const std::string& path);
   Facts refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft);
-  Facts refer_to_version(const std::string& path, const Found& found, pid_t caller);
+  Facts refer_to_version(const std::string& path, const Found& found, bool may_be_twin);
   bool is_folder(const std::string& path);
   // A folder lasts until it is removed, even if it began with its first file.
   void keep_folder(const std::string& path);
   std::shared_ptr<Draft> draft_of(const std::string& path);
-  // Without a creator, the file must exist.
+  // Without a creator, the file must exist, except for an appender whose lookup has found it.
   std::shared_ptr<Draft> draft_for(const std::string& path, const OpenFile* creator = nullptr,
-                                   bool is_exclusive = false);
+                                   bool is_exclusive = false, bool only_appends = false);
   bool takes_twin(const Inode& inode, int flags, pid_t caller);
   std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
   void share_pages(InodeNumber number, OpenFile& file);

@@ -1,6 +1,7 @@
 """Several nodes append to one file of the mount."""
 
 import concurrent.futures
+import contextlib
 import errno
 import os
 
@@ -48,3 +49,52 @@ def test_an_appender_brings_back_nothing_that_was_removed_elsewhere(here, there)
         (there / "log").unlink()
         file.write(b"line")
     assert (there / "log").read_bytes() == b"line"
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_an_open_beside_an_appender_gets_another_nodes_version(here, there, mode):
+    (here / "log").write_bytes(b"old ")
+    with open(here / "log", mode, 0) as appender:
+        appender.write(b"line ")
+        (there / "log").write_bytes(b"new ")
+        with open(here / "log", "r+b", 0) as late:
+            assert late.read().startswith(b"new ")
+            late.write(b"late ")
+    assert sorted((there / "log").read_bytes().split()) == [b"late", b"line", b"new"]
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+def test_a_renamed_files_bytes_leave_its_old_name(here, there, mode):
+    (here / "log").write_bytes(b"a")
+    with open(here / "log", mode, 0) as writer:
+        writer.write(b"b")
+        os.rename(there / "log", there / "old")
+        assert b"".join(path.read_bytes() for path in here.iterdir()).count(b"a") == 1
+    assert (there / "log").read_bytes() == b"b"
+
+
+@pytest.mark.parametrize("mode", ["ab", "wb", "xb"])
+@pytest.mark.parametrize("early", [b"", b"early "])
+def test_an_appender_outlasts_a_successor_that_its_own_mount_makes(here, there, mode, early):
+    (there / "log").write_bytes(b"old ")
+    with open(here / "log", "ab", 0) as appender:
+        appender.write(early)
+        os.rename(there / "log", there / "log.1")
+        with open(here / "log", mode) as successor:
+            successor.write(b"new ")
+        appender.write(b"late")
+    assert (there / "log").read_bytes() == b"new " + early + b"late"
+
+
+def test_no_append_fails_while_a_log_is_rotated(here, there):
+    def append(folder, first):
+        for number in range(first, 240, 6):
+            with open(folder / "log", "ab", 0) as file:
+                file.write(bytes([number]))
+            if number % 12 < 6:
+                with contextlib.suppress(FileNotFoundError):
+                    os.rename(folder / "log", folder / f"log.{number}")
+
+    with concurrent.futures.ThreadPoolExecutor(6) as threads:
+        list(threads.map(append, [here, there] * 3, range(6)))
+    assert sorted(b"".join(path.read_bytes() for path in here.iterdir())) == list(range(240))

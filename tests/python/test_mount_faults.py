@@ -18,10 +18,14 @@ from mounts import error_of, mounted, needs_shared_mappings
 MIB = 1 << 20
 
 
+def cramped_tenant(name):
+    return output(FAIRFETCH, "tenant", "add", name, "--quota=4M").split()[-1]
+
+
 @pytest.fixture
 def cramped(tmp_path):
     """A mount with room for 4 MiB, and a file on it."""
-    credential = output(FAIRFETCH, "tenant", "add", tmp_path.name, "--quota=4M").split()[-1]
+    credential = cramped_tenant(tmp_path.name)
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
         (folder / "file").write_bytes(b"old")
         yield folder / "file"
@@ -44,6 +48,34 @@ def test_a_refused_write_drops_no_other_writers_change(cramped):
         assert error_of(second.truncate, 5 * MIB) == errno.ENOSPC
         assert error_of(os.truncate, cramped, 5 * MIB) == errno.ENOSPC
     assert cramped.read_bytes() == b"old kept"
+
+
+@pytest.fixture
+def cramped_twice(tmp_path):
+    """A file with room for 4 MiB, on the mounts of two nodes."""
+    credential = cramped_tenant(tmp_path.name)
+    with contextlib.ExitStack() as stack:
+        mounts = [mounted(node, FAIRFETCH_CREDENTIAL=credential) for node in range(2)]
+        paths = [stack.enter_context(mount)[0] / "file" for mount in mounts]
+        paths[0].write_bytes(b"old")
+        yield paths
+
+
+@pytest.mark.parametrize("early", [b"", b" early"])
+def test_an_append_takes_room_for_another_nodes_larger_version(cramped_twice, early):
+    with contextlib.suppress(OSError), open(cramped_twice[0], "ab", 0) as file:
+        file.write(early)
+        cramped_twice[1].write_bytes(bytes(5 * MIB // 2))
+        error = error_of(file.write, b" late")
+    assert error == errno.ENOSPC
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_written_append_outlasts_the_files_growth(cramped_twice):
+    with contextlib.suppress(OSError), open(cramped_twice[0], "ab", 0) as file:
+        file.write(b"line")
+        cramped_twice[1].write_bytes(bytes(5 * MIB // 2))
+    assert cramped_twice[1].read_bytes()[-4:] == b"line"
 
 
 def test_what_has_been_written_keeps_its_room(cramped):

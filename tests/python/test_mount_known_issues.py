@@ -28,11 +28,3 @@ def test_a_moved_folder_keeps_its_writable_table(here):
         job.create(f"{here.name}/a/table", 9, "shared")
         attempt("mv", here / "a", here / "b")
         assert "shared" in [entry.kind for entry in job.entries(f"{here.name}/")]
-
-
-def test_a_renamed_files_bytes_leave_its_old_name(here, there):
-    (here / "log").write_bytes(b"a")
-    with open(here / "log", "ab", 0) as writer:
-        writer.write(b"b")
-        os.rename(there / "log", there / "old")
-        assert b"".join(path.read_bytes() for path in here.iterdir()).count(b"a") == 1
