@@ -79,7 +79,8 @@ class NewFile(_Closing, io.RawIOBase):
     def __init__(self, version: NewVersion, autocommit: bool, is_duckdbs: bool) -> None:
         """Without `autocommit`, as in fsspec's transactions, it waits for `commit`."""
         super().__init__()
-        self.name, self._version, self._autocommit = version.name, version, autocommit
+        # It has no `name`, since pandas would write to the local file of that name in its place.
+        self.path, self._version, self._autocommit = version.name, version, autocommit
         self._may_stay_open = is_duckdbs
         self._is_last_write: Optional[Callable[[bytes], bool]] = None
         self._spool = tempfile.TemporaryFile(buffering=0)
@@ -99,10 +100,10 @@ class NewFile(_Closing, io.RawIOBase):
 
     def write(self, data: Any) -> int:
         if self.closed or os.getpid() != self._process:
-            raise ValueError(f"the file '{self.name}' is closed, or is another process's")
+            raise ValueError(f"the file '{self.path}' is closed, or is another process's")
         whole = rest = memoryview(data).cast("B")
         if self._may_stay_open and not self._is_in_block:
-            self._is_last_write = end_finder(self.name, bytes(whole))
+            self._is_last_write = end_finder(self.path, bytes(whole))
         self._may_stay_open = self._is_finished = False
         try:
             while rest:
@@ -143,7 +144,7 @@ class NewFile(_Closing, io.RawIOBase):
             return
         self.discard()
         if not self._is_finished:
-            warnings.warn(f"'{self.name}' was never closed, so it is not stored", RuntimeWarning)
+            warnings.warn(f"'{self.path}' was never closed, so it is not stored", RuntimeWarning)
 
 
 class NewFiles(Transaction):  # type: ignore[misc]
@@ -177,9 +178,9 @@ class NewFiles(Transaction):  # type: ignore[misc]
         # A caching filesystem adds files of its own.
         files = [f for f in self.files if commit and isinstance(f, NewFile) and not f._spool.closed]
         try:
-            for name in [file.name for file in files if not file._is_finished]:
+            for name in [file.path for file in files if not file._is_finished]:
                 raise OSError(errno.EBUSY, "it must be closed before its transaction ends", name)
-            refuse_clashes({unrooted(file.name) for file in files})
+            refuse_clashes({unrooted(file.path) for file in files})
             for file in files:
                 file.load()
         except BaseException as error:
@@ -197,7 +198,7 @@ class NewCompressed(_Closing, io.BufferedIOBase):
 
     def __init__(self, file: NewFile, compress: Callable[..., IO[bytes]]) -> None:
         super().__init__()
-        self.name, self._file = file.name, file
+        self.path, self._file = file.path, file
         try:
             self._compressor = compress(file)
         except BaseException:

@@ -328,3 +328,14 @@ def test_a_transaction_covers_the_urls_that_are_opened_in_it(files):
         assert not pickle.loads(pickle.dumps(inner)).exists("copy")
     inner.pipe("later", b"half")
     assert files.cat("*") == dict.fromkeys(["file", "anothers", "copy", "later"], b"half")
+
+
+@pytest.mark.parametrize("compression", [None, "gzip"])
+def test_pandas_takes_no_buffered_file_for_a_local_one(files, tmp_path, monkeypatch, compression):
+    monkeypatch.chdir(tmp_path)
+    frame = pandas.DataFrame({"price": [1, 2]})
+    with io.BufferedWriter(files.open("file", "wb", compression=compression)) as file:
+        frame.to_parquet(file)
+    assert not (tmp_path / "file").exists()
+    with files.open("file", compression=compression) as file:
+        assert pandas.read_parquet(io.BytesIO(file.read())).equals(frame)
