@@ -9,6 +9,5 @@
 | On the mount, an unlinked file still has one link, so a lock file's check of that lets two programs in. `test_an_unlinked_file_has_no_links` | The count is a constant. |
 | SIGTERM to the mount silently drops what was written to files that are still open. | It waits only for releases. |
 | DuckDB's compressed `COPY` through fsspec publishes its rows so far if it fails late. | Its destructor ends the stream, which passes for success. |
-| A `get` over an earlier copy that is killed at its end can leave a table's old rows with its new states, and `put` takes that pair. | Only the table's size is compared. A checksum in the footer would refuse it. |
 | `get` refuses a folder that has both a trained table and a region in the place of its file in `.fairfetch-states`. | Both need one local file. |
 | Python misses a new module on the mount. | A folder's time never changes. |

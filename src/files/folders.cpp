@@ -118,7 +118,8 @@ std::vector<Item> local_items(const std::string& name, const fs::path& folder) {
     }
     Item& item = items.emplace_back(Item{spelled + rest, path, size_bytes});
     if (item.is_folder() || !fs::exists(states_path(path))) return;
-    check_states(item.states = states_path(path), size_bytes);
+    check_states(path);
+    item.states = states_path(path);
   };
   if (fs::is_empty(folder) && !prefix.empty()) add(folder, "", 0);
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder)) {
@@ -191,22 +192,21 @@ void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
 void get_file(const fairfetch::Job& job, const Item& item, const fairfetch::Region& region,
               std::span<const Entry> states, ProgressBar& progress) {
   Output output(find_place(item.path, STDOUT_FILENO));
-  const auto copy = [&] {
-    return unload_region(region, [&](Bytes bytes) {
-      output.append(bytes);
-      progress.add(0, bytes.size());
-    });
+  const auto append = [&](Bytes bytes) {
+    output.append(bytes);
+    progress.add(0, bytes.size());
   };
   if (states.empty()) {
-    copy();
-    if (fs::exists(item.states)) fs::remove(item.states);
+    unload_region(region, append);
   } else if (item.states.empty()) {
     fail(FF_INVALID, "the states of '{}' would replace a region in '{}': rename that folder",
          item.name.substr(1), kLocalStateFolder);
   } else {
-    get_with_states(job, region, states, item.states, copy);
+    get_with_states(job, region, states, item.states, append);
   }
   output.commit();
+  // Only now, or the earlier copy's rows could be left to pass for a table with no states.
+  if (states.empty() && fs::exists(item.states)) fs::remove(item.states);
   progress.add(1, 0);
 }
 

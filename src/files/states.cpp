@@ -1,5 +1,9 @@
 #include "files/states.h"
 
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "base/interrupt.h"
 #include "base/pack.h"
 #include "base/printable.h"
 #include "client/c_api_regions.h"
@@ -28,8 +32,10 @@ struct Footer {
   std::string format;
   Shape table;
   std::vector<Shape> states;
+  // The two files can't be replaced at one moment, so a killed `get` may leave one of each copy.
+  std::uint32_t table_checksum = 0;
 
-  FF_FIELDS(format, table, states)
+  FF_FIELDS(format, table, states, table_checksum)
 };
 using FooterLength = std::uint32_t;
 
@@ -55,12 +61,26 @@ std::optional<Footer> read_footer(const Input& file) {
   }
 }
 
+std::uint32_t checksum_of(const Input& file) {
+  std::vector<std::byte> buffer(1 << 20);
+  std::uint32_t sum = 0;
+  for (std::uint64_t offset = 0; offset < file.size_bytes(); offset += buffer.size()) {
+    throw_if_interrupted();
+    const auto part = std::span(buffer).first(std::min(buffer.size(), file.size_bytes() - offset));
+    file.read(offset, part);
+    sum = extend_checksum(sum, part);
+  }
+  return sum;
+}
+
+[[noreturn]] void refuse_states(const fs::path& path) {
+  fail(FF_INVALID, "{} is damaged, or has another table's states: get it again, or remove it",
+       printable(path.string()));
+}
+
 Footer checked_footer(const Input& file, const fs::path& path, std::uint64_t table_bytes) {
   const auto footer = read_footer(file);
-  if (!footer || footer->table.size_bytes != table_bytes) {
-    fail(FF_INVALID, "{} is damaged, or has another table's states: get it again, or remove it",
-         printable(path.string()));
-  }
+  if (!footer || footer->table.size_bytes != table_bytes) refuse_states(path);
   return *footer;
 }
 
@@ -75,7 +95,7 @@ std::span<const Entry> states_of(std::uint64_t table, std::span<const Entry> all
 
 void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
                      std::span<const Entry> states, const fs::path& path,
-                     const std::function<std::uint64_t()>& get_table) {
+                     const std::function<void(Bytes)>& append_rows) {
   fs::create_directory(path.parent_path());
   Output output(find_place(path, STDOUT_FILENO));
   Footer footer{std::string(kFormat)};
@@ -85,7 +105,11 @@ void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
     const auto size_bytes = unload_region(state, std::bind_front(&Output::append, &output));
     footer.states.push_back(shape_of(state, rule, size_bytes));
   }
-  footer.table = shape_of(table, "", get_table());
+  const auto table_bytes = unload_region(table, [&](Bytes bytes) {
+    footer.table_checksum = extend_checksum(footer.table_checksum, bytes);
+    append_rows(bytes);
+  });
+  footer.table = shape_of(table, "", table_bytes);
   const std::string packed = pack(footer);
   const auto length = static_cast<FooterLength>(packed.size());
   output.append(std::as_bytes(std::span(packed)));
@@ -93,8 +117,11 @@ void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
   output.commit();
 }
 
-void check_states(const fs::path& path, std::uint64_t table_bytes) {
-  checked_footer(Input({path}), path, table_bytes);
+void check_states(const fs::path& table) {
+  const fs::path path = states_path(table);
+  const Input rows({table});
+  const Footer footer = checked_footer(Input({path}), path, rows.size_bytes());
+  if (footer.table_checksum != checksum_of(rows)) refuse_states(path);
 }
 
 void put_with_states(const fairfetch::Job& job, const std::string& name,

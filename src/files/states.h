@@ -19,13 +19,13 @@ inline std::filesystem::path states_path(const std::filesystem::path& table) {
   return table.parent_path() / kLocalStateFolder / table.filename();
 }
 
-// `get_table` gives the size that it has copied. It comes last, so that no state has more rows.
+// The table's bytes go to `append_rows`. They come last, so that no state has more rows.
 void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
                      std::span<const Entry> states, const std::filesystem::path& path,
-                     const std::function<std::uint64_t()>& get_table);
+                     const std::function<void(Bytes)>& append_rows);
 
-// Throws unless the file has the states of a table of that size.
-void check_states(const std::filesystem::path& path, std::uint64_t table_bytes);
+// Throws unless the states beside that file were copied with the very bytes that it has.
+void check_states(const std::filesystem::path& table);
 
 // The table and its states get their names at one moment.
 void put_with_states(const fairfetch::Job& job, const std::string& name,

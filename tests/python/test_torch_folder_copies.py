@@ -69,3 +69,13 @@ def test_states_that_fit_no_table_stop_put(job, tmp_path, spoil):
     spoil(tmp_path)
     assert "or remove it" in attempt(FAIRFETCH, "put", "copy", tmp_path).stderr
     assert not list(job.entries("copy/"))
+
+
+def test_so_do_new_states_beside_the_old_rows_that_a_killed_get_leaves(job, tmp_path):
+    output(FAIRFETCH, "get", "model", tmp_path)
+    old_rows = (tmp_path / "items").read_bytes()
+    train(job.table("model/items"))
+    output(FAIRFETCH, "get", "model", tmp_path)
+    (tmp_path / "items").write_bytes(old_rows)
+    assert "get it again" in attempt(FAIRFETCH, "put", "copy", tmp_path).stderr
+    assert not list(job.entries("copy/"))
