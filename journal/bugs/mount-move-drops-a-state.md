@@ -8,6 +8,8 @@
 
 **Fix.** A folder that holds a table with a state gives `EPERM`, and the mount says to move its files, which keeps their states. Renaming them one by one in the mount was rejected, since programs take a `rename` that succeeds for an atomic one.
 
-**Test.** `test_a_folder_is_not_left_to_be_copied_without_an_optimizers_state`, in tests/python/test_mount_tables.py.
+**Later.** [Renaming each file](moved-folder-was-copied.md) took the place of this refusal.
+
+**Test.** `test_a_table_whose_folder_is_moved_is_not_parted_from_its_state`, in tests/python/test_mount_tables.py.
 
 **Cost.** One or two listings for a folder's rename.

@@ -4,7 +4,6 @@
 
 | how it shows | cause |
 |---|---|
-| `mv` of a folder on the mount replaces a writable table with a sealed copy, and loses the writes that come meanwhile. It also lifts revocations of its files. `test_a_moved_folder_keeps_its_writable_table` | After `EXDEV` it copies and unlinks. |
 | On the mount, `sync FILE`, or `fsync` of a descriptor that only reads, doesn't save a writer's unpublished bytes. `test_a_readers_fsync_saves_a_writers_bytes` | It syncs only the reader's version. |
 | On the mount, an unlinked file still has one link, so a lock file's check of that lets two programs in. `test_an_unlinked_file_has_no_links` | The count is a constant. |
 | SIGTERM to the mount silently drops what was written to files that are still open. | It waits only for releases. |

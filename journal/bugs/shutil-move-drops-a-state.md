@@ -8,6 +8,8 @@
 
 **Fix.** The thread whose renaming was refused is also refused, once, when it creates such a table's copy at the destination. So the move raises before it removes anything. Refusing every `unlink` of a trained table was rejected, since `rm -r` of old checkpoints must work.
 
-**Test.** `test_nor_is_it_by_a_program_that_copies_after_any_error`, in tests/python/test_mount_tables.py.
+**Later.** [Renaming each file](moved-folder-was-copied.md) took the place of this refusal.
+
+**Test.** `test_a_table_whose_folder_is_moved_is_not_parted_from_its_state`, in tests/python/test_mount_tables.py.
 
 **Cost.** The failed move leaves copies of the folder's other files. The mount keeps one name for each such table until that name is created.

@@ -167,7 +167,7 @@ void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
 void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                const char* new_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
-  tree(request).rename(parent, name, new_parent, new_name, flags == 0, caller(request));
+  tree(request).rename(parent, name, new_parent, new_name, flags == 0);
   fuse_reply_err(request, 0);
 }
 

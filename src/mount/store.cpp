@@ -5,8 +5,6 @@
 #include <utility>
 
 #include "client/c_api_versions.h"
-#include "client/state_names.h"
-#include "files/states.h"
 #include "mount/transfer_turns.h"
 
 namespace ff::mount {
@@ -108,19 +106,8 @@ std::string Store::any_within(const std::string& folder) const {
   return first.empty() ? "" : first.front().path;
 }
 
-std::vector<Entry> Store::list(const std::string& folder) const {
-  return patiently([&] { return list_names(reads_, folder, Listed::kByFolder); });
-}
-
-std::vector<Entry> Store::trained_tables(const std::string& folder) const {
-  const auto all_below = [&](const std::string& prefix) {
-    return patiently([&] { return list_names(reads_, prefix, Listed::kAllBelow); });
-  };
-  const std::vector<Entry> states = all_below(std::string(kStateFolder));
-  if (states.empty()) return {};
-  std::vector<Entry> tables = all_below(folder);
-  std::erase_if(tables, [&](const Entry& table) { return states_of(table.id, states).empty(); });
-  return tables;
+std::vector<Entry> Store::list(const std::string& folder, Listed listed) const {
+  return patiently([&] { return list_names(reads_, folder, listed); });
 }
 
 void Store::sync(const std::string& folder) const {
@@ -208,6 +195,10 @@ Version Store::claim(const std::string& path, Room room) {
 void Store::rename(const std::string& from, const std::string& to, bool replaces) {
   fairfetch::check(ff_rename(changes_.get(), own(from).c_str(), own(to).c_str(), replaces ? 1 : 0));
   last_change_at_ = clock_now();
+}
+
+void Store::rename_if_there(const std::string& from, const std::string& to, bool replaces) {
+  succeeds({FF_NOT_FOUND}, [&] { patiently([&] { rename(from, to, replaces); }); });
 }
 
 void Store::remove(const std::string& path) {

@@ -58,11 +58,9 @@ class Store {
   [[nodiscard]] std::optional<Found> find(const std::string& path) const;
   // The path of anything that keeps the folder in being. Empty if nothing does.
   [[nodiscard]] std::string any_within(const std::string& folder) const;
-  // What lies directly in the folder, and the folder itself if it has a name of its own.
-  [[nodiscard]] std::vector<Entry> list(const std::string& folder) const;
-
-  // The tables in it, or below, that have an optimizer's state.
-  [[nodiscard]] std::vector<Entry> trained_tables(const std::string& folder) const;
+  // What lies in the folder, and the folder itself if it has a name of its own.
+  [[nodiscard]] std::vector<Entry> list(const std::string& folder,
+                                        Listed listed = Listed::kByFolder) const;
 
   // Returns once the files that lie directly in it are on the servers' disks.
   void sync(const std::string& folder) const;
@@ -77,6 +75,7 @@ class Store {
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
   void rename(const std::string& from, const std::string& to, bool replaces);
+  void rename_if_there(const std::string& from, const std::string& to, bool replaces);
   void remove(const std::string& path);
 
  private:

@@ -14,13 +14,6 @@ constexpr std::size_t kMostNewlyKept = 256;
 
 using Chance = ComingWriters::Chance;
 
-template <typename Value>
-void move_key(std::map<std::string, Value>& values, const std::string& from,
-              const std::string& to) {
-  values.erase(to);
-  if (auto moved = values.extract(from)) values.emplace(to, std::move(moved.mapped()));
-}
-
 // Readers follow the writers of a file that has no version before.
 bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest) {
   return draft && (latest ? draft->is_claimed_by(latest->id) : draft->makes_file());
@@ -327,7 +320,6 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
 
 Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
   const std::string path = find(parent).path + name;
-  refuse_barred_copy(path, file.opener);
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
   finish_opening(path, flags, file);
   const Facts made = refer_to_draft(path, file.draft);
@@ -385,13 +377,17 @@ void Tree::keep_folder(const std::string& path) {
   }
 }
 
+void Tree::refuse_unless_empty(const std::string& folder) {
+  const auto is_other = [&](const Entry& entry) { return entry.path != folder; };
+  if (!drafts_within(folder).empty() || std::ranges::any_of(store_.list(folder), is_other)) {
+    refuse(ENOTEMPTY);
+  }
+}
+
 void Tree::remove_folder(InodeNumber parent, const std::string& name) {
   const std::string folder = find(parent).path;
   const std::string path = folder + name + '/';
-  const auto is_other = [&](const Entry& entry) { return entry.path != path; };
-  if (!drafts_within(path).empty() || std::ranges::any_of(store_.list(path), is_other)) {
-    refuse(ENOTEMPTY);
-  }
+  refuse_unless_empty(path);
   keep_folder(folder);
   store_.remove(path);
   const std::scoped_lock lock(mutex_);
@@ -422,41 +418,6 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   drafts_.erase(path);
   earlier_drafts_.erase(path);
   identities_.erase(path);
-}
-
-// After EXDEV, programs copy its files and remove them. Python's shutil.move does after any error.
-void Tree::refuse_to_rename_folder(const std::string& from, const std::string& to, pid_t caller) {
-  if (!is_folder(from)) refuse(ENOENT);
-  const std::vector<Entry> tables = store_.trained_tables(from);
-  if (tables.empty()) refuse(EXDEV);
-  report("a copy of '" + from + "' would lack an optimizer's state, so move its files one by one");
-  const std::scoped_lock lock(mutex_);
-  for (const Entry& table : tables) barred_copies_[to + table.path.substr(from.size())] = caller;
-  refuse(EPERM);
-}
-
-void Tree::refuse_barred_copy(const std::string& path, pid_t caller) {
-  const std::scoped_lock lock(mutex_);
-  const auto barred = barred_copies_.extract(path);
-  if (barred && barred.mapped() == caller) refuse(EPERM);
-}
-
-void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
-                  const std::string& new_name, bool replaces, pid_t caller) {
-  const std::string folder = find(parent).path;
-  const std::string from = folder + name;
-  const std::string to = find(new_parent).path + new_name;
-  if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
-  if (const auto draft = draft_of(from); draft && draft->has_changes()) draft->publish();
-  if (!store_.find(from)) refuse_to_rename_folder(from + '/', to + '/', caller);
-  if (replaces) refuse_to_end_open_region(to);
-  if (parent != new_parent) keep_folder(folder);
-  const std::scoped_lock naming(naming_);
-  move_drafts(to, "", [&] { move_drafts(from, to, [&] { store_.rename(from, to, replaces); }); });
-  const std::scoped_lock lock(mutex_);
-  move_key(drafts_, from, to);
-  move_key(earlier_drafts_, from, to);
-  move_key(identities_, from, to);
 }
 
 }  // namespace ff::mount

@@ -56,7 +56,7 @@ class Tree {
   void unlink(InodeNumber parent, const std::string& name);
   void remove_folder(InodeNumber parent, const std::string& name);
   void rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
-              const std::string& new_name, bool replaces, pid_t caller);
+              const std::string& new_name, bool replaces);
 
   // A lookup keeps its file for the open that may follow. This lets go of those that are older
   // than the call before, since a version that is kept takes room.
@@ -105,9 +105,14 @@ class Tree {
   void share_pages(InodeNumber number, OpenFile& file);
   // A region that is not sealed goes with its name, though a program has it open.
   void refuse_to_end_open_region(const std::string& path);
-  [[noreturn]] void refuse_to_rename_folder(const std::string& from, const std::string& to,
-                                            pid_t caller);
-  void refuse_barred_copy(const std::string& path, pid_t caller);
+  void refuse_unless_empty(const std::string& folder);
+  void publish_changes(const std::string& path);
+  // `change` renames the region. Its drafts and its locks follow.
+  void move_file(const std::string& from, const std::string& to,
+                 const std::function<void()>& change);
+  void rename_folder(const std::string& from, const std::string& to, bool replaces);
+  // The kernel keeps a renamed folder's inodes, such as a program's working directory.
+  void move_inodes(const std::string& from, const std::string& to);
   Content content_to_read(const Inode& inode, pid_t caller);
   template <typename Key>
   FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
@@ -132,8 +137,6 @@ class Tree {
   std::map<std::string, FileIdentity::weak_type> identities_;
   std::map<std::uint64_t, FileIdentity::weak_type> unsealed_regions_;
   std::map<std::string, Rewritten> rewritten_;
-  // Where a refused renaming would have put a trained table, and which thread had asked for it.
-  std::map<std::string, pid_t> barred_copies_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };
 

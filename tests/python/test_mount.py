@@ -164,7 +164,6 @@ def test_folders_that_only_names_imply(here, there):
         for name in "a/b/one", "a/b/two":
             job.store(f"{here.name}/{name}", np.arange(5))
     assert np.load(there / "a/b/two").tolist() == [0, 1, 2, 3, 4]
-    assert error_of(os.rename, here / "a", here / "c") == errno.EXDEV
     shutil.move(here / "a", here / "c")
     assert sorted(map(str, contents(there))) == ["c", "c/b", "c/b/one", "c/b/two"]
 

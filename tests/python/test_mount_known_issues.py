@@ -2,9 +2,7 @@
 
 import os
 
-import fairfetch
 import pytest
-from harness import attempt
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -21,10 +19,3 @@ def test_a_readers_fsync_saves_a_writers_bytes(here, there):
         writer.write(b"b")
         os.fsync(reader)
         assert (there / "log").read_bytes() == b"ab"
-
-
-def test_a_moved_folder_keeps_its_writable_table(here):
-    with fairfetch.Job() as job:
-        job.create(f"{here.name}/a/table", 9, "shared")
-        attempt("mv", here / "a", here / "b")
-        assert "shared" in [entry.kind for entry in job.entries(f"{here.name}/")]

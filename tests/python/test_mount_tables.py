@@ -58,20 +58,13 @@ def test_one_that_is_deleted_while_it_is_open_does_not_seem_missing(here, job):
         assert error_of(file.read, 9) == errno.ESTALE
 
 
-def test_a_folder_is_not_left_to_be_copied_without_an_optimizers_state(here, job):
+@pytest.mark.parametrize("move", [os.rename, shutil.move, lambda *paths: output("mv", *paths)])
+def test_a_table_whose_folder_is_moved_is_not_parted_from_its_state(here, job, move):
     table = job.create(f"{here.name}/epoch/model/items", 9, "shared")
-    assert error_of(os.rename, here / "epoch", here / "best") == errno.EXDEV
-    job.create(f".state/{table._id}.adam", 9, "shared")
-    assert error_of(os.rename, here / "epoch", here / "best") == errno.EPERM
-
-
-def test_nor_is_it_by_a_program_that_copies_after_any_error(here, job):
-    table = job.create(f"{here.name}/epoch/model/items", 9, "shared")
-    job.create(f".state/{table._id}.adam", 9, "shared")
-    with pytest.raises(OSError, match="not permitted"):
-        shutil.move(here / "epoch", here / "best")
-    os.rename(here / "epoch/model/items", here / "best/model/items")
+    state = job.create(f".state/{table._id}.adam", 9, "shared")
+    move(here / "epoch", here / "best")
     assert job.open(f"{here.name}/best/model/items")._id == table._id
+    assert job.open(f".state/{table._id}.adam")._id == state._id
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount sees a read and an unlink")
