@@ -1,7 +1,7 @@
 """Brings back the lost blocks of a table's spare room, which no call on rows can write whole."""
 
 import contextlib
-from typing import Any, Callable, Iterable, Iterator, TypeVar
+from typing import TYPE_CHECKING, Any, Callable, Iterable, Iterator, TypeVar
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -10,14 +10,15 @@ from ._abi import Error, Handle, Status, check, lib, text
 from ._appends import Write
 from ._elements import as_rows
 from ._lost_blocks import lost_spans, next_block_start
-from ._step_abi import CRows, Method, open_state
 from .region import Region
-from .table import Table
+
+if TYPE_CHECKING:
+    from .table import Table
 
 _Result = TypeVar("_Result")
 
 
-def despite_lost_room(tables: Iterable[Table], call: Callable[[], _Result]) -> _Result:
+def despite_lost_room(tables: Iterable["Table"], call: Callable[[], _Result]) -> _Result:
     """For a call that has no effect if it meets a lost block."""
     try:
         return call()
@@ -30,16 +31,8 @@ def despite_lost_room(tables: Iterable[Table], call: Callable[[], _Result]) -> _
     return call()
 
 
-def set_lost_end(table: Table, ids: slice, rows: ArrayLike) -> tuple[slice, ArrayLike]:
+def set_lost_end(table: "Table", ids: slice, rows: ArrayLike) -> tuple[slice, ArrayLike]:
     """Writes the last rows, if they share a lost block with spare room. Gives what is left."""
-    def writes_for(spare: range) -> Iterator[Write]:
-        nonlocal ids, rows
-        if spare.start == length:
-            block = np.zeros((min(most, count + len(spare)), *table._row_shape), table.dtype)
-            block[:count] = values[-count:]
-            yield table.region, table._offset + (length - count) * table._row_bytes, block
-            ids, rows = slice(chosen.start, length - count), values[:-count]
-
     assert table._appends is not None
     chosen, length = table._range(ids), table._rows
     count = length % (most := max(table.region.block_bytes // table._row_bytes, 1))
@@ -50,6 +43,15 @@ def set_lost_end(table: Table, ids: slice, rows: ArrayLike) -> tuple[slice, Arra
             table[length - 1]
         return ids, rows
     values: NDArray[Any] = as_rows(rows, table.dtype, (len(chosen), *table._row_shape), adds=False)
+
+    def writes_for(spare: range) -> Iterator[Write]:
+        nonlocal ids, rows
+        if spare.start == length:
+            block = np.zeros((min(most, count + len(spare)), *table._row_shape), table.dtype)
+            block[:count] = values[-count:]
+            yield table.region, table._offset + (length - count) * table._row_bytes, block
+            ids, rows = slice(chosen.start, length - count), values[:-count]
+
     table._appends.write_spare_room(writes_for)
     return ids, rows
 
@@ -63,21 +65,27 @@ def _unless(*statuses: Status) -> Iterator[None]:
             raise
 
 
-def _states_of(table: Table) -> Iterator[tuple[Region, CRows]]:
+def _states_of(table: "Table") -> Iterator[tuple[Region, int, int]]:
+    """Each with the offset of its first row, and a row's size."""
+    from ._step_abi import Method, open_state  # It needs Table, which needs this module.
+
     job = table.region._job
     for method in list(Method)[1:]:
         name = f"/.state/{table.region._id}.{method.name.lower().replace('_', '-')}"
         with _unless(Status.NOT_FOUND, Status.INVALID):
             handle = Handle(lib.ff_close, job)
             check(lib.ff_open(job, text(name), handle.out()))
-            yield open_state(table, method)
+            region, rows = open_state(table, method)
+            yield region, rows.first_byte, rows.row_bytes
 
 
-def _mend(table: Table) -> None:
+def _mend(table: "Table") -> None:
     """Writes zeros to the lost blocks of spare rows, and of their states."""
+    lost: list[tuple[Region, int, int, range]]
+
     def writes_for(spare: range) -> Iterator[Write]:
-        for region, rows, span in lost:
-            start, stop = (rows.first_byte + x * rows.row_bytes for x in (spare.start, spare.stop))
+        for region, first_byte, row_bytes, span in lost:
+            start, stop = (first_byte + x * row_bytes for x in (spare.start, spare.stop))
             start, stop = max(next_block_start(region, start), span.start), min(stop, span.stop)
             if start < stop:
                 yield region, start, np.zeros(stop - start, np.uint8)
@@ -85,11 +93,11 @@ def _mend(table: Table) -> None:
     assert table._appends is not None
     table.region.refresh()
     with _unless(Status.READ_ONLY):
-        places = [(table.region, CRows(None, table._offset, table._row_bytes)), *_states_of(table)]
+        places = [(table.region, table._offset, table._row_bytes), *_states_of(table)]
         lost = [
-            (region, rows, span)
-            for region, rows in places
-            for span in lost_spans(region, rows.first_byte + len(table) * rows.row_bytes)
+            (region, first_byte, row_bytes, span)
+            for region, first_byte, row_bytes in places
+            for span in lost_spans(region, first_byte + len(table) * row_bytes)
         ]
         if lost:
             table._appends.write_spare_room(writes_for)

@@ -16,6 +16,7 @@ from ._layout import Layout, Shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
 from ._row_copies import RowCopy, protected, read_only
+from ._spare_room import despite_lost_room, set_lost_end
 from ._values import is_comparable, plain_array
 from .region import Region, as_integers
 
@@ -52,6 +53,8 @@ class Table(Rows):
     The region holds a .npy file or, if `dtype` is given, bare rows of `row_shape`.
     Only a block is written atomically, so rows that span blocks are written only with `torn_rows`.
     """
+
+    _slice = slice  # A finalizer may write after Python has emptied its builtins.
 
     def __init__(
         self,
@@ -165,8 +168,6 @@ class Table(Rows):
                     f"table '{self.region.name}' would get rows that span blocks, and then refuse "
                     "writes: copy it with `store(writable=True)`"
                 )
-        from ._spare_room import despite_lost_room  # It needs this module.
-
         ids = despite_lost_room([self], functools.partial(self._appends.append, values))
         self._grow_to(ids.stop)
         return ids
@@ -273,10 +274,8 @@ class Table(Rows):
 
     def __setitem__(self, ids: Union[ArrayLike, slice], rows: ArrayLike) -> None:
         """Replaces rows, in one batch. Of repeated ids the later wins."""
-        if isinstance(ids, slice) and self._appends is not None and not self._refuses_writes:
-            from ._spare_room import set_lost_end
-
-            ids, rows = set_lost_end(self, ids, rows)
+        if ids.__class__ is self._slice and self._appends is not None and not self._refuses_writes:
+            ids, rows = set_lost_end(self, cast(slice, ids), rows)
         if self._refuses_writes or not self._update((self, ids, rows, _REPLACE)):
             update([(self, ids, rows)], adds=False)
 

@@ -177,6 +177,19 @@ def test_a_deep_copy_lasts_for_a_forked_worker():
     assert worker.exitcode == 0
 
 
+def test_a_finalizer_can_write_a_slice_once_nothing_can_be_imported():
+    program = """if True:
+    import fairfetch, numpy as np
+    class Log:
+        def __del__(self):
+            self.table[:1] = 1
+    log = Log()
+    log.table = fairfetch.Job().store("last words", np.zeros(1, int), writable=True)"""
+    output(sys.executable, "-c", program)
+    with fairfetch.Job() as job:
+        assert job.table("last words")[0] == 1
+
+
 def test_a_lookup_works_in_a_finalizer_that_runs_after_modules_are_emptied():
     program = """if True:
     import logging, fairfetch, numpy as np
