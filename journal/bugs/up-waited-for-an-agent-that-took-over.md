@@ -12,3 +12,5 @@ And a new boot id is no takeover any more. After a power cut, agents would have 
 **Test.** tests/python/test_takeovers.py.
 
 **Cost.** None.
+
+**What failed.** At first every wait for an agent forgot killed servers, also outside `up`, which broke three tests of `Successors`. Now `up` starts the agents, waits for the servers, and only then waits for the agents.

@@ -241,19 +241,23 @@ class LocalCluster::Impl {
   void start_all(bool has_own_etcd) {
     if (is_untouched()) daemons.empty_etcd();
     daemons.start_etcd();
-    daemons.start_role(Role::kServer, Readiness::kStarting);
+    daemons.start_role(Role::kServer);
+    daemons.wait_for_role(Role::kServer, Readiness::kStarting);
     daemons.wait_for_role(Role::kEtcd, Readiness::kReady);
     // Each `up` takes new ports, and no other cluster uses the etcd in this folder.
     if (has_own_etcd) adopt_records(config);
-    daemons.start_role(Role::kController, Readiness::kReady);
+    daemons.start_role(Role::kController);
+    daemons.wait_for_role(Role::kController, Readiness::kReady);
     if (fs::exists(founding_file()) && operators->tenants().empty()) {
       make_token("credential");
       operators->add_tenant(kDefaultTenant,
                             {.credential = read_first_line(config.directory / "credential")});
     }
     fs::remove(founding_file());
-    daemons.start_role(Role::kAgent, Readiness::kReady);
+    daemons.start_role(Role::kAgent);
+    // Servers first, since an agent that takes its node over waits for them.
     daemons.wait_for_role(Role::kServer, Readiness::kReady);
+    daemons.wait_for_role(Role::kAgent, Readiness::kReady);
     daemons.wait_healthy();
     daemons.await_loads();
     daemons.await_salvage();

@@ -115,8 +115,7 @@ void LocalDaemons::wait_for(Role role, std::size_t id, Readiness wanted) const {
     if (role == Role::kEtcd) return etcd_.is_ready(id);
     if (probe(admin_address(config_, role, id), kSecond) >= wanted) return true;
     if (role == Role::kController) require_etcd_intact();
-    // An agent that takes its node over waits for the servers.
-    if (role == Role::kAgent || (role == Role::kServer && !loading)) forget_predecessors();
+    if (role == Role::kServer && !loading) forget_predecessors();
     return false;
   });
   if (!ready) fail(FF_TIMEOUT, "{} is not ready: {}", daemon.name(), launcher_.explain(daemon));
@@ -239,12 +238,11 @@ void LocalDaemons::stop_forgotten_servers() const {
   }
 }
 
-void LocalDaemons::start_role(Role role, Readiness wanted) {
+void LocalDaemons::start_role(Role role) {
   if (role == Role::kServer) stop_forgotten_servers();
   for (std::size_t id = 0; id < process_count(config_, role); ++id) {
     if (!process(role, id).is_running()) start(role, id);
   }
-  wait_for_role(role, wanted);
 }
 
 void LocalDaemons::wait_for_role(Role role, Readiness wanted) const {

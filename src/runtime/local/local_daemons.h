@@ -35,7 +35,7 @@ class LocalDaemons {
   void start_etcd() { etcd_.start_all(); }
   // Ends its members, and deletes their data.
   void empty_etcd() const;
-  void start_role(Role role, Readiness wanted);
+  void start_role(Role role);
   void kill(Role role, std::size_t id) const;
   void stop(Role role, std::size_t id) const;
   void require_room_to_save() const;
