@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <stdexcept>
 #include <utility>
 
 #include "files/whole_transfers.h"
@@ -358,6 +359,14 @@ void Draft::publish(bool is_awaited) {
   });
 }
 
+void Draft::cut_short() {
+  std::unique_lock lock(mutex_);
+  if (state_ != State::kChanged) return;
+  if (!has_only_appends_) throw std::runtime_error("it was still being written");
+  lock.unlock();
+  publish();
+}
+
 void Draft::note_publication() {
   room_ = {};
   const std::scoped_lock users(users_mutex_);
@@ -387,6 +396,7 @@ void Draft::move(std::string path, const std::function<void()>& change) {
   change();
   path_ = std::move(path);
   if (!path_.empty()) return;
+  is_unlinked_ = true;
   room_ = {};
   doubted_predecessor_.reset();
 }

@@ -44,6 +44,7 @@ class Draft {
     const State state = state_;
     return state == State::kCreated || state == State::kChanged;
   }
+  [[nodiscard]] bool is_unlinked() const { return is_unlinked_; }
   // Whether its publication would make the file, if the name had none, with these very bytes.
   [[nodiscard]] bool makes_file() const {
     const State state = state_;
@@ -79,6 +80,9 @@ class Draft {
   void publish() { publish(/*is_awaited=*/true); }
   // The same for a writer that has gone. After an outage, it leaves another's later version alone.
   void publish_remains() { publish(/*is_awaited=*/false); }
+  // For writers that can never finish. Appends take nothing from the file, so it publishes those.
+  // Other changes would put a part in the place of a whole, so it throws.
+  void cut_short();
   // Leaves it to `publish_remains`, as if an outage had interrupted a publication.
   void put_off() { has_tried_to_publish_ = true; }
   // Publishes it, and returns once it is on the servers' disks.
@@ -123,6 +127,7 @@ class Draft {
   std::atomic<bool> has_mapped_changes_ = false;
   // It has only appended to its base's bytes, which go wherever another node moves the base.
   std::atomic<bool> has_borrowed_bytes_ = false;
+  std::atomic<bool> is_unlinked_ = false;
 
   PatientMutex mutex_;
   std::string path_;

@@ -105,6 +105,14 @@ void finish_releases(fuse_session* session, Releases& releases) {
   });
 }
 
+// A writer may never look at what its close returns, so the mount's own status must tell of a loss.
+void finish_open_files(Served& served) {
+  const Patience patience(Patience::has_met_outage);
+  if (!served.tree.cut_drafts_short() || served.has_lost_changes) {
+    fail(FF_UNAVAILABLE, "unmounted before all that was written had been published");
+  }
+}
+
 // SIGUSR1 is to interrupt a wait, and no more.
 void prepare_signals() {
   struct sigaction interruption {};
@@ -171,6 +179,7 @@ void serve(const Options& options) {
   if (const int result = fuse_session_loop_mt(session, threads.get()); result < 0) {
     fail(FF_INTERNAL, "the mount failed: {}", std::generic_category().message(-result));
   }
+  finish_open_files(served);
 }
 
 }  // namespace ff::mount

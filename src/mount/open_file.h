@@ -1,7 +1,7 @@
 // One opening of a file, which any number of descriptors and mappings may share.
 #pragma once
 
-#include <variant>
+#include <set>
 
 #include "mount/draft.h"
 
@@ -13,8 +13,9 @@ struct Content {
   std::shared_ptr<Draft> draft;
 };
 
-// Its address stands for a file, through all its versions and this mount's renamings.
-using FileIdentity = std::shared_ptr<const std::monostate>;
+// Its address stands for a file, through all its versions and this mount's renamings. It holds
+// the inodes of the versions that have been opened, under the tree's mutex.
+using FileIdentity = std::shared_ptr<std::set<std::uint64_t>>;
 
 struct OpenFile : Content {
   FileIdentity identity;

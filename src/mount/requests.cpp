@@ -58,6 +58,7 @@ Patience patience_of_kernel(fuse_req_t request) {
     const bool is_ending = served(request).is_ending || is_unmounted(request);
     if (!is_ending || !Patience::has_met_outage()) return false;
     report("a file's last changes may be lost, since the mount ends in an outage");
+    served(request).has_lost_changes = true;
     return true;
   });
 }
@@ -89,7 +90,7 @@ fuse_entry_param entry_of(const Facts& facts) {
   status.st_ino = facts.shown_number;
   status.st_mode = facts.kind == Facts::kFolder ? S_IFDIR | 0755 : S_IFREG | 0644;
   if (facts.kind == Facts::kShared) status.st_mode &= ~S_IWUSR;
-  status.st_nlink = 1;
+  status.st_nlink = facts.is_unlinked ? 0 : 1;
   status.st_uid = user;
   status.st_gid = group;
   status.st_size = static_cast<off_t>(facts.size_bytes);
@@ -154,9 +155,16 @@ void on_mkdir(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*
   reply_entry(request, tree(request).make_folder(parent, name));
 }
 
-void on_unlink(fuse_req_t request, fuse_ino_t parent, const char* name) {
-  tree(request).unlink(parent, name);
+void reply_unlinked(fuse_req_t request, const std::set<InodeNumber>& inodes) {
+  constexpr off_t kNoPages = -1;
+  for (const InodeNumber inode : inodes) {
+    fuse_lowlevel_notify_inval_inode(served(request).session, inode, kNoPages, 0);
+  }
   fuse_reply_err(request, 0);
+}
+
+void on_unlink(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  reply_unlinked(request, tree(request).unlink(parent, name));
 }
 
 void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -167,8 +175,7 @@ void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
 void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                const char* new_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
-  tree(request).rename(parent, name, new_parent, new_name, flags == 0);
-  fuse_reply_err(request, 0);
+  reply_unlinked(request, tree(request).rename(parent, name, new_parent, new_name, flags == 0));
 }
 
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
@@ -280,7 +287,7 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
 
 void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
-  file.draft ? file.draft->sync() : sync_version(file.version);
+  file.draft ? file.draft->sync() : tree(request).sync_for_reader(file);
   fuse_reply_err(request, 0);
 }
 

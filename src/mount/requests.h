@@ -16,6 +16,7 @@ struct Served {
   MappedPages* pages = nullptr;
   fuse_session* session = nullptr;
   std::atomic<bool> is_ending = false;  // No request may wait out an outage.
+  std::atomic<bool> has_lost_changes = false;
   Locks locks;
   Exits exits;
 };

@@ -127,8 +127,14 @@ bool Tree::is_folder(const std::string& path) {
 Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   const std::string path = find(parent).path + name;
   absl::Cleanup on_failure = [&] { coming_writers_.doubt(caller, path); };
-  const Facts facts = look_up_path(path, caller);
+  const std::uint64_t earlier_unlinkings = unlinkings_;
+  Facts facts = look_up_path(path, caller);
   std::move(on_failure).Cancel();
+  const std::scoped_lock lock(mutex_);
+  // One that is found after it was unlinked had been renamed by another node.
+  std::uint64_t& unlinking = inodes_.at(facts.number).second.unlinking;
+  if (unlinking <= earlier_unlinkings) unlinking = 0;
+  facts.is_unlinked = unlinking != 0;
   return facts;
 }
 
@@ -163,7 +169,11 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
 
 Facts Tree::facts(InodeNumber number) {
   Inode inode = find(number);
-  if (const auto draft = inode.draft.lock()) inode.facts.size_bytes = draft->size_bytes();
+  inode.facts.is_unlinked = inode.unlinking != 0;
+  if (const auto draft = inode.draft.lock()) {
+    inode.facts.size_bytes = draft->size_bytes();
+    inode.facts.is_unlinked = draft->is_unlinked();
+  }
   if (const auto version = inode.version.lock(); version && inode.facts.kind == Facts::kShared) {
     patiently([&] { version->refresh_to(UINT64_MAX); });
     inode.facts.size_bytes = version->info().size_bytes;
@@ -196,14 +206,39 @@ std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* 
   return draft;
 }
 
+std::vector<std::shared_ptr<Draft>> Tree::all_drafts_of(const std::string& path) {
+  std::vector<std::shared_ptr<Draft>> drafts;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& each : earlier_drafts_[path]) drafts.push_back(each.lock());
+  drafts.push_back(drafts_[path].lock());
+  std::erase(drafts, nullptr);
+  return drafts;
+}
+
+bool Tree::cut_drafts_short() {
+  std::set<std::string> paths;
+  std::unique_lock lock(mutex_);
+  for (const auto& [path, draft] : drafts_) paths.insert(path);
+  for (const auto& [path, drafts] : earlier_drafts_) paths.insert(path);
+  lock.unlock();
+  bool are_all_kept = true;
+  for (const std::string& path : paths) {
+    for (const auto& draft : all_drafts_of(path)) {
+      try {
+        draft->cut_short();
+      } catch (const std::exception& error) {
+        report("can't publish the last changes to '" + path + "': " + error.what());
+        are_all_kept = false;
+      }
+    }
+  }
+  return are_all_kept;
+}
+
 void Tree::move_drafts(const std::string& from, const std::string& to,
                        std::function<void()> change) {
-  std::unique_lock lock(mutex_);
-  auto drafts = earlier_drafts_[from];
-  drafts.push_back(drafts_[from]);
-  lock.unlock();
-  for (const auto& each : drafts) {
-    if (const auto draft = each.lock()) change = [&to, draft, change] { draft->move(to, change); };
+  for (const auto& draft : all_drafts_of(from)) {
+    change = [&to, draft, change] { draft->move(to, change); };
   }
   change();
 }
@@ -225,7 +260,7 @@ template <typename Key>
 FileIdentity Tree::identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key) {
   const std::scoped_lock lock(mutex_);
   FileIdentity identity = known[key].lock();
-  if (!identity) known[key] = identity = std::make_shared<std::monostate>();
+  if (!identity) known[key] = identity = std::make_shared<FileIdentity::element_type>();
   return identity;
 }
 
@@ -298,13 +333,29 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
   return {version};
 }
 
-void Tree::finish_opening(const std::string& path, int flags, OpenFile& file) {
+void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number) {
   if (file.draft) file.mode = file.draft->open(flags & kModeFlags);
   if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
   file.identity = identity_of(identities_, path);
   if (file.version && !is_sealed(file.version)) {
     file.unsealed_region = identity_of(unsealed_regions_, file.version->id());
   }
+  if (!file.version) return;
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(*file.identity, [&](InodeNumber each) { return !inodes_.contains(each); });
+  file.identity->insert(number);
+  const bool is_overtaken = identities_[path].lock() != file.identity;
+  if (is_overtaken) inodes_.at(number).second.unlinking = ++unlinkings_;
+}
+
+std::set<InodeNumber> Tree::end_identity(const std::string& path, std::uint64_t latest_id) {
+  std::set<InodeNumber> numbers;
+  if (const auto identity = std::exchange(identities_[path], {}).lock()) numbers = *identity;
+  if (numbers_.contains(latest_id)) numbers.insert(numbers_.at(latest_id));
+  for (const InodeNumber number : numbers) {
+    if (inodes_.contains(number)) inodes_.at(number).second.unlinking = ++unlinkings_;
+  }
+  return numbers;
 }
 
 void Tree::open(InodeNumber number, int flags, OpenFile& file) {
@@ -315,7 +366,7 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
   } else {
     static_cast<Content&>(file) = content_to_read(inode, file.opener);
   }
-  finish_opening(inode.path, flags, file);
+  finish_opening(inode.path, flags, file, number);
 }
 
 Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
@@ -363,6 +414,23 @@ void Tree::sync_folder(InodeNumber folder) {
   store_.sync(find(folder).path);
 }
 
+void Tree::sync_for_reader(const OpenFile& file) {
+  sync_version(file.version);
+  std::unique_lock naming(naming_);
+  std::unique_lock lock(mutex_);
+  const auto named = std::ranges::find(identities_, file.identity,
+                                       [](const auto& each) { return each.second.lock(); });
+  if (named == identities_.end()) return;
+  const std::string path = named->first;
+  lock.unlock();
+  const auto drafts = all_drafts_of(path);
+  naming.unlock();
+  for (const auto& draft : drafts) {
+    if (draft->has_changes()) draft->sync();
+  }
+  sync_version(store_.open(path));  // A writer may have closed it since it was opened.
+}
+
 Facts Tree::make_folder(InodeNumber parent, const std::string& name) {
   const std::string path = find(parent).path + name + '/';
   if (!store_.claim(path)) refuse(EEXIST);
@@ -394,20 +462,22 @@ void Tree::remove_folder(InodeNumber parent, const std::string& name) {
   numbers_.erase(path);  // The kernel holds that inode for dead, so a new folder needs another.
 }
 
-void Tree::refuse_to_end_open_region(const std::string& path) {
+std::uint64_t Tree::refuse_to_end_open_region(const std::string& path) {
   const FileIdentity identity = identity_of(identities_, path);
   releases_.await([&](const OpenFile* file) { return file->identity == identity; });
   const auto latest = store_.find(path);
-  if (!latest || latest->is_sealed) return;
+  if (!latest) return 0;
+  if (latest->is_sealed) return latest->id;
   releases_.await([](const OpenFile* file) { return file->unsealed_region != nullptr; });
   const std::scoped_lock lock(mutex_);
   if (!unsealed_regions_[latest->id].expired()) refuse(EBUSY);
+  return latest->id;
 }
 
-void Tree::unlink(InodeNumber parent, const std::string& name) {
+std::set<InodeNumber> Tree::unlink(InodeNumber parent, const std::string& name) {
   const std::string folder = find(parent).path;
   const std::string path = folder + name;
-  refuse_to_end_open_region(path);
+  const std::uint64_t latest_id = refuse_to_end_open_region(path);
   keep_folder(folder);
   const std::scoped_lock naming(naming_);
   const auto draft = draft_of(path);
@@ -417,7 +487,7 @@ void Tree::unlink(InodeNumber parent, const std::string& name) {
   const std::scoped_lock lock(mutex_);
   drafts_.erase(path);
   earlier_drafts_.erase(path);
-  identities_.erase(path);
+  return end_identity(path, latest_id);
 }
 
 }  // namespace ff::mount

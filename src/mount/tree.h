@@ -31,6 +31,7 @@ struct Facts {
   std::uint64_t size_bytes = 0;
   timespec first_seen{};
   InodeNumber shown_number = 0;  // What programs see. The twins of an inode share it.
+  bool is_unlinked = false;
 };
 
 bool opens_to_write(int flags);
@@ -53,14 +54,20 @@ class Tree {
   // With paths that are relative to it.
   std::vector<Entry> list(InodeNumber folder);
   void sync_folder(InodeNumber folder);
-  void unlink(InodeNumber parent, const std::string& name);
+  // Saves its version, and all that others have written to the file since.
+  void sync_for_reader(const OpenFile& file);
   void remove_folder(InodeNumber parent, const std::string& name);
-  void rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
-              const std::string& new_name, bool replaces);
+  // These two return the inodes that lose their name, and whose facts the kernel may have kept.
+  std::set<InodeNumber> unlink(InodeNumber parent, const std::string& name);
+  std::set<InodeNumber> rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
+                               const std::string& new_name, bool replaces);
 
   // A lookup keeps its file for the open that may follow. This lets go of those that are older
   // than the call before, since a version that is kept takes room.
   void let_go();
+
+  // For when no more requests come. Reports each file whose changes are lost. False if any is.
+  bool cut_drafts_short();
 
   Releases& releases() { return releases_; }
 
@@ -72,6 +79,7 @@ class Tree {
     std::uint64_t references = 0;
     std::uint64_t version_id = 0;
     bool is_twin = false;
+    std::uint64_t unlinking = 0;  // Which one has taken its name, if any.
     std::weak_ptr<const fairfetch::Region> version;
     std::weak_ptr<Draft> draft;
     std::string inhabitant;  // Of a folder. Opening that costs less than listing.
@@ -104,19 +112,25 @@ class Tree {
   std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
   void share_pages(InodeNumber number, OpenFile& file);
   // A region that is not sealed goes with its name, though a program has it open.
-  void refuse_to_end_open_region(const std::string& path);
+  // Returns the id of the latest version, or 0.
+  std::uint64_t refuse_to_end_open_region(const std::string& path);
   void refuse_unless_empty(const std::string& folder);
   void publish_changes(const std::string& path);
   // `change` renames the region. Its drafts and its locks follow.
-  void move_file(const std::string& from, const std::string& to,
-                 const std::function<void()>& change);
+  std::set<InodeNumber> move_file(const std::string& from, const std::string& to,
+                                  const std::function<void()>& change,
+                                  std::uint64_t replaced_id = 0);
   void rename_folder(const std::string& from, const std::string& to, bool replaces);
   // The kernel keeps a renamed folder's inodes, such as a program's working directory.
   void move_inodes(const std::string& from, const std::string& to);
   Content content_to_read(const Inode& inode, pid_t caller);
   template <typename Key>
   FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
-  void finish_opening(const std::string& path, int flags, OpenFile& file);
+  void finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number = 0);
+  // The caller holds the mutex.
+  std::set<InodeNumber> end_identity(const std::string& path, std::uint64_t latest_id);
+  // The one that new writers join comes last.
+  std::vector<std::shared_ptr<Draft>> all_drafts_of(const std::string& path);
   // Calls `change` while no draft of the path is being published, and gives them all the new one.
   void move_drafts(const std::string& from, const std::string& to, std::function<void()> change);
   // The paths of drafts that make files, in this folder or below it.
@@ -125,6 +139,7 @@ class Tree {
   Store store_;
   Releases releases_;
   ComingWriters coming_writers_;
+  std::atomic<std::uint64_t> unlinkings_ = 0;
   PatientMutex naming_;  // Held while a draft gets, changes or loses its path.
 
   std::mutex mutex_;  // Never held through a call to the store or to a draft.

@@ -24,14 +24,17 @@ void Tree::publish_changes(const std::string& path) {
   if (const auto draft = draft_of(path); draft && draft->has_changes()) draft->publish();
 }
 
-void Tree::move_file(const std::string& from, const std::string& to,
-                     const std::function<void()>& change) {
+std::set<InodeNumber> Tree::move_file(const std::string& from, const std::string& to,
+                                      const std::function<void()>& change,
+                                      std::uint64_t replaced_id) {
   const std::scoped_lock naming(naming_);
   move_drafts(to, "", [&] { move_drafts(from, to, change); });
   const std::scoped_lock lock(mutex_);
   move_key(drafts_, from, to);
   move_key(earlier_drafts_, from, to);
+  auto unlinked = end_identity(to, replaced_id);
   move_key(identities_, from, to);
+  return unlinked;
 }
 
 void Tree::move_inodes(const std::string& from, const std::string& to) {
@@ -72,21 +75,23 @@ void Tree::rename_folder(const std::string& from, const std::string& to, bool re
   move_inodes(from, to);
 }
 
-void Tree::rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
-                  const std::string& new_name, bool replaces) {
+std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
+                                   InodeNumber new_parent, const std::string& new_name,
+                                   bool replaces) {
   const std::string folder = find(parent).path;
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
-  if (from == to) return;  // The kernel misses that if its two lookups meet two versions.
+  if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
   publish_changes(from);
   const bool is_file = store_.find(from).has_value();
-  if (is_file && replaces) refuse_to_end_open_region(to);
+  const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
   if (parent != new_parent) keep_folder(folder);
   if (is_file) {
-    move_file(from, to, [&] { store_.rename(from, to, replaces); });
-  } else {
-    rename_folder(from + '/', to + '/', replaces);
+    return move_file(
+        from, to, [&] { store_.rename(from, to, replaces); }, replaced_id);
   }
+  rename_folder(from + '/', to + '/', replaces);
+  return {};
 }
 
 }  // namespace ff::mount

@@ -57,7 +57,7 @@ def test_it_unmounts_while_a_program_waits(outage):
     with subprocess.Popen(["cat", folder / "old"]) as program:
         await_waiter()
         process.terminate()
-    assert (program.returncode, process.wait()) == (1, 0)
+    assert (program.returncode, process.wait()) == (1, 1)  # The open file is lost.
 
 
 def test_a_child_starts_while_its_parents_write_waits(outage):
