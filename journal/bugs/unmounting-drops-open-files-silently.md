@@ -8,7 +8,8 @@
 
 **Fix.** Once no more requests come, the mount publishes each draft that has only appends, since those take nothing from a file. It names every other changed file, and each whose publication fails, and exits with 1.
 Publishing those too would put half a checkpoint in the place of a whole one. A release that is given up in an outage now gives that status too.
+The first try missed changed pages that only the kernel had. So drafts' mapped pages are dropped before the end, which makes it hand them over.
 
-**Test.** `test_unmounting_keeps_what_was_written_or_fails`, in tests/python/test_mount_open_files.py. `test_it_unmounts_while_a_program_waits` loses a file, so it now expects 1.
+**Test.** `test_unmounting_keeps_what_was_written_or_fails` and `test_unmounting_fails_if_a_mapping_has_changes`, in tests/python/test_mount_open_files.py. `test_it_unmounts_while_a_program_waits` loses a file, so it now expects 1.
 
 **Cost.** Unmounting takes as long as those publications.

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "mount/tree.h"
@@ -16,7 +17,8 @@ class MappedPages {
   struct Range {
     InodeNumber inode = 0;
     std::uint64_t offset = 0;
-    std::uint64_t bytes = 0;
+    std::uint64_t bytes = 0;  // 0 is all.
+    bool is_of_draft = false;
   };
 
   // `drop` waits for the range's reads, so it runs on a thread that answers none.
@@ -31,8 +33,18 @@ class MappedPages {
     bytes_ += range.bytes;
     if (bytes_ > most_bytes_) too_many_.notify_one();
   }
-  // While reads are still answered, since a drop may be waiting for one.
-  void stop() { thread_ = {}; }
+  // While reads are still answered, since a drop may be waiting for one. It drops drafts' pages,
+  // which makes the kernel hand over those that mappings have changed.
+  void stop() {
+    thread_ = {};
+    std::set<InodeNumber> drafts;
+    std::unique_lock lock(mutex_);
+    for (const Range& range : ranges_) {
+      if (range.is_of_draft) drafts.insert(range.inode);
+    }
+    lock.unlock();
+    for (const InodeNumber inode : drafts) drop_({inode});
+  }
 
  private:
   void run(const std::stop_token& stop) {

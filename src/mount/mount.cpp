@@ -160,8 +160,8 @@ void serve(const Options& options) {
   const absl::Cleanup unmount = [&] { fuse_session_unmount(session); };
   const std::jthread keeper([&, loop = pthread_self()](const std::stop_token& stop) {
     while (!stop.stop_requested()) {
-      if (ending.wait_for(kKeepingNs)) {
-        if (!served.is_ending.exchange(true)) finish_releases(session, tree.releases());
+      if (ending.wait_for(kKeepingNs) && !served.is_ending.exchange(true)) {
+        finish_releases(session, tree.releases());
         pages.stop();
         fuse_session_exit(session);
       }

@@ -232,7 +232,8 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   const std::size_t length =
       file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
   if (is_for_cache) {
-    served(request).pages->add({inode, static_cast<std::uint64_t>(offset), size});
+    served(request).pages->add(
+        {inode, static_cast<std::uint64_t>(offset), size, file.draft != nullptr});
   }
   fuse_reply_buf(request, reinterpret_cast<const char*>(out.data()), length);
 }

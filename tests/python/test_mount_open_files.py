@@ -1,10 +1,11 @@
 """What others' fsync, unlink and unmounting do to a file that is open on the mount."""
 
 import contextlib
+import mmap
 import os
 
 import pytest
-from mounts import mounted
+from mounts import mounted, needs_shared_mappings
 
 
 def test_a_readers_fsync_saves_a_writers_bytes(here, there):
@@ -61,3 +62,17 @@ def test_unmounting_keeps_what_was_written_or_fails(there, tmp_path, mode, statu
         file.close()
     assert (process.returncode, (there / "file").read_bytes()) == (status, content)
     assert (f"'{there.name}/file'" in (tmp_path / "log").read_text()) == bool(status)
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("changes", [False, True])
+def test_unmounting_fails_if_a_mapping_has_changes(there, changes):
+    (there / "file").write_bytes(b"old")
+    with mounted() as (folder, process):
+        with open(folder / there.name / "file", "r+b") as file:
+            mapping = mmap.mmap(file.fileno(), 0)
+        assert mapping[:] == b"old"
+        if changes:
+            mapping[:] = b"new"
+    mapping.close()
+    assert (process.returncode, (there / "file").read_bytes()) == (int(changes), b"old")
