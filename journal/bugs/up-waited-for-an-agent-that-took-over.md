@@ -6,11 +6,11 @@
 
 **Cause.** A new boot id made the agent's start a takeover, which waits for the old servers' votes. `up` forgot those servers only after its agents were ready.
 
-**Fix.** `up` also forgets them while it waits for an agent, which one that has lost its folder still needs.
+**Fix.** `up` forgets them before it waits for an agent, which one that has lost its folder still needs.
 And a new boot id is no takeover any more. After a power cut, agents would have waited for servers that have yet to start, though half are promised to be enough. A rebooted machine can't be told from one that was made from its image, so that case stays open.
 
 **Test.** tests/python/test_takeovers.py.
 
 **Cost.** None.
 
-**What failed.** At first every wait for an agent forgot killed servers, also outside `up`, which broke three tests of `Successors`. Now `up` starts the agents, waits for the servers, and only then waits for the agents.
+**What failed.** At first every wait for an agent forgot killed servers, also outside `up`, which broke three tests of `Successors`.
