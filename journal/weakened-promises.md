@@ -15,7 +15,7 @@ A weaker promise is no fix, so each was looked at again. The states come from re
 | what changed | state today |
 |---|---|
 | The five promises held in the simulator at Tarnwell's size, and then "have not been shown" to. | **Still open.** The present code has not been run at that size. [The earlier runs](earlier-figures.md#simulated-tarnwell) are all that there is. |
-| Demand p99 held beside a flood of demand reads (1.11 times) and on a slow path (1.48), and then broke (13 and 2.5). | **Still open**, and much narrower. After [the flood's fix](bugs/flood-of-reads-queues-others-for-threads.md), [three runs](drills-after-the-link-fixes.md) at 8.3 Gb/s gave 1.22, 1.28 and 1.50, which just breaks it. After [the slow path's](bugs/tries-overshoot-a-slow-hop.md), two gave 1.22 and 1.23, but a few simulated seeds of 100 still break it. |
+| Demand p99 held beside a flood of demand reads (1.11 times) and on a slow path (1.48), and then broke (13 and 2.5). | **Still open**, and much narrower. After [the flood's fix](bugs/flood-of-reads-queues-others-for-threads.md), [five runs](../docs/fairness.md#results) gave 1.22 to 1.33, but a flood of just eight reads a node gives up to 1.8. After [the slow path's](bugs/tries-overshoot-a-slow-hop.md), five gave 1.11 to 1.29, but a few simulated seeds of 100 still break it. |
 | Programs could only read their job's cache. Then any of its processes could spoil it for the others. | **[Restored](bugs/stray-write-spoils-a-jobs-cache.md)** where the processor has memory protection keys. **Still open** elsewhere. |
 | A job took at most 18% more memory than its cache, and then up to a third. | **[Still open](bugs/a-job-takes-more-than-a-fifth-over.md).** Three cases of `test_a_job_takes_at_most_a_fifth_more_than_local_bytes` are expected to fail. |
 | Rebuilding 512 GiB took 3 s by arithmetic, and then 25 s, so a second loss has longer to strike. | **Still open.** It is the price of [groups](groups.md), in which 7 servers share a rebuild, and two deaths can harm only one group. |
