@@ -65,6 +65,13 @@ class ClusterTest : public testing::Test {
     const CpuOptions server_cpu{.bulk_threads = 1, .spin = false, .demand_threads = 2};
     return {.servers = 3, .nodes = 3, .server_cpu = server_cpu, .agent_cpu = cpu};
   }
+  // Its leases and its patience with a quiet server outlast a busy machine's delays. Otherwise an
+  // answer that comes late is asked for again, and its bytes are counted twice.
+  static LocalOptions patient_cluster() {
+    LocalOptions options = small_cluster();
+    options.slowdown = 20;
+    return options;
+  }
 
   fairfetch::Job attach(std::uint32_t node, ff_job_options options = {}) {
     options.directory = cluster.directory().c_str();

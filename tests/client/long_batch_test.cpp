@@ -23,7 +23,9 @@ std::vector<std::uint64_t> values(const fairfetch::Region& region,
 
 class LongBatchTest : public ClusterTest {
  protected:
-  LongBatchTest() { load(written, 0); }
+  explicit LongBatchTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {
+    load(written, 0);
+  }
 
   fairfetch::Job writer = attach(1);
   fairfetch::Region written = create(writer, "data", kBlocks);
@@ -41,7 +43,12 @@ TEST_F(LongBatchTest, IsRightInAnyOrderWithAnyCache) {
   }
 }
 
-TEST_F(LongBatchTest, FetchesEachBlockOnceAndGuessesOnlyBeyondItsEnd) {
+class LongBatchCounts : public LongBatchTest {
+ protected:
+  LongBatchCounts() : LongBatchTest(patient_cluster()) {}
+};
+
+TEST_F(LongBatchCounts, FetchesEachBlockOnceAndGuessesOnlyBeyondItsEnd) {
   constexpr std::uint64_t kRead = 2000;
   for (const ff_prefetch policy : {FF_PREFETCH_AUTO, FF_PREFETCH_READAHEAD}) {
     const auto job = attach(0, {.cache_blocks = 2400, .prefetch = policy});

@@ -72,6 +72,8 @@ bool has_prefetch_thread() {
 
 class ReadingsTest : public ClusterTest {
  protected:
+  explicit ReadingsTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {}
+
   Table store(std::uint64_t row_words, ff_region_kind kind = FF_REGION_SEALED) {
     const std::uint64_t base = ++tables_ << 32;
     const std::string name = std::to_string(tables_);
@@ -133,8 +135,13 @@ TEST_F(ReadingsTest, MorePartsThanAMessageHoldsAreRight) {
   EXPECT_TRUE(call.reads_right());
 }
 
+class ReadingCounts : public ReadingsTest {
+ protected:
+  ReadingCounts() : ReadingsTest(patient_cluster()) {}
+};
+
 // The cache is too small to help, and most repeats come long after their row has arrived.
-TEST_F(ReadingsTest, RepeatedIdsMoveOnce) {
+TEST_F(ReadingCounts, RepeatedIdsMoveOnce) {
   job = attach(0, {.cache_blocks = 8, .prefetch = FF_PREFETCH_OFF});
   const Table table = store(16);
   Words ids = draw(50'000, 3200);

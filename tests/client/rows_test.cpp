@@ -35,6 +35,8 @@ class RowsTest : public ClusterTest {
   static constexpr std::uint64_t kBlocks = 4096;
   static constexpr std::uint64_t kBytes = kBlocks * kBlockBytes;
 
+  explicit RowsTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {}
+
   // A batch's rows can be found only a moment after its answer, but before any later hint's.
   static void await_cached(const fairfetch::Job& job, const fairfetch::Region& region) {
     region.hint(Offsets{kBytes - kBlockBytes, kBytes - 2 * kBlockBytes}, kBlockBytes / 2);
@@ -59,6 +61,11 @@ class RowsTest : public ClusterTest {
   Random random{1};
 };
 
+class RowCounts : public RowsTest {
+ protected:
+  RowCounts() : RowsTest(patient_cluster()) {}
+};
+
 class RowsOfKind : public RowsTest, public testing::WithParamInterface<ff_region_kind> {};
 
 TEST_P(RowsOfKind, AreRightAtAnyLengthAlignmentAndBatchSize) {
@@ -79,7 +86,7 @@ TEST_P(RowsOfKind, AreRightAtAnyLengthAlignmentAndBatchSize) {
 INSTANTIATE_TEST_SUITE_P(Each, RowsOfKind,
                          testing::Values(FF_REGION_SHARED, FF_REGION_SEALED, FF_REGION_PRIVATE));
 
-TEST_F(RowsTest, SparseRowsMoveAndCacheOnlyThemselves) {
+TEST_F(RowCounts, SparseRowsMoveAndCacheOnlyThemselves) {
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.cache_blocks = 128});
   const auto region = job.open("table");
@@ -134,7 +141,7 @@ TEST_F(RowsTest, BlocksAndPiecesTakeTheCacheFromEachOther) {
   EXPECT_TRUE(comes_to_miss_under(50, read_rows));
 }
 
-TEST_F(RowsTest, HintedRowsArriveAsPiecesAndCountAsUsed) {
+TEST_F(RowCounts, HintedRowsArriveAsPiecesAndCountAsUsed) {
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
   const auto region = job.open("table");
@@ -148,7 +155,7 @@ TEST_F(RowsTest, HintedRowsArriveAsPiecesAndCountAsUsed) {
   EXPECT_LT(stats.demand_reads, 20);
 }
 
-TEST_F(RowsTest, CachedPiecesAreHitsEvenOnceReadsProveDense) {
+TEST_F(RowCounts, CachedPiecesAreHitsEvenOnceReadsProveDense) {
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
   const auto region = job.open("table");
@@ -163,7 +170,7 @@ TEST_F(RowsTest, CachedPiecesAreHitsEvenOnceReadsProveDense) {
   EXPECT_EQ(job.stats().fetched_blocks, fetched);
 }
 
-TEST_F(RowsTest, ADeclaredIndexBringsPiecesToAJobThatGathers) {
+TEST_F(RowCounts, ADeclaredIndexBringsPiecesToAJobThatGathers) {
   constexpr std::size_t kIdsInBlock = kBlockBytes / sizeof(std::uint64_t);
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
@@ -184,7 +191,7 @@ TEST_F(RowsTest, ADeclaredIndexBringsPiecesToAJobThatGathers) {
   EXPECT_LT(stats.fetched_blocks, 40);
 }
 
-TEST_F(RowsTest, RowsThatAreReadAsTheyAreHintedCrossTheLinkOnce) {
+TEST_F(RowCounts, RowsThatAreReadAsTheyAreHintedCrossTheLinkOnce) {
   store(attach(0), FF_REGION_SHARED);
   const auto job = attach(1, {.cache_blocks = 2048, .prefetch = FF_PREFETCH_OFF});
   const auto region = job.open("table");

@@ -209,13 +209,8 @@ TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
 // The leases last as long as the permit does, so reads of a writable region are posted too.
 class LongLeasesTest : public TimeoutsTest {
  protected:
-  LongLeasesTest() : TimeoutsTest(slowed()) {}
+  LongLeasesTest() : TimeoutsTest(patient_cluster()) {}
 
-  static LocalOptions slowed() {
-    LocalOptions options = small_cluster();
-    options.slowdown = 20;
-    return options;
-  }
   void pause_under_leases() {
     const auto other = create(wide, "other", 8192);
     const auto leases = std::span(attachment_of(wide).leases().until).first(3);
