@@ -11,3 +11,5 @@
 **Test.** `test_a_readers_fsync_saves_a_writers_bytes` and `test_a_readers_fsync_follows_its_file_to_a_new_name`, in tests/python/test_mount_open_files.py.
 
 **Cost.** Such an `fsync` makes one lookup, so it waits out an outage. Like a writer's own, it publishes a file that is still being written.
+
+**What it broke.** A bystander's `sync FILE` publishes half of a rewrite, whose room can then make the rest fail near the quota. That is open.

@@ -13,3 +13,5 @@ The first try missed changed pages that only the kernel had. So drafts' mapped p
 **Test.** `test_unmounting_keeps_what_was_written_or_fails` and `test_unmounting_fails_if_a_mapping_has_changes`, in tests/python/test_mount_open_files.py. `test_it_unmounts_while_a_program_waits` loses a file, so it now expects 1.
 
 **Cost.** Unmounting takes as long as those publications.
+
+**What it broke.** Independent testing found that, in an outage, each open file held the unmounting up for a whole timeout. After the first, the rest are now only named. Only the tester's script checks that. An append that is cut in the middle is still published, as a local disk would keep it.

@@ -104,6 +104,7 @@ void Draft::displace() {
 void Draft::lose_name() {
   if (state_ == State::kCreated) note_publication();
   if (!has_only_appends_ || !is_open_only_to_append()) end(loss_of_name());
+  has_lost_name_ = true;
 }
 
 SharedMode Draft::open(int mode) {
@@ -270,6 +271,8 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
 
 void Draft::resize(const Author& author, std::uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
+  // It would cut the file that has the name now.
+  if (has_lost_name_ && is_open_only_to_append()) std::rethrow_exception(loss_of_name());
   if (state_ == State::kCreated && size_bytes == 0) {
     note_author(author);
     return;
@@ -363,6 +366,8 @@ void Draft::cut_short() {
   std::unique_lock lock(mutex_);
   if (state_ != State::kChanged) return;
   if (!has_only_appends_) throw std::runtime_error("it was still being written");
+  // Each would take a whole timeout to fail.
+  if (Patience::has_met_outage()) throw std::runtime_error("the cluster does not answer");
   lock.unlock();
   publish();
 }
@@ -374,6 +379,7 @@ void Draft::note_publication() {
   has_only_appends_ = true;
   has_tried_to_publish_ = false;
   has_mapped_changes_ = false;
+  has_lost_name_ = false;
   state_ = State::kPublished;
   claim_id_ = 0;
 }

@@ -120,7 +120,7 @@ class Tree {
   std::set<InodeNumber> move_file(const std::string& from, const std::string& to,
                                   const std::function<void()>& change,
                                   std::uint64_t replaced_id = 0);
-  void rename_folder(const std::string& from, const std::string& to, bool replaces);
+  void rename_folder(const std::string& from, const std::string& to);
   // The kernel keeps a renamed folder's inodes, such as a program's working directory.
   void move_inodes(const std::string& from, const std::string& to);
   Content content_to_read(const Inode& inode, pid_t caller);

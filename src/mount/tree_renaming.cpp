@@ -55,7 +55,7 @@ void Tree::move_inodes(const std::string& from, const std::string& to) {
 // Each region is renamed, since a copy would lack its later writes, its optimizers' states and its
 // revocations. The new folder is made first: only one node can do that, and Python's shutil.move,
 // which copies after any error, doesn't copy into a folder that exists.
-void Tree::rename_folder(const std::string& from, const std::string& to, bool replaces) {
+void Tree::rename_folder(const std::string& from, const std::string& to) {
   releases_.await([](const OpenFile* file) { return file->draft != nullptr; });
   const std::vector<std::string> drafts = drafts_within(from);
   std::set<std::string> paths(drafts.begin(), drafts.end());
@@ -64,9 +64,8 @@ void Tree::rename_folder(const std::string& from, const std::string& to, bool re
   for (const std::string& path : paths) {
     if (moved_path(path, from, to).size() > kMaxPathBytes) refuse(ENAMETOOLONG);
   }
-  const bool takes_empty_folder = replaces && is_folder(to);
   refuse_unless_empty(to);
-  if (!store_.claim(to) && !takes_empty_folder) refuse(EEXIST);
+  if (!store_.claim(to)) refuse(EEXIST);  // An empty one may be another node's claim.
   for (const std::string& path : paths) publish_changes(path);
   for (const std::string& path : paths) {
     const std::string new_path = moved_path(path, from, to);
@@ -90,7 +89,7 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
     return move_file(
         from, to, [&] { store_.rename(from, to, replaces); }, replaced_id);
   }
-  rename_folder(from + '/', to + '/', replaces);
+  rename_folder(from + '/', to + '/');
   return {};
 }
 

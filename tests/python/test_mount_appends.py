@@ -98,3 +98,25 @@ def test_no_append_fails_while_a_log_is_rotated(here, there):
     with concurrent.futures.ThreadPoolExecutor(6) as threads:
         list(threads.map(append, [here, there] * 3, range(6)))
     assert sorted(b"".join(path.read_bytes() for path in here.iterdir())) == list(range(240))
+
+
+def test_an_appender_cannot_cut_the_file_that_has_taken_its_name(here, there):
+    (here / "log").write_bytes(b"old")
+    with open(here / "log", "ab", 0) as old:
+        os.rename(there / "log", there / "log.1")
+        with open(here / "log", "xb") as new:
+            new.write(b"new")
+        with pytest.raises(OSError, match="Stale"):
+            old.truncate(0)
+    assert (there / "log").read_bytes() == b"new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second gets a draft of its own")
+def test_one_mounts_appends_keep_their_order(here, there):
+    (here / "log").write_bytes(b"0")
+    with open(here / "log", "a+b", 0) as first:
+        first.write(b"1")
+        for folder, data in (there, b"x"), (here, b"2"):
+            with open(folder / "log", "ab") as other:
+                other.write(data)
+    assert (there / "log").read_bytes().replace(b"x", b"") == b"012"

@@ -17,11 +17,15 @@ def old(here):
     return here / "old"
 
 
-@pytest.mark.parametrize("replaces", [False, True])
-def test_all_of_it_moves(here, there, old, replaces):
+def test_it_takes_no_name_that_another_rename_may_have_claimed(here, there, old):
+    (there / "new").mkdir()
+    before = contents(here)
+    assert error_of(os.rename, old, here / "new") == errno.EEXIST
+    assert contents(here) == before
+
+
+def test_all_of_it_moves(here, there, old):
     before = contents(old)
-    if replaces:
-        (here / "new").mkdir()
     os.rename(old, here / "new")
     assert contents(here / "new") == contents(there / "new") == before
     assert os.listdir(here) == ["new"]
