@@ -205,10 +205,15 @@ TEST_F(Folders, AnEtcdMemberThatWasLeftWithoutAVoteGetsIt) {
   up(3);
   cluster->kill(Role::kEtcd, 2);
   fs::remove_all(directory / "etcd/member-2");
-  const auto tries = [&](const std::string& path, const Json& request) {
+  // A call that times out may take effect, and etcd then refuses its repetition.
+  const auto tries = [&](const std::string& path, const Json& request, std::size_t members_after) {
     return wait_until(kPatience, [&] {
       try {
-        return !etcd("cluster/member/" + path, request).empty();
+        EtcdClient first({.etcd = {cluster->config().etcd[0]}});
+        if (first.call("cluster/member/list", Json::object())["members"].size() == members_after)
+          return true;
+        first.call("cluster/member/" + path, request);
+        return false;
       } catch (const Error&) {
         return false;
       }
@@ -218,8 +223,8 @@ TEST_F(Folders, AnEtcdMemberThatWasLeftWithoutAVoteGetsIt) {
       EtcdClient({.etcd = {cluster->config().etcd[0]}}).call("cluster/member/list", Json::object());
   for (const Json& member : members["members"]) {
     if (member["name"] != "member-2") continue;
-    ASSERT_TRUE(tries("remove", {{"ID", member["ID"]}}));
-    ASSERT_TRUE(tries("add", {{"peerURLs", member["peerURLs"]}, {"isLearner", true}}));
+    ASSERT_TRUE(tries("remove", {{"ID", member["ID"]}}, 2));
+    ASSERT_TRUE(tries("add", {{"peerURLs", member["peerURLs"]}, {"isLearner", true}}, 3));
   }
   Launcher launcher(cluster->config(), false);
   fs::remove(directory / "etcd/2:0");
