@@ -132,6 +132,9 @@ std::vector<Lookahead::Ahead*> Lookahead::chain_behind(PageIndex page, int direc
 }
 
 void Lookahead::form_run(std::span<const PageIndex> pages, PageIndex fault) {
+  // The fault's trail may have taken a page out again, and no entry may move once chains point to
+  // it.
+  for (const PageIndex page : pages) ahead_.try_emplace(page);
   const std::vector<Ahead*> below = chain_behind(pages.front(), 1);
   const std::vector<Ahead*> above = chain_behind(pages.back(), -1);
   bool up = pages.front() > fault;
