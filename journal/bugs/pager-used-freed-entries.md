@@ -6,8 +6,8 @@
 
 **Cause.** It holds pointers into a hash table while it looks up the new run's pages. Those are normally there. But a page of the fault's trail that has been evicted can be proposed again, and then be taken out as the trail reaches it. Looking it up then inserted it, which could move the table.
 
-**Fix.** The pages are inserted before any pointer is taken.
+**Fix.** The chains hold pages and not pointers, so no entry is referred to across a lookup. The first fix inserted the pages before it took any pointer.
 
-**Test.** None of its own yet. The cause comes from the report and from reading the code.
+**Test.** `Lookahead.ProposesNearbyPagesThoughAllAreEvictedAtOnce`. Without either fix, the address sanitizer gives the same report.
 
-**Cost.** One more lookup for each page that is fetched ahead.
+**Cost.** Up to 256 more lookups for each run of pages.

@@ -119,40 +119,41 @@ void Lookahead::form_runs(PageIndex fault) {
 }
 
 // The fetched pages that lead up to `page` with no wide gap, the nearest first.
-std::vector<Lookahead::Ahead*> Lookahead::chain_behind(PageIndex page, int direction) {
-  std::vector<Ahead*> chain;
+std::vector<PageIndex> Lookahead::chain_behind(PageIndex page, int direction) const {
+  std::vector<PageIndex> chain;
   for (PageIndex last = page; (last - page) * direction < kMaxStep && chain.size() < kMaxChain;) {
     page -= direction;
     const auto found = ahead_.find(page);
     if (found == ahead_.end() || found->second.direction != direction) continue;
-    chain.push_back(&found->second);
+    chain.push_back(page);
     last = page;
   }
   return chain;
 }
 
+// The fault's trail may have taken a page out again, so any lookup here may move the entries.
 void Lookahead::form_run(std::span<const PageIndex> pages, PageIndex fault) {
-  // The fault's trail may have taken a page out again, and no entry may move once chains point to
-  // it.
-  for (const PageIndex page : pages) ahead_.try_emplace(page);
-  const std::vector<Ahead*> below = chain_behind(pages.front(), 1);
-  const std::vector<Ahead*> above = chain_behind(pages.back(), -1);
+  const auto serial_of = [&](PageIndex page) { return ahead_[page].serial; };
+  const auto is_marker = [&](PageIndex page) { return ahead_[page].marker_for > 0; };
+  const std::vector<PageIndex> below = chain_behind(pages.front(), 1);
+  const std::vector<PageIndex> above = chain_behind(pages.back(), -1);
   bool up = pages.front() > fault;
-  if (pages.size() > 1) up = ahead_[pages.front()].serial < ahead_[pages.back()].serial;
+  if (pages.size() > 1) up = serial_of(pages.front()) < serial_of(pages.back());
   if (below.size() != above.size()) up = below.size() > above.size();
-  const std::vector<Ahead*>& chain = up ? below : above;
+  const std::vector<PageIndex>& chain = up ? below : above;
   for (const PageIndex page : pages) ahead_[page].direction = up ? 1 : -1;
 
   // Each marker brings one fault, and each fault brings new runs. If every run had a marker, a
   // stream that had once broken into short runs would stay that way.
-  const auto marker = std::ranges::find_if(chain, [](Ahead* one) { return one->marker_for > 0; });
+  const auto marker = std::ranges::find_if(chain, is_marker);
   const std::size_t unmarked = marker - chain.begin() + pages.size();
   const std::size_t spacing =
       std::min((chain.size() + pages.size()) / kMarkersInChain, kMaxRunPages);
   if (marker != chain.end() && unmarked < spacing) return;
 
   std::size_t stands_for = pages.size();
-  for (Ahead* earlier : chain) stands_for += std::exchange(earlier->sampled, true) ? 0 : 1;
+  for (const PageIndex page : chain)
+    stands_for += std::exchange(ahead_[page].sampled, true) ? 0 : 1;
   for (const PageIndex page : pages) ahead_[page].sampled = true;
   ahead_[pages[random_() % pages.size()]].marker_for = stands_for;
 }

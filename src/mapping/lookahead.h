@@ -43,7 +43,7 @@ class Lookahead {
                                                 const Residency& residency) const;
   void observe(const Fault& fault, Outcome outcome, Nanos time, const Residency& residency);
   void accept(PageIndex page, const Residency& residency);
-  std::vector<Ahead*> chain_behind(PageIndex page, int direction);
+  [[nodiscard]] std::vector<PageIndex> chain_behind(PageIndex page, int direction) const;
   void form_runs(PageIndex fault);
   void form_run(std::span<const PageIndex> pages, PageIndex fault);
   void forget_oldest();

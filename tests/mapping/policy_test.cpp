@@ -152,6 +152,40 @@ TEST(Lookahead, MeasuresAccuracyWithoutAFaultForEachPage) {
   }
 }
 
+// Proposes some of the pages around each access.
+class NearbyPages final : public Predictor {
+ public:
+  explicit NearbyPages(Random& random) : random_(random) {}
+
+  void observe(const Access& access, const Conditions& /*conditions*/,
+               const Residency& /*residency*/, std::vector<BlockKey>& proposals) override {
+    for (std::uint32_t block = access.key.block - 12; block < access.key.block + 12; ++block) {
+      if (random_.below(4) == 0) proposals.push_back({access.key.region, block});
+    }
+  }
+  [[nodiscard]] std::size_t memory_bytes() const override { return 0; }
+
+ private:
+  Random& random_;
+};
+
+// Then the pages of a fault's trail are proposed again. A sanitizer is the main judge.
+TEST(Lookahead, ProposesNearbyPagesThoughAllAreEvictedAtOnce) {
+  struct Nothing final : Residency {
+    [[nodiscard]] bool contains(BlockKey /*key*/) const override { return false; }
+  };
+  Random random(1);
+  for (int program = 0; program < 300; ++program) {
+    Lookahead lookahead(std::make_unique<NearbyPages>(random), kPages, 256);
+    for (Nanos now = 1; now < 30; ++now) {
+      Plan plan;
+      const auto page = static_cast<PageIndex>(1000 + random.below(100));
+      lookahead.on_fault({.page = page}, /*fetched=*/true, now, Nothing(), plan);
+      for (const Fetch& fetch : plan) ASSERT_NEAR(fetch.page, page, 500);
+    }
+  }
+}
+
 // The default policy, on a program whose first pages hold `array`.
 class AutoPolicy : public testing::Test, public ProgramView {
  protected:
