@@ -101,18 +101,22 @@ TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
 // would take the thread many times the work of the openings.
 TEST_F(CachedOpensTest, ACloseTakesNoMoreWorkAmongManyOpenings) {
   seal(1);
-  std::vector<fairfetch::Region> regions;
   const auto work = [] { return read_clock(CLOCK_THREAD_CPUTIME_ID); };
-  const Nanos start = work();
-  while (regions.size() < 100'000) {
-    fairfetch::Region region = open();
-    // While a lease has lapsed, each opening takes one of the process's few handles.
-    if (!regions.empty() && regions.back().get()->handle->users == 1) regions.pop_back();
-    regions.push_back(std::move(region));
-  }
-  const Nanos opened = work();
-  while (!regions.empty()) regions.pop_back();
-  EXPECT_LT(work() - opened, 10 * (opened - start));
+  const auto are_closes_cheap = [&] {
+    std::vector<fairfetch::Region> regions;
+    const Nanos start = work();
+    while (regions.size() < 100'000) {
+      fairfetch::Region region = open();
+      // While a lease has lapsed, each opening takes one of the process's few handles.
+      if (!regions.empty() && regions.back().get()->handle->users == 1) regions.pop_back();
+      regions.push_back(std::move(region));
+    }
+    const Nanos opened = work();
+    while (!regions.empty()) regions.pop_back();
+    return work() - opened < 10 * (opened - start);
+  };
+  // Time that a VM's host withholds can count as the thread's. A search would show in every try.
+  EXPECT_TRUE(are_closes_cheap() || are_closes_cheap() || are_closes_cheap());
 }
 
 }  // namespace

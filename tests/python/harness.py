@@ -45,11 +45,21 @@ def local_cluster(*options: object, slowdown: int = 4, servers: int = 2) -> Iter
             os.environ.update(before)
 
 
-def wait_for(condition):
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline
+def comes_true(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (is_true := condition()) and time.monotonic() < deadline:
         time.sleep(0.01)
+    return is_true
+
+
+def wait_for(condition):
+    assert comes_true(condition, 60)
+
+
+def misses_in(job, read):
+    before = job.stats().demand_reads
+    read()
+    return job.stats().demand_reads - before
 
 
 def first(role: str) -> int:

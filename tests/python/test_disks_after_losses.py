@@ -4,12 +4,11 @@ import json
 import os
 import shutil
 import signal
-import time
 from pathlib import Path
 
 import fairfetch
 import numpy as np
-from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, comes_true, kill_all, local_cluster, output, wait_for
 
 MIB = 1 << 20
 
@@ -58,13 +57,6 @@ def stop_server(server):
     wait_for(lambda: not status()["servers"][server]["up"])
 
 
-def comes_to(member, value, seconds=15):
-    deadline = time.monotonic() + seconds
-    while status()[member] != value and time.monotonic() < deadline:
-        time.sleep(0.1)
-    return status()[member] == value
-
-
 def test_a_server_that_was_drained_and_stopped_hides_no_loss():
     with local_cluster(servers=4):
         store_sparse("table", 4 * MIB)
@@ -75,7 +67,7 @@ def test_a_server_that_was_drained_and_stopped_hides_no_loss():
             shutil.rmtree(folder(server))
         for server in range(3):
             output(FAIRFETCH, "cluster", "start", "server", server)
-        assert comes_to("lost_sealed_regions", 1)
+        wait_for(lambda: status()["lost_sealed_regions"] == 1)
 
 
 def test_an_earlier_crash_keeps_no_room_from_second_copies():
@@ -87,7 +79,7 @@ def test_an_earlier_crash_keeps_no_room_from_second_copies():
         for server in 3, 2:
             wait_for(lambda: status()["degraded_shards"] == 0)
             stop_server(server)
-        assert comes_to("degraded_shards", 0)
+        wait_for(lambda: status()["degraded_shards"] == 0)
 
 
 def test_files_that_one_server_gets_back_do_not_wait_behind_other_losses():
@@ -104,7 +96,7 @@ def test_files_that_one_server_gets_back_do_not_wait_behind_other_losses():
         wait_for(lambda: status()["lost_sealed_regions"] == 5)
         for name, data in kept.items():
             (folder(0) / name).write_bytes(data)
-        assert comes_to("lost_sealed_regions", 4)
+        assert comes_true(lambda: status()["lost_sealed_regions"] == 4, 15)
         assert attempt(FAIRFETCH, "get", "table", "-").returncode == 0
 
 

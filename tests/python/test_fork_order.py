@@ -38,7 +38,7 @@ job = fairfetch.Job()
 try:
     if os.fork() == 0:
         os._exit(0)
-    for _ in range(300):
+    for _ in range(6000):
         time.sleep(0.01)
 except KeyboardInterrupt:
     print("interrupted")

@@ -75,7 +75,7 @@ def test_a_query_is_right_or_fails_when_a_process_is_killed(victim):
 
 
 UNION = """
-import duckdb, fsspec, threading, time
+import duckdb, fsspec, sys, threading, time
 files, is_helped = fsspec.filesystem("fairfetch"), threading.Event()
 urls = [f"fairfetch://union{number}.parquet" for number in range(20)]
 database = duckdb.connect(config={"threads": 2})
@@ -83,10 +83,16 @@ database.register_filesystem(files)
 for url in urls:
     database.execute(f"copy (select 1 a) to '{url}' (use_tmp_file false)")
 
+def is_main_thread_in_duckdb():
+    time.sleep(0.01)
+    return sys._current_frames()[threading.main_thread().ident].f_back is None
+
 def open_slowly(url, mode, plain=files.open):
     if threading.get_ident() != threading.main_thread().ident and not is_helped.is_set():
+        print("helped", flush=True)
         is_helped.set()
-        time.sleep(10)
+        while not all(is_main_thread_in_duckdb() for _ in range(100)):
+            pass
     elif url != urls[0]:
         is_helped.wait()
     return plain(url, mode)
@@ -99,5 +105,11 @@ rows.sum("a")
 
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits with the GIL")
 def test_duckdbs_method_unites_files_by_name():
-    with local_cluster():
-        subprocess.run([sys.executable, "-c", UNION], timeout=15, check=True)
+    """DuckDB's other thread opens its file only once the main one waits for it."""
+    command = sys.executable, "-c", UNION
+    with local_cluster(), subprocess.Popen(command, stdout=subprocess.PIPE) as program:
+        try:
+            assert program.stdout.readline() == b"helped\n"
+            assert program.wait(15) == 0
+        finally:
+            program.kill()

@@ -441,8 +441,8 @@ def test_ctrl_c_ends_a_long_call(request, threads):
     # A background job starts without this handler.
     before = signal.signal(signal.SIGINT, signal.default_int_handler)
     request.addfinalizer(lambda: signal.signal(signal.SIGINT, before))
-    threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
     with pytest.raises(KeyboardInterrupt):
+        threading.Timer(0.3, os.kill, (os.getpid(), signal.SIGINT)).start()
         graph.walk(np.zeros(1000, int), 10_000, p=1e20)
 
 

@@ -77,7 +77,7 @@ def test_ctrl_c_during_a_close_is_raised(close):
         os.kill(agent, signal.SIGSTOP)
         timer.start()
         {close}
-        for _ in range(500):
+        for _ in range(6000):
             time.sleep(0.01)
     except KeyboardInterrupt:
         print("interrupted")

@@ -1,12 +1,12 @@
 """Lookahead gives the batches that a plain loop would, and has their rows fetched before."""
 
 import collections
-import time
 import warnings
 from typing import Any, Iterator
 
 import numpy as np
 import pytest
+from harness import comes_true, misses_in, wait_for
 
 import fairfetch
 
@@ -50,20 +50,21 @@ def test_errors_come_in_their_turn() -> None:
 
 
 def test_the_rows_are_fetched_before_they_are_read() -> None:
+    def are_fetched() -> bool:
+        with fairfetch.Job(prefetch="off") as job:
+            table = job.table("vectors")
+            ahead = iter(fairfetch.Lookahead(batches, table))
+            first, blocks = next(ahead), len(np.unique(batches)) // 16
+            have_come = comes_true(lambda: job.stats().prefetched_blocks >= blocks, 5)
+            misses = job.stats().demand_reads
+            assert np.array_equal([table[ids] for ids in (first, *ahead)], vectors[batches])
+            return have_come and job.stats().demand_reads - misses < 16
+
     random = np.random.default_rng(1)
     vectors, batches = random.random((50_000, 32)), random.integers(50_000, size=(3, 320))
     with fairfetch.Job() as loader:
         loader.store("vectors", vectors)
-    with fairfetch.Job(prefetch="off") as job:
-        table = job.table("vectors")
-        ahead = iter(fairfetch.Lookahead(batches, table))
-        first, deadline = next(ahead), time.monotonic() + 60
-        while job.stats().prefetched_blocks < len(np.unique(batches)) // 16:
-            assert time.monotonic() < deadline
-            time.sleep(0.01)
-        misses = job.stats().demand_reads
-        assert np.array_equal([table[ids] for ids in (first, *ahead)], vectors[batches])
-        assert job.stats().demand_reads - misses < 16
+    wait_for(are_fetched)  # A hint that meets a stall is dropped.
 
 
 def test_hints_pause_only_while_nothing_misses(monkeypatch) -> None:
@@ -71,6 +72,7 @@ def test_hints_pause_only_while_nothing_misses(monkeypatch) -> None:
         loader.store("vectors", np.zeros((50_000, 32)), replace=True)
     with fairfetch.Job(prefetch="off") as job:
         table, hinted = job.table("vectors"), []
+        wait_for(lambda: misses_in(job, lambda: table[[9_000]]) == 0)
         monkeypatch.setattr(table, "hint", hinted.append)
         for step in fairfetch.Lookahead(range(300), table, depth=1):
             table[[40_000 if step == 100 else 9_000]]

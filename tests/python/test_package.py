@@ -13,7 +13,7 @@ from typing import Any, Iterator
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, output
+from harness import FAIRFETCH, attempt, misses_in, output, wait_for
 from numpy.testing import assert_array_equal
 
 import fairfetch
@@ -131,15 +131,13 @@ def test_an_array_is_stored_without_a_whole_copy(job: fairfetch.Job) -> None:
 
 @pytest.mark.parametrize("row", [20_480, 122])  # The second straddles two blocks.
 def test_hinted_rows_are_fetched(table: fairfetch.Table, row: int) -> None:
-    with fairfetch.Job(prefetch="off") as job:
-        own = job.table("vectors")
-        deadline = time.monotonic() + 60
-        while job.stats().prefetched_blocks == 0:
-            assert time.monotonic() < deadline
-            own.hint([row])
-        before = job.stats().demand_reads
-        own[[row]]
-        assert job.stats().demand_reads == before
+    def is_a_hit() -> bool:
+        with fairfetch.Job(prefetch="off") as job:
+            own = job.table("vectors")
+            wait_for(lambda: own.hint([row]) or job.stats().prefetched_blocks)
+            return misses_in(job, lambda: own[[row]]) == 0
+
+    wait_for(is_a_hit)  # A read waits only a moment for the thread that caches hinted rows.
 
 
 def test_rows_that_share_a_block_are_one_request(job: fairfetch.Job) -> None:

@@ -102,8 +102,7 @@ def test_a_synced_successor_is_renamed_while_a_server_is_down(job):
     job.store("next", -OLD)
     job.sync()
     output(FAIRFETCH, "cluster", "stop", "server", 0)
-    with contextlib.suppress(fairfetch.Error), fairfetch.Job(timeout_ms=5000) as hasty:
-        hasty.rename("next", "name", replace=True)
+    job.rename("next", "name", replace=True)
     assert [each.name for each in job.entries()] == ["name"]
 
 

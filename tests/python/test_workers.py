@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt
+from harness import FAIRFETCH, attempt, misses_in, wait_for
 from numpy.testing import assert_array_equal
 
 import fairfetch
@@ -32,7 +32,8 @@ def test_workers_share_the_cache_and_keep_the_version(method: str) -> None:
     with fairfetch.Job() as owner, fairfetch.Job(prefetch="off") as job:
         owner.store(method, ROWS)
         table = job.table(method)
-        table[:]
+        # Rows that come before the agent has given the cache its pages aren't kept.
+        wait_for(lambda: misses_in(job, lambda: table[:]) == 0)
         owner.store(method, -ROWS, replace=True)
         sums = fairfetch.Table(job.create("", 4096, "private"), np.float32, 16)
         start: Any = multiprocessing.get_context(method)
