@@ -272,29 +272,34 @@ TEST_F(ReadingsTest, AReadingMayOutliveItsJobAndBeFreedInAChild) {
   cluster.signal(Role::kAgent, 0, SIGCONT);
 }
 
-// Its hints are twice the cache, and their process makes no further call.
-TEST_F(ReadingsTest, HintsKeepAheadOfAReaderInAnotherProcess) {
+// How well they keep ahead of the reader depends on its speed, so the simulator judges that.
+TEST_F(ReadingCounts, HintsOfAnotherProcessNeedNoFurtherCallAndServeTheReader) {
   const std::uint64_t base = store(16).base;
-  Words ids(16'384);
-  const auto count_misses = [&]() -> std::uint64_t {
-    job = attach(0, {.cache_blocks = 256, .prefetch = FF_PREFETCH_OFF});
-    const Table table{job.open("1"), 16, base};
-    const Table hinters{fairfetch::Job::join(job.token()).open("1"), 16, base};
-    for (std::size_t at = 0; at < ids.size(); ++at) ids[at] = at * 1021 % table.rows();
+  job = attach(0, {.cache_blocks = 256, .prefetch = FF_PREFETCH_OFF});
+  const Table table{job.open("1"), 16, base};
+  const Table hinters{fairfetch::Job::join(job.token()).open("1"), 16, base};
+  std::uint64_t hinted = 0;
+  // Returns rows that are new to the job, once each has come or been dropped.
+  const auto hint = [&](std::size_t count) {
+    Words ids(count);
+    for (std::uint64_t& id : ids) id = hinted++ * 1021 % table.rows();
     fairfetch::hint_rows(Call().add(hinters, ids).parts);
-    constexpr std::ptrdiff_t kBatch = 256;
-    for (auto next = ids.begin(); next != ids.end(); next += kBatch) {
-      const std::uint64_t needed = (next + kBatch - ids.begin()) * 128 / kBlockBytes;
-      const auto have_come = [&] { return job.stats().prefetched_blocks >= needed; };
-      if (!wait_until(3 * kSecond, have_come)) return ids.size();
-      EXPECT_TRUE(Call().add(table, {next, next + kBatch}).reads_right());
-    }
-    return job.stats().demand_reads;
+    EXPECT_TRUE(wait_until(kPatience, [&] {
+      const ff_job_stats stats = job.stats();
+      return stats.prefetched_blocks + stats.dropped_prefetches >= hinted * 128 / kBlockBytes;
+    }));
+    return ids;
   };
-  // Hints wait only for kUseWindow, so a busy machine can only add misses: the fewest count.
-  std::uint64_t misses = count_misses();
-  for (int tries = 1; tries < 10 && misses >= ids.size() / 4; ++tries) misses = count_misses();
-  EXPECT_LT(misses, ids.size() / 4);
+  hint(16'384);  // Twice the cache.
+  // The agent counts rows before their process has cached them, so each round leaves it longer.
+  std::chrono::milliseconds pause(1);
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    const Words ids = hint(256);
+    std::this_thread::sleep_for(pause *= 2);
+    const std::uint64_t misses = job.stats().demand_reads;
+    EXPECT_TRUE(Call().add(table, ids).reads_right());
+    return job.stats().demand_reads == misses;
+  }));
 }
 
 TEST_F(ReadingsTest, WorkersThatAreKilledOrStoppedInACallHarmNoOther) {
