@@ -41,14 +41,14 @@ def caller_of(method: str) -> Optional[Call]:
 
 
 @functools.lru_cache(maxsize=None)
-def _library_at(address: int) -> bytes:
-    info = (ctypes.c_char_p * 4)()  # A Dl_info, which begins with the file's name.
+def _names_at(address: int) -> tuple[bytes, bytes]:
+    info = (ctypes.c_char_p * 4)()  # A Dl_info, in which each name is followed by an address.
     _C_LIBRARY.dladdr(ctypes.c_void_p(address), info)
-    return os.path.basename(info[0] or b"")
+    return os.path.basename(info[0] or b""), info[2] or b""
 
 
-def is_called_by_library(word: bytes) -> bool:
-    """Whether a native library with that word in its name is among the nearest callers."""
+def native_callers() -> Iterator[tuple[bytes, bytes]]:
+    """For each of the nearest: its library's name, and its own symbol if that is exported."""
     addresses = (ctypes.c_void_p * _MOST_NATIVE_FRAMES)()
     count = _C_LIBRARY.backtrace(addresses, len(addresses))
-    return any(word in _library_at(address) for address in addresses[:count])
+    return map(_names_at, addresses[:count])

@@ -6,14 +6,20 @@ import threading
 import weakref
 from typing import Callable, Optional
 
-from ._calls import Call, arguments_of, call_in, frames, is_called_by_library
+from ._calls import Call, arguments_of, call_in, frames, native_callers
 from ._stream_ends import follower_of
 
 _SCRIPTS_OF_EXPORT = "/schema.sql", "/load.sql"
+_COMPRESSORS_DESTRUCTOR = b"_ZN6duckdb14CompressedFileD"
 
 
 def is_duckdb_calling() -> bool:
-    return "duckdb" in sys.modules and is_called_by_library(b"duckdb")
+    return "duckdb" in sys.modules and any(b"duckdb" in library for library, _ in native_callers())
+
+
+def is_duckdb_dropping_a_stream() -> bool:
+    """A `COPY` that succeeds closes its compressor. After a failure the destructor ends it."""
+    return any(symbol.startswith(_COMPRESSORS_DESTRUCTOR) for _, symbol in native_callers())
 
 
 def end_finder(name: str, first_write: bytes) -> Optional[Callable[[bytes], bool]]:

@@ -16,7 +16,7 @@ from fsspec.compression import compr
 from fsspec.transaction import Transaction
 
 from ._abi import Error, Status
-from ._duckdb import end_finder
+from ._duckdb import end_finder, is_duckdb_dropping_a_stream
 from ._failed_blocks import is_leaving_failed_block
 from ._file_names import refuse_clashes, unrooted
 from ._new_version import NewVersion
@@ -109,13 +109,18 @@ class NewFile(_Closing, io.RawIOBase):
             while rest:
                 rest = rest[self._spool.write(rest):]
             if self._is_last_write and self._is_last_write(bytes(whole)):
-                self._is_finished = True
-                if self._autocommit:  # Here, since a finalizer can't raise.
-                    self._version.publish(self._spool)
+                self._end_stream()
         except BaseException:
             self.discard()
             raise
         return len(whole)
+
+    def _end_stream(self) -> None:
+        if is_duckdb_dropping_a_stream():
+            return self.discard()
+        self._is_finished = True
+        if self._autocommit:  # Here, since a finalizer can't raise.
+            self._version.publish(self._spool)
 
     def load(self) -> None:
         """Does all of `commit` that can be refused for lack of room."""

@@ -179,6 +179,39 @@ def test_duckdbs_copy_leaves_nothing_if_its_query_fails(files, name, good_rows):
     assert files.find("") == ["file"]
 
 
+@pytest.mark.parametrize("kind", ["csv.gz", "csv.zst", "json.gz", "csv", "parquet"])
+@pytest.mark.parametrize("options", ["", "(use_tmp_file false)"])
+def test_nor_does_one_on_several_threads_replace_anything(files, kind, options):
+    """DuckDB removes none of these files, and ends their compressed streams as it drops them."""
+    rows = "select if(range < 290_000, range % 2, error('bad row')) from numbers"
+    files.pipe(name := f"a/out.{kind}", b"whole")
+    with duckdb.connect(config={"threads": 2}) as database:
+        database.register_filesystem(files)
+        database.execute("create table numbers as from range(300_000)")
+        with pytest.raises(duckdb.Error, match="bad row"):
+            database.execute(f"copy ({rows}) to 'fairfetch://{name}' {options}")
+    files.invalidate_cache()
+    assert files.cat(files.find("a")) == {name: b"whole"}
+
+
+@pytest.mark.parametrize("options", [
+    "compression gzip",
+    "compression zstd, per_thread_output",
+    "compression gzip, partition_by part",
+    "compression gzip, file_size_bytes 1000",
+    "compression zstd, format json",
+])
+def test_every_compressed_copy_that_succeeds_has_all_its_rows(files, options):
+    read = f"select count(*) from read_{'json' if 'json' in options else 'csv'}(?, compression=?)"
+    files.mkdir("a")
+    with duckdb.connect(config={"threads": 2}) as database:
+        database.register_filesystem(files)
+        database.execute("create table numbers as select 1 n, range % 2 part from range(300_000)")
+        database.execute(f"copy numbers to 'fairfetch://a/out' ({options})")
+        urls = [f"fairfetch://{name}" for name in files.find("a")]
+        assert database.execute(read, [urls, options[12:16]]).fetchone() == (300_000,)
+
+
 def test_a_compressed_file_of_fsspecs_own_making_appears_when_it_is_closed(files):
     file = OpenFile(files, "file", "w", "gzip").open()
     file.write("new")
