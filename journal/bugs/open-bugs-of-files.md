@@ -4,6 +4,5 @@
 
 | how it shows | cause |
 |---|---|
-| DuckDB's compressed `COPY` through fsspec publishes its rows so far if it fails late. | Its destructor ends the stream, which passes for success. |
 | `get` refuses a folder that has both a trained table and a region in the place of its file in `.fairfetch-states`. | Both need one local file. |
 | Python misses a new module on the mount. | A folder's time never changes. |

@@ -1,6 +1,7 @@
 """What DuckDB's calls on a filesystem leave unsaid. It opens each file by its URL."""
 
 import itertools
+import re
 import sys
 import threading
 import weakref
@@ -29,6 +30,11 @@ def end_finder(name: str, first_write: bytes) -> Optional[Callable[[bytes], bool
     """
     is_script = f"/{name}".endswith(_SCRIPTS_OF_EXPORT)
     return (lambda _: True) if is_script else follower_of(first_write)
+
+
+def with_single_slashes(name: str) -> str:
+    """DuckDB puts a slash between a folder and a file, even if the folder ends with one."""
+    return re.sub("//+", "/", name) if "//" in name and is_duckdb_calling() else name
 
 
 def undoubled(name: str, listed_folder: str) -> Optional[str]:

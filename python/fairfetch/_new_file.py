@@ -159,7 +159,7 @@ class NewFiles(Transaction):  # type: ignore[misc]
 
     def __init__(self, filesystem: Any) -> None:
         super().__init__(filesystem)
-        self._process = os.getpid()
+        self.process = os.getpid()
         self._of_thread.made = [weakref.ref(each) for each in (self, *self._made_here())]
 
     @classmethod
@@ -175,9 +175,7 @@ class NewFiles(Transaction):  # type: ignore[misc]
 
     @property
     def is_open(self) -> bool:
-        """A forked child can't add to its parent's."""
-        is_current = self.fs is not None and self.fs._intrans and self.fs._transaction is self
-        return is_current and self._process == os.getpid()
+        return self.fs is not None and self.fs._intrans and self.fs._transaction is self
 
     def complete(self, commit: bool = True) -> None:
         # A caching filesystem adds files of its own.

@@ -26,7 +26,7 @@ from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
 from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
 from ._calls import arguments_of, caller_of
-from ._duckdb import Footers, is_duckdb_calling, undoubled
+from ._duckdb import Footers, is_duckdb_calling, undoubled, with_single_slashes
 from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted
 from ._new_file import NewFile, NewFiles, NewText, adapt_codecs
 from ._new_version import NewVersion
@@ -127,6 +127,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     protocol = "fairfetch"
     cachable = False  # Each reader gets its own versions.
     _transaction: object
+    _transacting_process = 0
     _made_within: Optional[NewFiles] = None
     _listed_by_url = ""  # The last such folder.
 
@@ -145,6 +146,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         """Keeps the job and the versions, whatever the environment is where it is loaded."""
         state = dict(vars(self), _open_versions=None, _footers=None, _duckdbs_files=None)
         state.update(_versions=self._versions.copy(), _made_within=None)
+        state.update(_transaction=None, _transacting_process=0)
         return object.__new__, (type(self),), state
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -157,9 +159,18 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         self._unpublished_copies: set[str] = set()  # The names of those, and of failed ones.
 
     @property
+    def _intrans(self) -> bool:
+        """A forked child is outside its parent's transaction, which would never see its files."""
+        return self._transacting_process == os.getpid()
+
+    @_intrans.setter
+    def _intrans(self, has_begun: bool) -> None:
+        self._transacting_process = os.getpid() if has_begun else 0
+
+    @property
     def transaction(self) -> NewFiles:
         """Debian's fsspec has no `transaction_type`."""
-        if not isinstance(self._transaction, NewFiles):
+        if not isinstance(self._transaction, NewFiles) or self._transaction.process != os.getpid():
             self._transaction = NewFiles(self)
         return self._transaction
 
@@ -194,7 +205,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         """
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
-        name = stringify_path(path).removeprefix(_URL)
+        name = with_single_slashes(stringify_path(path).removeprefix(_URL))
         return (f"/{unrooted(name)}" if name.startswith("/") else name).rstrip("/")
 
     def _handle(self, name: str) -> Handle:

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import gc
 import io
+import multiprocessing
 import pickle
 
 import duckdb
@@ -127,6 +128,26 @@ def test_duckdbs_overwrite_of_a_folder_never_keeps_old_rows(files):
         files.rm("a/sales", recursive=True)
         database.execute(copy)
     assert files.find("a") == ["a/sales/data_0.parquet"]
+
+
+@pytest.mark.parametrize("slash", ["", "/"])
+def test_nor_does_its_overwrite_by_parts(files, slash):
+    copy = f"copy (select 1 a, 2 b) to 'fairfetch://a/sales{slash}' (partition_by a, overwrite)"
+    files.pipe("a/sales/data_7.csv", b"old")
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(files)
+        with pytest.raises((OSError, duckdb.Error), match="remove its folder"):
+            database.execute(copy)
+
+
+def test_duckdb_takes_a_folder_that_ends_with_a_slash(files):
+    files.mkdir("a")
+    with duckdb.connect(config={"threads": 1}) as database:
+        database.register_filesystem(files)
+        database.execute("create table sales as select 7; export database 'fairfetch://a/all/'")
+        database.execute("drop table sales; import database 'fairfetch://a/all/'")
+        database.execute("copy sales to 'fairfetch://a/parts/' (format parquet, per_thread_output)")
+        assert database.execute("from 'fairfetch://a/parts/*.parquet'").fetchall() == [(7,)]
 
 
 def test_a_close_publishes_while_an_earlier_exception_is_handled(files):
@@ -361,6 +382,32 @@ def test_a_transaction_covers_the_urls_that_are_opened_in_it(files):
         assert not pickle.loads(pickle.dumps(inner)).exists("copy")
     inner.pipe("later", b"half")
     assert files.cat("*") == dict.fromkeys(["file", "anothers", "copy", "later"], b"half")
+
+
+def write_in_a_worker(files):
+    files.pipe("file", b"new")
+    with files.transaction:
+        files.pipe("own", b"new")
+        assert not files.exists("own")
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_worker_is_outside_its_parents_transaction(files, method):
+    with pytest.raises(KeyError), files.transaction:
+        files.pipe("parents", b"new")
+        worker = multiprocessing.get_context(method).Process(target=write_in_a_worker, args=[files])
+        worker.start()
+        worker.join()
+        raise KeyError
+    files.invalidate_cache()
+    assert files.cat("*") == {"file": b"new", "own": b"new"} and worker.exitcode == 0
+
+
+def test_so_is_a_pickled_filesystem(files):
+    with files.transaction:
+        twin = pickle.loads(pickle.dumps(files))
+    twin.pipe("later", b"new")
+    assert files.cat("later") == b"new"
 
 
 @pytest.mark.parametrize("compression", [None, "gzip"])
