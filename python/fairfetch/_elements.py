@@ -43,3 +43,41 @@ def as_rows(
     rows = np.empty(shape, dtype)
     rows[...] = given if adds or hasattr(source, "__array__") else source
     return rows
+
+
+def as_new_rows(source: ArrayLike, dtype: "np.dtype[Any]") -> NDArray[Any]:
+    """As as_rows, in the source's own shape. It may round to floats, and changes nothing else."""
+    given = plain_array(source)
+    if given.dtype == dtype:
+        return given
+    if dtype.names and not given.dtype.names:
+        given = np.asarray(source, _with_objects(dtype))
+    rows = as_rows(source, dtype, given.shape, adds=False)
+    if rows.size > 0 and not _has_values_of(rows, given):
+        raise TypeError(f"a table of {dtype} would change these values: convert the rows first")
+    return rows
+
+
+def _with_objects(dtype: "np.dtype[Any]") -> "np.dtype[Any]":
+    """Its fields hold whatever they are given."""
+    names = dtype.names or ()
+    fields = [(name, _with_objects(dtype[name].base), dtype[name].shape) for name in names]
+    return np.dtype(fields or object)
+
+
+def _has_values_of(rows: NDArray[Any], given: NDArray[Any]) -> bool:
+    if rows.dtype.names and given.dtype.names:
+        pairs = zip(rows.dtype.names, given.dtype.names)
+        return all(_has_values_of(rows[own], given[other]) for own, other in pairs)
+    if given.dtype.hasobject:
+        given = np.array(given.tolist())
+    kind, given_kind = rows.dtype.kind, given.dtype.kind
+    if kind == "f" and given_kind == "c":
+        return not given.imag.any()
+    if kind in "SU":
+        return bool(np.array_equal(rows, given.astype(kind)))
+    if kind in "biu" and given_kind in "biufc":  # Either way alone could wrap round, or round.
+        return bool(np.array_equal(rows, given) and np.array_equal(rows.astype(given.dtype), given))
+    if kind in "mM" and given_kind == kind:
+        return bool(np.array_equal(rows.astype(given.dtype), given, equal_nan=True))
+    return True

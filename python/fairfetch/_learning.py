@@ -11,6 +11,7 @@ from . import _passes, _ranks, _scaling
 from ._compiling import outside_graphs
 from ._kernels import Ids, Rows
 from ._piles import Pile
+from ._stand_ins import is_in_functional_call, stands_for
 from ._steps import Gradient, Rule, take_steps
 from ._switch_gradients import RowsGradient, note_use, pile_in, spent_gradient
 from ._tensors import dtype_of
@@ -52,6 +53,7 @@ class Learner(_ranks.Learner):
     """A subclass has `tables` and `lr`, and calls `_fit_switch` once it has them."""
 
     adagrad: Optional[Table] = None  # Only beside a single table.
+    _own_switch: Optional[torch.Tensor]
     _may_idle = False  # In release 0.2, a table that nothing trained needed no freezing.
 
     def _fit_switch(self, learns: bool = True) -> None:
@@ -61,6 +63,24 @@ class Learner(_ranks.Learner):
                 switch = torch.nn.Parameter(torch.zeros(1), learns)
             is_needed = any(map(can_learn, self.tables))
             self.register_parameter("table_switch", switch if is_needed else None)
+
+    def register_parameter(self, name: str, param: Optional[torch.nn.Parameter]) -> None:
+        super().register_parameter(name, param)
+        self._keep_switch()
+
+    def _keep_switch(self) -> None:
+        """`functional_call` replaces parameters, and leaves this."""
+        self.__dict__["_own_switch"] = self._parameters.get("table_switch")
+
+    def _require_own_switch(self) -> None:
+        given, own = self.table_switch, self._own_switch
+        if given is own or given is None or own is None or not is_in_functional_call():
+            return
+        if not stands_for(given, own):
+            raise RuntimeError(
+                f"this module reads {self.tables[0]!r}, whatever parameters it is given: call the "
+                "module that has the other table, or leave `table_switch` out of the parameters"
+            )
 
     def _learning_tables(self) -> list[Rows]:
         raise NotImplementedError

@@ -121,6 +121,8 @@ def _survives(part: Any, common: "np.dtype[Any]") -> bool:
     if isinstance(part, (bytes, str)) and part and ord(part[-1:]) == 0:
         return False  # NumPy takes that for padding.
     given = np.asarray(part)
+    if common.names and given.dtype.names:
+        return all(_survives(given[name], common[name].base) for name in common.names)
     if given.dtype.kind in "mM" and given.dtype.kind == common.kind and given.dtype != common:
         try:
             back = given.astype(common).astype(given.dtype)

@@ -11,13 +11,13 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ._abi import BLOCK_SIZE, NUMPY_API, Error, Rows, Status, check
 from ._appends import Appends
-from ._elements import as_rows, element_of
+from ._elements import as_new_rows, as_rows, element_of
 from ._layout import Layout, Shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
 from ._row_copies import RowCopy, protected, read_only
 from ._spare_room import despite_lost_room, set_lost_end
-from ._values import is_comparable, plain_array
+from ._values import is_comparable
 from .region import Region, as_integers
 
 if TYPE_CHECKING:
@@ -150,10 +150,7 @@ class Table(Rows):
                 f"table '{self.region.name}' can't grow: that takes one from `empty` or "
                 "`store(writable=True)`"
             )
-        values = plain_array(rows)
-        if values.dtype != self.dtype:
-            shape = np.asarray(rows, self.dtype).shape if self.dtype.names else values.shape
-            values = as_rows(rows, self.dtype, shape, adds=False)
+        values = as_new_rows(rows, self.dtype)
         if values.shape[:1] == (0,):
             return range(end := len(self), end)
         if (values.ndim, values.shape[1:]) != (self.ndim, self._row_shape):

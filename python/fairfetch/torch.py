@@ -29,6 +29,8 @@ from .table import Table, stand_ins
 __all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "as_tensor"]
 __all__ += ["SGD", "Adagrad", "RowWiseAdagrad", "Adam", "clip_grad_norm_"]
 
+_PYTORCHS_OPTIONS = "max_norm", "scale_grad_by_freq"
+
 _modules: "WeakSet[_Tables]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
 _being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
@@ -112,6 +114,7 @@ class _Tables(Learner):
         if "table_switch" not in self._parameters:
             self._fit_switch(learns)
             self._may_idle = True
+        self._keep_switch()
         _modules.add(self)
 
     def _apply(self, fn: Any, *rest: Any, **options: Any) -> Any:
@@ -120,7 +123,9 @@ class _Tables(Learner):
         probes = (torch.empty(0, dtype=each, device="cpu") for each in self._converted_to or own)
         wanted = [fn(each).dtype for each in probes]
         self._converted_to = None if wanted == own else wanted
-        return super()._apply(fn, *rest, **options)
+        super()._apply(fn, *rest, **options)
+        self._keep_switch()
+        return self
 
     def _hint(self, inputs: Sequence[Any]) -> None:
         """A step voids the cached rows of every block that it writes, so learners take no hints."""
@@ -135,6 +140,10 @@ class _Tables(Learner):
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if "weight" in vars(self) or "weight" in self._parameters:
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
+        self._require_own_switch()
+        for option in filter(vars(self).get, _PYTORCHS_OPTIONS):
+            if type(self).__module__ == __name__:  # A subclass may apply it by itself.
+                raise RuntimeError(f"this module has no `{option}`, though PyTorch's has")
         for table, own, wanted in zip(self.tables, self._pooler.dtypes, self._converted_to or ()):
             common = functools.reduce(torch.promote_types, self._pooler.dtypes)
             if wanted not in (own, common):  # A collection's results lose nothing in that.

@@ -77,6 +77,38 @@ def test_parts_that_a_common_dtype_holds_are_stored(job):
     assert pairs[0].item() == (BIG, 0.5)
 
 
+def test_nor_do_the_fields_of_records_lose_values(job):
+    with pytest.raises(TypeError, match="would lose values"):
+        job.store("records", [np.array([(BIG,)], [("id", "i8")]), np.ones(1, [("id", "f8")])])
+
+
+@pytest.mark.parametrize(
+    "dtype, kept, changed",
+    [
+        ("U3", ["ann"], ["annabel"]),
+        ("S3", ["ann"], [1234]),
+        ("i4", np.array([-5]), np.array([(1 << 40) + 5])),
+        ("u8", np.array([BIG]), np.array([-1])),
+        ("i8", [BIG, 2.0], [1.75]),
+        ("i8", np.array([2.0]), np.array([np.nan])),
+        ("?", [0, 1], [2]),
+        ("f4", [0.1, BIG, np.nan], np.array([1j])),
+        ("M8[D]", np.array(["2027-01-01", "NaT"], "M8[s]"), np.array(["2027-01-01T12"], "M8[s]")),
+        ("i8,U3", [(BIG, "ann")], [(1, "annabel")]),
+        ("2i1,2i1", [([0, 1], [2, 3])], [([0, 1], [2, 3.5])]),
+        ("i4,f4", np.array([(1, 0.1)], "i8,f8"), np.array([(BIG, 0.1)], "i8,f8")),
+    ],
+    ids=repr,
+)
+@pytest.mark.filterwarnings("ignore")
+def test_an_append_only_rounds_to_the_tables_floats(job, dtype, kept, changed):
+    table = job.empty("log", (0,), dtype)
+    with pytest.raises(TypeError, match="would change"):
+        table.append(changed)
+    table.append(kept)
+    assert table[:].tobytes() == np.array(kept, dtype).tobytes()
+
+
 def test_a_worker_reads_no_row_early_while_its_parent_loads(job):
     region = job.create("loading", 8192, "sealed")
     parent, worker = multiprocessing.Pipe()

@@ -164,6 +164,12 @@ def test_two_optimizers_of_one_model_keep_their_own_settings(module, order, kind
     assert dense.state_dict()["param_groups"][-1]["params"][-2:] == [1, 2]
 
 
+@pytest.mark.xfail(strict=True, raises=NotImplementedError, reason="PyTorch flattens no list")
+def test_a_state_of_rows_can_be_flattened(module):
+    options = StateDictOptions(flatten_optimizer_state_dict=True)
+    get_state_dict(module, far.Adam(module), options=options)
+
+
 def test_hooks_reach_the_tables_in_a_state(module):
     optimizer = far.Adagrad(module)
     module.register_load_state_dict_pre_hook(lambda _, x, *rest: x.update(weight=x.pop("old")))

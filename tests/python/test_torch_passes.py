@@ -2,6 +2,7 @@
 
 import copy
 import io
+import pickle
 
 import pytest
 import torch
@@ -189,6 +190,45 @@ def test_other_weights_are_not_ignored(job, persistent):
     with pytest.raises(RuntimeError, match="not `weight`"):
         torch.func.functional_call(far, {"weight": torch.ones(ROWS, WIDTH)}, ids)
     assert not far(ids).any()
+
+
+def test_nor_are_another_models_parameters(job):
+    own, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH))), torch.tensor([1])
+    other = copy.deepcopy(own)
+    other.table[:] = 1
+    stacked, _ = torch.func.stack_module_state([own, other])
+    for switch in other.table_switch, stacked["table_switch"][1], own.table_switch + 1:
+        with pytest.raises(RuntimeError, match="leave `table_switch` out"):
+            torch.func.functional_call(own, {"table_switch": switch}, ids)
+    with pytest.raises(RuntimeError, match="leave `table_switch` out"):
+        torch.vmap(lambda each: torch.func.functional_call(own, each, ids))(stacked)
+    assert not own(ids).any() and other(ids).all()
+
+
+@pytest.mark.parametrize("change", [
+    lambda module: module,
+    copy.deepcopy,
+    lambda module: pickle.loads(pickle.dumps(module)),
+    lambda module: module.double().float(),
+    lambda module: module.to("meta").to_empty(device="cpu"),
+    lambda module: module.register_parameter("table_switch", torch.nn.Parameter(torch.zeros(1))),
+])
+def test_a_functional_call_takes_the_modules_own_parameters(job, change):
+    far, ids = Embedding(store(job, torch.ones(ROWS, WIDTH))), torch.tensor([1])
+    far = change(far) or far
+    for stand_in in far.table_switch, far.table_switch.detach(), far.table_switch.clone().double():
+        assert torch.func.functional_call(far, {"table_switch": stand_in}, ids).all()
+    assert torch.func.functional_call(far, {}, ids).all()
+
+
+@pytest.mark.parametrize("option, off", [("max_norm", None), ("scale_grad_by_freq", False)])
+def test_an_option_that_only_pytorchs_modules_have_is_not_ignored(job, option, off):
+    far, ids = EmbeddingBag(store(job, torch.ones(ROWS, WIDTH))), torch.tensor([[1]])
+    setattr(far, option, 1)
+    with pytest.raises(RuntimeError, match=option):
+        far(ids)
+    setattr(far, option, off)
+    assert far(ids).all()
 
 
 def test_an_averaged_model_follows_the_table(job):
