@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <cerrno>
 #include <csignal>
 
-#include "base/types.h"
+#include "base/clock.h"
 
 namespace ff {
 
@@ -21,10 +23,15 @@ class StopSignal {
     pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
   }
 
-  // Whether one came within the time.
+  // Whether one came within the time. If none did, all of it has passed.
   [[nodiscard]] bool wait_for(Nanos timeout_ns) const {
-    const timespec timeout{timeout_ns / kSecond, timeout_ns % kSecond};
-    return sigtimedwait(&signals_, nullptr, &timeout) > 0;
+    for (const Nanos start = clock_now();;) {
+      const Nanos left_ns = std::max<Nanos>(timeout_ns - (clock_now() - start), 0);
+      const timespec timeout{left_ns / kSecond, left_ns % kSecond};
+      if (sigtimedwait(&signals_, nullptr, &timeout) > 0) return true;
+      // Linux ends the call when the process goes on after a pause, though no handler has run.
+      if (errno != EINTR) return false;
+    }
   }
   void wait() const {
     while (sigwaitinfo(&signals_, nullptr) < 0) {
