@@ -284,7 +284,7 @@ class ClaimsTest : public ControlTest {
     return ff_read(reader.get(), 5, Stamped().words.data());
   }
   bool comes_to_be_listed_in(std::vector<RegionId> HoldRecord::*list) {
-    EtcdClient etcd(EtcdRelay::patient(cluster->config()));
+    EtcdClient etcd(patient(cluster->config()));
     return wait_until(2 * kPatience, [&] {
       const auto found = etcd.read({{"holds/1"}});
       return !found.empty() && !(unpack<HoldRecord>(found.begin()->second).*list).empty();
@@ -422,7 +422,7 @@ TEST_F(VanishedNodeTest, NorForOneThatItsServerHasNoRoomFor) {
   };
   for (int added = 0; added < 2; ++added) cluster->wait_ready(Role::kServer, cluster->add_server());
   cluster->wait_healthy();
-  const std::uint64_t capacity_bytes = cluster->status()["servers"][0]["capacity_bytes"];
+  const std::uint64_t capacity_bytes = status_of(*cluster)["servers"][0]["capacity_bytes"];
   EXPECT_THAT([&] { pin(capacity_bytes + kFew * kBlockBytes); }, Fails(FF_FULL, "server 0"));
   EXPECT_EQ(regions(), 2);
 }

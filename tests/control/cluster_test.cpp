@@ -98,7 +98,7 @@ TEST_F(ControlTest, AfterEveryServerCrashesOldRegionsReadAsLostAndNewOnesWork) {
   up();
   EXPECT_THAT([&] { read(attach().open("old"), 3); }, Fails(FF_DATA_LOST, ""));
   EXPECT_EQ(read(attach().create("new", {.size_bytes = 1}), 0), 0);
-  EXPECT_GT(cluster->status()["lost_shards"], 0);
+  EXPECT_GT(status_of(*cluster)["lost_shards"], 0);
 }
 
 TEST_F(ControlTest, ServersJoinDrainAndRestartInTurnUnderLoad) {
@@ -107,7 +107,7 @@ TEST_F(ControlTest, ServersJoinDrainAndRestartInTurnUnderLoad) {
   const Load load(attach(0), attach(1));
   const ServerId added = cluster->add_server();
   cluster->wait_healthy();
-  EXPECT_GT(cluster->status()["servers"][added]["used_bytes"], 0);
+  EXPECT_GT(status_of(*cluster)["servers"][added]["used_bytes"], 0);
 
   const OperatorClient operators(cluster->config());
   operators.set_draining(0, true);
@@ -115,7 +115,7 @@ TEST_F(ControlTest, ServersJoinDrainAndRestartInTurnUnderLoad) {
   EXPECT_THAT([&] { operators.set_draining(2, true); }, Fails(FF_FULL, "two other servers"));
   cluster->wait_healthy();
   for (const ServerId id : {0, 1}) {
-    EXPECT_EQ(cluster->status()["servers"][id]["shards_held"], 0);
+    EXPECT_EQ(status_of(*cluster)["servers"][id]["shards_held"], 0);
     cluster->kill(Role::kServer, id);
     restart(Role::kServer, id);
   }
@@ -202,7 +202,8 @@ TEST_F(ControlTest, AClusterThatAnotherControllerHasJustFoundedIsNotTakenForWipe
   for (const Role role : {Role::kAgent, Role::kController, Role::kServer})
     for_each(role, [&](Role, std::size_t id) { cluster->kill(role, id); });
   const Json every_key{{"key", "AA=="}, {"range_end", "AA=="}};
-  EtcdClient(cluster->config()).call("kv/deleterange", every_key);
+  EtcdClient etcd(patient(cluster->config()));
+  answer_to([&] { return etcd.call("kv/deleterange", every_key); });
   for (const int id : {0, 1, 2}) fs::remove(directory / fmt::format("controller-{}.mark", id));
   for_each(Role::kController, start);
   ASSERT_TRUE(wait_until(
@@ -237,11 +238,7 @@ TEST_F(ControlTest, AnEtcdThatWentBackInTimeIsRefusedByARunningController) {
   EXPECT_TRUE(status_comes_to([](const Json& status) {
     return status["problems"].dump().find("etcd has lost") != std::string::npos;
   }));
-  EXPECT_THAT(
-      [&] {
-        cluster->call(Role::kController, 0, "/tenant/add", {{"name", "t"}});
-      },
-      Fails(FF_UNAVAILABLE, "etcd has lost"));
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "etcd has lost"));
 }
 
 TEST_F(ControlTest, AWipedEtcdMemberIsReplacedAndThenCounts) {

@@ -4,7 +4,8 @@
 
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
+#include "control/patience.h"
+#include "runtime/control/crypto.h"
 
 namespace ff {
 
@@ -21,6 +22,13 @@ class ControlTest : public testing::Test {
   void up(std::size_t controllers = 1) {
     cluster.reset();
     cluster.emplace(options(directory, controllers));
+  }
+  // For a test that needs the map to rest. A server that only waits for a core is not replaced.
+  void up_with_no_failover() {
+    LocalOptions calm = options(directory);
+    calm.slowdown = 20;
+    cluster.reset();
+    cluster.emplace(calm);
   }
   fairfetch::Job attach(std::uint32_t node = 0) {
     return fairfetch::Job(
@@ -39,9 +47,17 @@ class ControlTest : public testing::Test {
     cluster->start(role, id);
     cluster->wait_ready(role, id);
   }
+  // This controller's own answer.
+  Json ask(std::size_t controller, const std::string& path, const Json& request) {
+    return answer_to([&] { return cluster->call(Role::kController, controller, path, request); });
+  }
+  // Through controller 0. However many copies of the call arrive, they are one change.
+  void add_tenant() {
+    ask(0, "/tenant/add", {{"name", "t"}, {"change", random_id()}, {"since", 0}});
+  }
   template <typename Condition>
   bool status_comes_to(const Condition& holds) {
-    return wait_until(kPatience, [&] { return holds(cluster->status()); });
+    return wait_until(kPatience, [&] { return holds(status_of(*cluster)); });
   }
   bool memory_is_freed() {
     return status_comes_to([](const Json& status) {

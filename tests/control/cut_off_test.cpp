@@ -78,17 +78,16 @@ class CutOffTest : public DeploymentTest {
     const std::jthread cached([&] { EXPECT_NE(try_read(region), FF_OK); });
     EXPECT_NE(ff_read(region.get(), 9, Stamped().words.data()), FF_OK);
   }
-  // One try, which leaves out the caller's wait.
+  // It leaves out the caller's wait.
   void revoke_at_controller_0(const char* region) {
-    cluster->call(
-        Role::kController, 0, "/region/grant",
+    ask(0, "/region/grant",
         {{"owner", "default"}, {"region", region}, {"grantee", "guest"}, {"permission", 0}});
   }
   // Whether a revocation is answered with no time for its caller to wait out.
   bool waits_for_no_node() {
     const Json request{
         {"owner", "default"}, {"region", "*"}, {"grantee", "guest"}, {"permission", 0}};
-    return !cluster->call(Role::kController, 0, "/region/grant", request).contains("wait_ns");
+    return !ask(0, "/region/grant", request).contains("wait_ns");
   }
   // A new secret for the controller and these servers cuts the others off, as a partition would.
   ClusterConfig cut_off_all_but(const std::vector<ServerId>& rest) {
@@ -136,10 +135,10 @@ TEST_F(CutOffTest, ADeletedRegionsBlocksDoNotWaitForASweepOfTheCache) {
 TEST_F(CutOffTest, ANewRegionWaitsUntilTheServersKnowOfEarlierDeletions) {
   const fairfetch::Job job = attach();
   for (int round = 0; round < 5; ++round) {
-    const std::uint64_t room = cluster->status()["servers"][0]["capacity_bytes"];
+    const std::uint64_t room = status_of(*cluster)["servers"][0]["capacity_bytes"];
     write(job.create("", {room / 2, FF_REGION_PRIVATE}), 0, 1);
     std::ignore = job.create(std::to_string(round), {1});
-    const Json status = cluster->status();
+    const Json status = status_of(*cluster);
     for (const Json& server : status["servers"]) EXPECT_EQ(server["deletions_known"], round + 1);
   }
 }
@@ -351,7 +350,7 @@ TEST_F(PartitionTest, NoCommandSucceedsWhileANodeAndItsServersCanGoOnWithoutIt) 
   const auto is_in_doubt = Fails(FF_UNAVAILABLE, "the change is made, but node 1 ");
   EXPECT_THAT([&] { revoke_at_controller_0("data"); }, is_in_doubt);
   const Json request{{"id", static_cast<RegionId>(deleted.id())}};
-  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/remove", request); }, is_in_doubt);
+  EXPECT_THAT([&] { ask(0, "/region/remove", request); }, is_in_doubt);
   restart(Role::kController, 1);
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(revoked) == FF_DENIED; }));
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(deleted) == FF_NOT_FOUND; }));

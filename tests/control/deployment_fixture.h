@@ -51,7 +51,8 @@ inline std::string text_of(const std::filesystem::path& file) {
 class DeploymentTest : public ControlTest {
  protected:
   Json etcd(const std::string& path, const Json& request) {
-    return EtcdClient(cluster->config()).call(path, request);
+    EtcdClient client(patient(cluster->config()));
+    return answer_to([&] { return client.call(path, request); });
   }
   // Values are in base64.
   Json back_up() {
@@ -72,9 +73,6 @@ class DeploymentTest : public ControlTest {
   void forget_mark() {
     cluster->kill(Role::kController, 0);
     std::filesystem::remove(directory / "controller-0.mark");
-  }
-  void add_tenant() {
-    std::ignore = cluster->call(Role::kController, 0, "/tenant/add", {{"name", "t"}});
   }
   // For the daemons that start from now on.
   void change_config(const std::function<void(ClusterConfig&)>& change) {

@@ -121,8 +121,8 @@ TEST_F(DisksTest, ShardsAreDegradedUntilTheirSealedBlocksHaveBeenFound) {
   }
   for (const int id : {0, 1, 2}) cluster->wait_ready(Role::kServer, id);
   cluster->wait_healthy();
-  EXPECT_GT(cluster->status()["degraded_shards"], 0);
-  EXPECT_EQ(cluster->status()["balanced"], false);
+  EXPECT_GT(status_of(*cluster)["degraded_shards"], 0);
+  EXPECT_EQ(status_of(*cluster)["balanced"], false);
   for (const int id : {0, 1, 2}) {
     ASSERT_EQ(renameat2(AT_FDCWD, aside(id).c_str(), AT_FDCWD, folder(id).c_str(), RENAME_EXCHANGE),
               0);
@@ -146,7 +146,7 @@ TEST_F(DisksTest, ALateSaveEndsItsShardsLossThoughItsFilesHaveGoneToOtherServers
   }
   up();
   const auto are_lost = [](const Json& status) { return status["lost_shards"] != 0; };
-  ASSERT_TRUE(are_lost(cluster->status()));
+  ASSERT_TRUE(are_lost(status_of(*cluster)));
   for (const int id : {0, 1, 2}) fs::rename(late / save(id), directory / save(id));
   ASSERT_TRUE(status_comes_to(std::not_fn(are_lost)));
   std::vector<std::byte> data(kBlocks * kBlockBytes, std::byte{1});
@@ -285,20 +285,20 @@ TEST_F(DisksTest, ManyReplacementsOfSyncedRegionsShareTheirCommits) {
 }
 
 TEST_F(DisksTest, ASyncWaitsForWhatHasReplacedItsRegionsMeanwhile) {
-  const auto ask = [&](std::uint64_t up_to) {
-    const Json reply = cluster->call(Role::kController, 0, "/sync", {{"up_to", up_to}});
+  const auto sync = [&](std::uint64_t up_to) {
+    const Json reply = ask(0, "/sync", {{"up_to", up_to}});
     return unpack<SyncState>(reply.get<std::string>());
   };
   break_disk(0);
   break_disk(1);
   seal("sealed", 100);
-  const SyncState first = ask(0);
+  const SyncState first = sync(0);
   ASSERT_FALSE(first.is_done());
   seal("sealed", 200);
   ASSERT_TRUE(status_comes_to([](const Json& status) { return status["regions"] == 1; }));
-  EXPECT_FALSE(ask(first.up_to).is_done());
+  EXPECT_FALSE(sync(first.up_to).is_done());
   fs::remove(folder(0));
-  ASSERT_TRUE(wait_until(kPatience, [&] { return ask(first.up_to).is_done(); }));
+  ASSERT_TRUE(wait_until(kPatience, [&] { return sync(first.up_to).is_done(); }));
   kill_and_start_servers();
   expect_stored("sealed", 200);
 }
@@ -342,12 +342,12 @@ class DrainTest : public ControlTest {
 
 TEST_F(DrainTest, PutsAllCopiesInOneRackOnlyIfToldToAndStatusThenCountsThem) {
   start_four_servers(2);
-  const Json servers = cluster->status()["servers"];
+  const Json servers = status_of(*cluster)["servers"];
   const ServerId mate = servers[1]["rack"] == servers[0]["rack"] ? 1 : 2;
   const OperatorClient operators(cluster->config());
   operators.set_draining(0, true);
   EXPECT_THAT([&] { operators.set_draining(mate, true); }, Fails(FF_INVALID, "--together"));
-  EXPECT_EQ(cluster->status()["servers"][mate]["draining"], false);
+  EXPECT_EQ(status_of(*cluster)["servers"][mate]["draining"], false);
   operators.set_draining(mate, true, /*allows_copies_together=*/true);
   EXPECT_TRUE(status_comes_to([](const Json& status) {
     return status["degraded_shards"] == status["shards"] && status["problems"].empty();

@@ -20,7 +20,7 @@ TEST_F(DoubtedRoom, AVersionThatNobodyHasOpenStopsNoDrain) {
         .call("/server/drain", {{"server", id}, {"draining", true}}, kPatience);
   };
   ASSERT_TRUE(wait_until(kPatience, [&] {
-    const Json servers = cluster->status().value("servers", Json::array());
+    const Json servers = status_of(*cluster).value("servers", Json::array());
     return servers.size() == 4 && servers[3].value("up", false);
   }));
   put(cluster->config().servers[0].capacity_blocks * kBlockBytes);

@@ -12,7 +12,7 @@ class EtcdNeighbourTest : public ControlTest {
  protected:
   void SetUp() override {
     up();
-    etcd.emplace(cluster->config());
+    etcd.emplace(patient(cluster->config()));
   }
   Json call(const std::string& path, const Json& request) {
     Json reply;
@@ -35,7 +35,7 @@ class EtcdNeighbourTest : public ControlTest {
   }
   bool comes_to_say(const std::string& words) {
     return wait_until(kPatience / 3, [&] {
-      return cluster->status()["problems"].dump().find(words) != std::string::npos;
+      return status_of(*cluster)["problems"].dump().find(words) != std::string::npos;
     });
   }
 
@@ -46,11 +46,7 @@ TEST_F(EtcdNeighbourTest, ARecordThatIsDeletedIsNoticedWithNoRestart) {
   store("data", 100);
   call("kv/deleterange", key("/fairfetch/regions/0"));
   EXPECT_TRUE(comes_to_say("by another program"));
-  EXPECT_THAT(
-      [&] {
-        cluster->call(Role::kController, 0, "/tenant/add", {{"name", "t"}});
-      },
-      Fails(FF_UNAVAILABLE, "by another program"));
+  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "by another program"));
 }
 
 TEST_F(EtcdNeighbourTest, ARecordThatIsChangedIsNoticedUntilItIsPutBack) {

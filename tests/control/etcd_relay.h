@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/files.h"
+#include "control/patience.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/http.h"
@@ -47,10 +48,6 @@ class EtcdRelay {
     rule_ = std::move(rule);
   }
 
-  static ClusterConfig patient(ClusterConfig config) {
-    config.timing = config.timing.slowed(20);
-    return config;
-  }
   // Whether the request would set or erase this key of the cluster's.
   static bool writes(const Json& request, const std::string& key) {
     const std::string quoted = '"' + absl::Base64Escape("/fairfetch/" + key) + '"';

@@ -17,7 +17,6 @@ namespace ff {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::HasSubstr;
 
 class EtcdTest : public DeploymentTest {
  protected:
@@ -47,7 +46,7 @@ TEST_F(EtcdTest, AServerWithAnotherClustersDataIsNamed) {
 }
 
 TEST_F(EtcdTest, ASecondClusterIsRefusedWhateverItsSecret) {
-  up();
+  up_with_no_failover();
   store("a", 100);
   const Json before = back_up();
   for (const std::string& secret : {random_token(), cluster->config().secret}) {
@@ -122,7 +121,7 @@ TEST_F(EtcdTest, AnOldBackupDoesNotMoveOnBeforeTheSavedServersHaveSpoken) {
   up();
   store("a", 100);
   const Json backup = back_up();
-  const Json epoch = cluster->status()["epoch"];
+  const Json epoch = status_of(*cluster)["epoch"];
   attach().remove("a");
   cluster->set_weight("default", 2);
   ASSERT_TRUE(memory_is_freed());
@@ -203,7 +202,7 @@ TEST_F(FullEtcd, IsNamedUntilItIsMended) {
   set_full(true);
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "database space exceeded"));
   expect_stored("a", 100);
-  EXPECT_THAT(cluster->status()["problems"].dump(), HasSubstr("quota"));
+  EXPECT_TRUE(has_problem(*cluster, "quota"));
 
   set_full(false);
   EXPECT_TRUE(status_comes_to([](const Json& status) { return status["problems"].empty(); }));
@@ -216,15 +215,18 @@ TEST_F(EtcdTest, EachFailureHasItsOwnWords) {
               Fails(FF_UNAVAILABLE, "key is not provided"));
   EXPECT_THAT([&] { etcd("no/such", Json::object()); }, Fails(FF_UNAVAILABLE, "404"));
   cluster->signal(Role::kEtcd, 0, SIGSTOP);
-  EXPECT_THAT([&] { back_up(); }, Fails(FF_UNAVAILABLE, "does not answer"));
+  EXPECT_THAT([&] { EtcdClient(cluster->config()).call("kv/range", every_key); },
+              Fails(FF_UNAVAILABLE, "does not answer"));
   EXPECT_TRUE(has_problem(*cluster, "does not answer"));
-  EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "etcd at"));
+  const Json tenant{{"name", "t"}};
+  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/tenant/add", tenant); },
+              Fails(FF_UNAVAILABLE, "etcd at"));
   cluster->kill(Role::kEtcd, 0);
   EXPECT_THAT([&] { back_up(); }, Fails(FF_UNAVAILABLE, "can't be connected to"));
 }
 
 TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
-  up();
+  up_with_no_failover();
   const auto map_writes = [&] {
     return etcd("kv/range", {{"key", absl::Base64Escape("/fairfetch/map")}})["kvs"][0]["version"];
   };
@@ -241,10 +243,10 @@ TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
   first_revision["revision"] = 2;
   EXPECT_THAT([&] { etcd("kv/range", first_revision); }, Fails(FF_UNAVAILABLE, "compacted"));
 
-  const Epoch epoch = cluster->status()["epoch"];
+  const Epoch epoch = status_of(*cluster)["epoch"];
   cluster->kill(Role::kController, 0);
   restart(Role::kController, 0);
-  EXPECT_GE(cluster->status()["epoch"], epoch);
+  EXPECT_GE(status_of(*cluster)["epoch"], epoch);
   store("a", 100);
   expect_stored("a", 100);
 }
@@ -253,7 +255,7 @@ TEST_F(EtcdTest, ACutOffControllerDoesNotCallTheServersDown) {
   up();
   const auto expect_cut = [&](const char* words) {
     EXPECT_TRUE(has_problem(*cluster, words));
-    const Json status = cluster->status();
+    const Json status = status_of(*cluster);
     EXPECT_TRUE(status["degraded_shards"].is_null());
     for (const Json& server : status["servers"]) EXPECT_EQ(server["up"], true);
   };

@@ -219,8 +219,7 @@ TEST_F(Folders, AnEtcdMemberThatWasLeftWithoutAVoteGetsIt) {
       }
     });
   };
-  const Json members =
-      EtcdClient({.etcd = {cluster->config().etcd[0]}}).call("cluster/member/list", Json::object());
+  const Json members = etcd("cluster/member/list", Json::object());
   for (const Json& member : members["members"]) {
     if (member["name"] != "member-2") continue;
     ASSERT_TRUE(tries("remove", {{"ID", member["ID"]}}, 2));

@@ -69,12 +69,13 @@ class Forget : public DeploymentTest {
 TEST_F(Forget, TheClusterGoesOnWithoutBothCopiesOfSomeShards) {
   up_with(5);
   store("a", 100);
+  cluster->wait_healthy();
   cluster->signal(Role::kController, 0, SIGSTOP);
   for (const ServerId id : {1, 3}) cluster->kill(Role::kServer, id);
   cluster->signal(Role::kController, 0, SIGCONT);
   ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 1 3`"));
-  EXPECT_GT(cluster->status()["unavailable_shards"], 0);
-  EXPECT_EQ(cluster->status()["lost_shards"], 0);
+  EXPECT_GT(status_of(*cluster)["unavailable_shards"], 0);
+  EXPECT_EQ(status_of(*cluster)["lost_shards"], 0);
 
   forget("1 3");
   ASSERT_TRUE(heals());
@@ -113,6 +114,7 @@ TEST_F(Forget, EndsTheWaitAfterAFullStopOneServerAtATime) {
   up_with(4);
   store("a", 100);
   for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->wait_healthy();
   cluster->stop(Role::kController, 0);
   for (const ServerId id : {0, 1, 2, 3}) cluster->stop(Role::kServer, id);
   for (const ServerId id : {0, 1}) cluster->start(Role::kServer, id);
@@ -142,6 +144,7 @@ TEST_P(WakingServer, UndoesNoWriteAndKeepsItsBlocks) {
   up_with(4);
   store("a", 100);
   store("b", 200);
+  cluster->wait_healthy();
   cluster->signal(Role::kController, 0, SIGSTOP);
   if (!GetParam()) cluster->kill(Role::kServer, 3);
   cluster->signal(Role::kServer, 2, SIGSTOP);
@@ -155,7 +158,7 @@ TEST_P(WakingServer, UndoesNoWriteAndKeepsItsBlocks) {
   ASSERT_TRUE(logs("logs/server-2.log", "server 2 is forgotten"));
   expect_stored("a", 5000);
   EXPECT_GT(count_lost_blocks("b", 200), 0);
-  EXPECT_FALSE(cluster->status()["servers"][2]["up"]);
+  EXPECT_FALSE(status_of(*cluster)["servers"][2]["up"]);
 
   EXPECT_EQ(cluster->revive(), 2);
   expect_stored("b", 200);
@@ -167,6 +170,7 @@ INSTANTIATE_TEST_SUITE_P(Forget, WakingServer, testing::Bool());
 TEST_F(Forget, OfMostServersWaitsForANodeThatMayBeCutOffWithThem) {
   up_with(3);
   store("a", 100);
+  cluster->wait_healthy();
   cluster->signal(Role::kController, 0, SIGSTOP);
   cluster->signal(Role::kAgent, 0, SIGSTOP);
   for (const ServerId id : {1, 2}) cluster->kill(Role::kServer, id);
@@ -181,9 +185,10 @@ TEST_F(Forget, OfMostServersWaitsForANodeThatMayBeCutOffWithThem) {
 TEST_F(Forget, EveryServerMayBeForgotten) {
   up_with(2);
   store("a", 100);
+  cluster->wait_healthy();
   for (const ServerId id : {0, 1}) cluster->kill(Role::kServer, id);
   ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 0 1`"));
-  EXPECT_EQ(cluster->status()["unavailable_shards"], cluster->status()["shards"]);
+  EXPECT_EQ(status_of(*cluster)["unavailable_shards"], status_of(*cluster)["shards"]);
   forget_servers(cluster->config(), {0, 1});
   cluster->revive();
   EXPECT_EQ(count_lost_blocks("a", 100), kBlocks);
@@ -196,6 +201,7 @@ TEST_F(Forget, ServersThatWakeWithNoOtherUpTakeNoPartEither) {
   store("a", 100);
   const fairfetch::Job job({.directory = directory.c_str(), .timeout_ms = 2000});
   const fairfetch::Region region = job.open("a");
+  cluster->wait_healthy();
   cluster->signal(Role::kController, 0, SIGSTOP);
   for (const ServerId id : {0, 1}) cluster->signal(Role::kServer, id, SIGSTOP);
   cluster->signal(Role::kController, 0, SIGCONT);
@@ -225,10 +231,11 @@ TEST_F(Forget, ABackupThatIsTriedWithoutOneServerLeavesTheLiveClusterAlone) {
   LocalCluster copy(options(other.path()));
   kill_daemons(copy);
   for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
+  cluster->wait_healthy();
   cluster->stop(Role::kController, 0);
   for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
   for (const char* name : {"controller-0.mark", "server-0.data", "server-1.data"}) copy_file(name);
-  EtcdClient records(copy.config());
+  EtcdClient records(patient(copy.config()));
   records.call("kv/deleterange", every_key);
   const Json backup = back_up();
   for (const auto& [key, value] : backup.items()) {
@@ -242,8 +249,8 @@ TEST_F(Forget, ABackupThatIsTriedWithoutOneServerLeavesTheLiveClusterAlone) {
   copy.start(Role::kServer, 1);
   ASSERT_TRUE(has_problem(copy, "waiting for server 2 "));
   forget_servers(copy.config(), {2});
-  const int live_epoch = cluster->status()["epoch"];
-  for (int starts = 0; starts < 5 || copy.status()["epoch"] <= live_epoch; ++starts) {
+  const int live_epoch = status_of(*cluster)["epoch"];
+  for (int starts = 0; starts < 5 || status_of(copy)["epoch"] <= live_epoch; ++starts) {
     copy.wait_ready(Role::kServer, 1);
     copy.stop(Role::kServer, 1);
     copy.start(Role::kServer, 1);
@@ -258,7 +265,7 @@ TEST_F(Forget, ABackupThatIsTriedWithoutOneServerLeavesTheLiveClusterAlone) {
 
   expect_stored("a", 5000);
   store("b", 200);
-  EXPECT_THAT(cluster->status()["problems"], testing::IsEmpty());
+  EXPECT_TRUE(heals());
 }
 
 TEST_F(Forget, RefusesAllIfOneIsUpOrUnknown) {
@@ -267,7 +274,7 @@ TEST_F(Forget, RefusesAllIfOneIsUpOrUnknown) {
   expect_refusal("2 1", "server 1 is up, so nothing was forgotten");
   expect_refusal("2 3", "no server 3 has ever joined");
   expect_refusal("2 60000", "no server 60000 has ever joined");
-  EXPECT_FALSE(cluster->status()["servers"][2]["forgotten"]);
+  EXPECT_FALSE(status_of(*cluster)["servers"][2]["forgotten"]);
 }
 
 TEST_F(Forget, AsksOnATerminal) {
@@ -283,7 +290,7 @@ TEST_F(Forget, AsksOnATerminal) {
     const Outcome outcome = run("forget 2", terminal.data());
     EXPECT_THAT(outcome.output, HasSubstr("Forget server 2? [y/N]"));
     EXPECT_EQ(outcome.code == 0, answer == "y\n");
-    EXPECT_EQ(cluster->status()["servers"][2]["forgotten"], answer == "y\n");
+    EXPECT_EQ(status_of(*cluster)["servers"][2]["forgotten"], answer == "y\n");
   }
 }
 

@@ -71,7 +71,6 @@ class LateCallTest : public DeploymentTest {
   }
   // The path to etcd fails with the change's commit on it. Leaves the controller dead.
   void hold_up(const std::function<void()>& change) {
-    patient = EtcdRelay::patient(cluster->config());
     std::atomic<bool> is_held = false;
     EtcdRelay path(*cluster);
     path.follow([&](const Json& request, const auto& pass_on) {
@@ -86,9 +85,10 @@ class LateCallTest : public DeploymentTest {
     }));
     cluster->kill(Role::kController, 0);
   }
-  bool lands() { return EtcdClient(patient).call("kv/txn", held).value("succeeded", false); }
+  bool lands() {
+    return EtcdClient(patient(cluster->config())).call("kv/txn", held).value("succeeded", false);
+  }
 
-  ClusterConfig patient;
   Json held;
 };
 
@@ -178,16 +178,15 @@ TEST_F(LateCallTest, AnAgentThatHasBeenReplacedSealsAndDeletesNothing) {
 TEST_F(LateCallTest, AnAgentOfAnotherClusterIsRefused) {
   up();
   const Json request{{"tenant", 1}, {"name", "data"}, {"cluster", 1}};
-  EXPECT_THAT([&] { cluster->call(Role::kController, 0, "/region/open", request); },
-              Fails(FF_UNAVAILABLE, "earlier cluster"));
+  EXPECT_THAT([&] { ask(0, "/region/open", request); }, Fails(FF_UNAVAILABLE, "earlier cluster"));
 }
 
 // Every commit is on condition that the head is unchanged.
 TEST_F(LateCallTest, SettlingVoidsACommitThatWasHeldUp) {
   up();
-  EtcdClient etcd(EtcdRelay::patient(cluster->config()));
+  EtcdClient etcd(patient(cluster->config()));
   const std::string head = etcd.read({{"head"}}).at("head");
-  cluster->call(Role::kController, 0, "/settle", {});
+  ask(0, "/settle", {});
   EXPECT_FALSE(etcd.commit_if({"head", head}, {{"held-up", ""}}));
 }
 
@@ -230,7 +229,7 @@ TEST_F(LateCallTest, AfterAChangeInDoubtNoNameIsOpenedFromMemory) {
 TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceTheCatalogIsSeenWithoutIt) {
   hold_up_a_commit();
   restart(Role::kController, 0);
-  EXPECT_EQ(OperatorClient(patient).tenants().size(), 1);
+  EXPECT_EQ(OperatorClient(patient(cluster->config())).tenants().size(), 1);
   EXPECT_FALSE(lands());
 }
 

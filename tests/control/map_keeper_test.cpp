@@ -36,8 +36,7 @@ TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
   store("first", 100);
   ASSERT_EQ(ff_delete(attach().get(), "first"), FF_OK);
   store("data", 100);
-  ClusterConfig config = cluster->config();
-  config.timing = config.timing.slowed(20);
+  ClusterConfig config = patient(cluster->config());
   const ScratchDirectory elsewhere;
   config.directory = elsewhere.path();
   Ledger ledger(config, 0, [](const MapPtr& /*map*/) {});
@@ -89,9 +88,7 @@ TEST_F(MapKeeperTest, ACommitChangesARegionOnceAtMost) {
   ControllerClient(cluster->config())
       .change("/region/rename",
               {{"each", {renaming("data", "between"), renaming("between", "final")}}});
-  ClusterConfig patient = cluster->config();
-  patient.timing = patient.timing.slowed(20);
-  EXPECT_THAT(EtcdClient(patient).read({{kLogPrefix, "~m"}}),
+  EXPECT_THAT(EtcdClient(patient(cluster->config())).read({{kLogPrefix, "~m"}}),
               testing::Contains(testing::Pair(testing::_, testing::HasSubstr("between"))));
 }
 

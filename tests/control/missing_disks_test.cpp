@@ -21,7 +21,7 @@ class MissingDisks : public DeploymentTest {
     cluster->down();
     disks = unmount();
     cluster.emplace(shape);
-    ASSERT_GT(cluster->status()["lost_shards"], 0);
+    ASSERT_GT(status_of(*cluster)["lost_shards"], 0);
   }
   // Of servers 0 and 1.
   Disks unmount() {
@@ -71,6 +71,7 @@ TEST_F(MissingDisks, TheDataIsBackAtTheNextStart) {
   const fs::path file = directory / "server-0.data";
   EXPECT_TRUE(text_of(file.string() + ".unused") == disks.at(file));
   expect_blank();
+  cluster->wait_healthy();
   cluster->kill(Role::kServer, 0);
   expect_stored("b", 2000);
 }
@@ -113,7 +114,7 @@ TEST_F(MissingDisks, AServerIsNotDrainedWhileItsSaveHasBlocksToGiveBack) {
   ASSERT_TRUE(status_comes_to([](const Json& status) {
     return status["problems"].dump().find("keeps a save") != std::string::npos;
   }));
-  EXPECT_EQ(cluster->status()["servers"][0]["emptied"], false);
+  EXPECT_EQ(status_of(*cluster)["servers"][0]["emptied"], false);
   for (const auto& [path, bytes] : hidden) {
     if (path.extension() == ".data") write_private_file(path.string() + ".unused-2", bytes);
   }

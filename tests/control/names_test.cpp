@@ -61,24 +61,27 @@ TEST_F(NamesTest, AnUnlinkedRegionLastsUntilItIsClosedWhateverBecomesOfItsName) 
   job.remove("file");
   EXPECT_EQ(read(*open, 0), 1);
   open.reset();
-  EXPECT_EQ(cluster->status()["regions"], 0);
+  EXPECT_EQ(status_of(*cluster)["regions"], 0);
 }
 
-TEST_F(NamesTest, OpeningCommitsNothingAndNoChangeOfARegionMakesAMap) {
+class NamesAtRest : public NamesTest {
+ protected:
+  void SetUp() override { up_with_no_failover(); }
+};
+
+TEST_F(NamesAtRest, OpeningCommitsNothingAndNoChangeOfARegionMakesAMap) {
   const fairfetch::Job job = attach();
-  const Json epoch = cluster->status()["epoch"];
+  const Json epoch = status_of(*cluster)["epoch"];
   seal(job, "file", 1);
-  ClusterConfig patient = cluster->config();
-  patient.timing = patient.timing.slowed(20);
-  const auto head = EtcdClient(patient).read({{"head"}});
+  const auto head = EtcdClient(patient(cluster->config())).read({{"head"}});
   EXPECT_EQ(read(attach(1).open("file"), 0), 1);
-  EXPECT_EQ(EtcdClient(patient).read({{"head"}}), head);
+  EXPECT_EQ(EtcdClient(patient(cluster->config())).read({{"head"}}), head);
 
   cluster->signal(Role::kAgent, 1, SIGSTOP);  // It has none of these, and is not waited for.
   std::ignore = job.create("", {1, FF_REGION_PRIVATE});
   for (const std::uint64_t version : {1, 2}) seal(job, "other", version);
-  EXPECT_EQ(cluster->status()["epoch"], epoch);
-  EXPECT_EQ(cluster->status()["regions"], 2);
+  EXPECT_EQ(status_of(*cluster)["epoch"], epoch);
+  EXPECT_EQ(status_of(*cluster)["regions"], 2);
   cluster->signal(Role::kAgent, 1, SIGCONT);
 }
 
@@ -169,7 +172,7 @@ TEST_F(NamesTest, ManyRegionsOpenAtOnceHoweverLongTheirDescriptions) {
   std::filesystem::create_directories(directory);
   write_private_file(directory / "cluster.toml", config_text(wide));
   write_private_file(directory / "secret", wide.secret);
-  up();
+  up_with_no_failover();
   ASSERT_EQ(cluster->config().shards, wide.shards);
   const fairfetch::Job job = attach();
   std::ignore = job.create("part", {.size_bytes = 1, .pinned = 1});

@@ -84,7 +84,7 @@ class OldState : public DeploymentTest {
     EXPECT_THAT([&] { read(region, 0); }, Fails(FF_NOT_FOUND, ""));
     EXPECT_THAT([&] { return program->reopen(region.id(), ""); }, Fails(FF_NOT_FOUND, ""));
   }
-  int epoch() { return cluster->status().value("epoch", 0); }
+  int epoch() { return status_of(*cluster).value("epoch", 0); }
   void make_maps_up_to(int last) {
     for (int weight = 2; epoch() < last; ++weight) cluster->set_weight("default", weight % 100 + 1);
   }
@@ -186,7 +186,7 @@ TEST_F(OldState, AControllerThatWasPausedThroughARestoreLeavesNoTrace) {
   cluster->revive();
   attach().remove("a");
   make_maps_up_to(epoch() + 20);
-  std::ignore = cluster->call(Role::kController, 2, "/tenant/list", {});
+  ask(2, "/tenant/list", {});
   cluster->stop(Role::kController, 1);
   for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
   cluster->signal(Role::kController, 2, SIGSTOP);
@@ -210,8 +210,7 @@ TEST_F(OldState, ANewControllerAnswersNothingBeforeItsRollCall) {
   roll_back({});
   cluster->start(Role::kController, 0);
   ASSERT_TRUE(has_problem(*cluster, "waiting for servers 0, 1, 2"));
-  EXPECT_THAT([&] { return cluster->call(Role::kController, 0, "/tenant/list", {}); },
-              Fails(FF_UNAVAILABLE, "waiting for servers"));
+  EXPECT_THAT([&] { ask(0, "/tenant/list", {}); }, Fails(FF_UNAVAILABLE, "waiting for servers"));
 }
 
 TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
@@ -286,7 +285,7 @@ TEST_F(OldState, TwoServersThatAreRestoredWithEtcdServeNothingOld) {
   ASSERT_TRUE(has_problem(*cluster, "waiting for server 2 "));
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "`fairfetch forget 2`"));
   EXPECT_THROW(fairfetch::Job({.directory = directory.c_str(), .timeout_ms = 1000}), Error);
-  EXPECT_EQ(cluster->status()["unavailable_shards"], cluster->status()["shards"]);
+  EXPECT_EQ(status_of(*cluster)["unavailable_shards"], status_of(*cluster)["shards"]);
   EXPECT_EQ(back_up(), records);
   cluster->start(Role::kServer, 2);
   EXPECT_TRUE(is_refused_by(0));
@@ -304,7 +303,7 @@ TEST_F(OldState, StatusDoesNotAdviseForgettingTheServersThatDisproveEtcd) {
   ASSERT_TRUE(is_refused_by(0));
   Json status;
   ASSERT_TRUE(wait_until(kPatience, [&] {
-    status = cluster->status();
+    status = status_of(*cluster);
     return std::ranges::all_of(status["servers"], [](const Json& row) { return row["heard"]; });
   }));
   EXPECT_THAT(status["problems"].dump(), testing::Not(HasSubstr("forget")));
@@ -323,7 +322,7 @@ TEST_F(OldState, StatusSaysWhenEtcdHasGoneOnWithoutEverySave) {
   for (const auto& [path, text] : saves) write_private_file(path, text);
   start_daemons(*cluster);
   ASSERT_TRUE(has_problem(*cluster, "without the save of every server"));
-  const Json status = cluster->status();
+  const Json status = status_of(*cluster);
   expect_known_issue([&] { EXPECT_EQ(status["lost_shards"], 0) << "nothing was written since"; });
 }
 
@@ -547,6 +546,19 @@ TEST_F(OldState, AnAgentWithAnotherFolderWaitsOutItsPredecessorsPermit) {
   EXPECT_GE(clock_now() - killed_at, kPermitNs);
 }
 
+TEST_F(OldState, APauseDoesNotEndThatWait) {
+  up();
+  const Nanos killed_at = clock_now();
+  cluster->kill(Role::kAgent, 0);
+  ASSERT_TRUE(fs::remove(directory / "run/agent-0.life"));
+  cluster->start(Role::kAgent, 0);
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    for (const int signal : {SIGSTOP, SIGCONT}) cluster->signal(Role::kAgent, 0, signal);
+    return probe(cluster->config().nodes[0].admin, kSecond) == Readiness::kReady;
+  }));
+  EXPECT_GE(clock_now() - killed_at, kPermitNs);
+}
+
 TEST_F(OldState, TheRecordsOfTermsGoWithTheClusterUnlessAProgramLivesOn) {
   start_program();
   stop_and_start();
@@ -594,7 +606,7 @@ class OldMarks : public OldState {
     cluster->kill(Role::kController, 2);
     const Json records = back_up();
     add_tenant();
-    std::ignore = cluster->call(Role::kController, 1, "/tenant/list", {});
+    ask(1, "/tenant/list", {});
     // A server that was not heard at the commit is told at its next heartbeat.
     ASSERT_TRUE(status_comes_to([](const Json& status) { return status["servers"][0]["heard"]; }));
     for (const std::size_t id : {0, 1}) cluster->kill(Role::kController, id);
@@ -613,7 +625,7 @@ TEST_F(OldMarks, AControllerThatMissedACommitAsksTheOthers) {
   ASSERT_TRUE(is_refused_by(0));
   cluster->start(Role::kController, 2);
   EXPECT_TRUE(is_refused_by(2));
-  EXPECT_THAT(cluster->status()["problems"].dump(), HasSubstr("not believed"));
+  EXPECT_THAT(status_of(*cluster)["problems"].dump(), HasSubstr("not believed"));
 }
 
 TEST_F(OldMarks, ServersRememberACommitThatChangedNoMap) {

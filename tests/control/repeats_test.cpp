@@ -76,8 +76,10 @@ TEST_F(RepeatsTest, ARivalCreationIsRefusedTheNameAndNotTheRoom) {
   const auto create = [&](std::uint64_t request) {
     const RegionRecord draft{.spec = {"state", 1}, .tenant = 1, .creator = {9}, .request = request};
     const ClusterConfig& config = cluster->config();
-    return admin_call(config.controllers[0].admin, config.secret, "/region/create",
-                      {{"draft", pack(draft)}}, kPatience);
+    return answer_to([&] {
+      return admin_call(config.controllers[0].admin, config.secret, "/region/create",
+                        {{"draft", pack(draft)}}, kPatience);
+    });
   };
   const auto first = unpack<RegionInfo>(create(1).get<std::string>());
   const std::jthread rival([&] { EXPECT_THAT([&] { create(2); }, Fails(FF_EXISTS, "")); });
@@ -104,7 +106,7 @@ TEST_F(RepeatsTest, NoVersionIsSweptIfAnIntentLandsWhileItsAnnouncementIsOutwait
   up();
   const fairfetch::Job job = attach();
   std::vector<fairfetch::Region> versions = versions_beyond(3, job);
-  EtcdClient etcd(EtcdRelay::patient(cluster->config()));
+  EtcdClient etcd(patient(cluster->config()));
   std::atomic<int> landings = 0;
   EtcdRelay relay(*cluster);
   relay.follow([&, held = Json(), read = Json()](const Json& request, const auto& pass_on) mutable {

@@ -3,7 +3,7 @@
 
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
+#include "control/patience.h"
 
 namespace ff {
 namespace {
@@ -35,6 +35,7 @@ TEST(NoRoom, IsReportedAndHealsWhenTheServersReturn) {
   std::optional<LocalCluster> cluster(std::in_place, options);
   load(attach().create("data", {.size_bytes = kBlocks * kBlockBytes}), 100);
 
+  cluster->wait_healthy();
   cluster->kill(Role::kServer, 3);
   cluster->wait_healthy();
   cluster->kill(Role::kServer, 2);
@@ -50,7 +51,7 @@ TEST(NoRoom, IsReportedAndHealsWhenTheServersReturn) {
 
   for (const std::size_t id : {2, 3}) cluster->start(Role::kServer, id);
   cluster->wait_healthy();
-  EXPECT_EQ(cluster->status()["shards_without_room"], 0);
+  EXPECT_EQ(status_of(*cluster)["shards_without_room"], 0);
   load(attach().open("data"), 5000);
   cluster->down();
   cluster.emplace(options);

@@ -38,7 +38,7 @@ TEST_F(LaggingController, ReadsEtcdBeforeItGivesAStatus) {
     const RegionRecord draft{.spec = spec, .tenant = 1, .creator = {9}, .request = count};
     first.call("/region/create", {{"draft", pack(draft)}}, kPatience);
     const Nanos asked_at = clock_now();
-    const Json status = cluster->call(Role::kController, 1, "/status", {});
+    const Json status = ask(1, "/status", {});
     const bool has_waited = clock_now() - asked_at >= call_timeout_ns(cluster->config().timing) / 2;
     EXPECT_TRUE(status["regions"] == count || has_waited || !status["problems"].empty());
   }

@@ -15,10 +15,9 @@ TEST_F(SlowSuspicion, ARegionCanBeDeletedWhileEveryServerIsPaused) {
   cluster->stop(Role::kController, 0);
   for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
   change_config([](ClusterConfig& config) { config.timing.suspect_ns = 2 * kSecond; });
-  const ClusterConfig patient = load_config(directory / "cluster.toml");
   cluster->revive();
   for (const ServerId id : {0, 1, 2}) cluster->signal(Role::kServer, id, SIGSTOP);
-  const OperatorClient operators(patient);
+  const OperatorClient operators(load_config(directory / "cluster.toml"));
   operators.remove_region("default", "a");
   EXPECT_TRUE(operators.regions().empty());
 }

@@ -103,10 +103,11 @@ TEST_F(Successors, ALongerLeaseOfAPredecessorIsWaitedOut) {
 TEST_F(Successors, AnIdIsNotTakenFromAProcessThatIsOnlyPaused) {
   up();
   store("a", 100);
+  cluster->wait_healthy();
   cluster->signal(Role::kServer, 1, SIGSTOP);
   start_elsewhere(1);
   ASSERT_TRUE(logs("elsewhere/logs/server-1.log", "server 1 is still running or paused"));
-  EXPECT_EQ(cluster->status()["servers"][1]["address"], cluster->config().servers[1].address);
+  EXPECT_EQ(status_of(*cluster)["servers"][1]["address"], cluster->config().servers[1].address);
   cluster->kill(Role::kServer, 1);
   EXPECT_TRUE(status_comes_to([&](const Json& status) {
     return status["servers"][1]["address"] == moved.servers[1].address;
@@ -125,7 +126,7 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
   const fairfetch::Job job({.directory = directory.c_str(), .node = 1, .timeout_ms = 2000});
   EXPECT_THAT([&] { write(job.open("a"), 0, 200); }, Fails(FF_TIMEOUT, ""));
   EXPECT_EQ(try_to_read(cached), 100);
-  const Json waiting = rest.status();
+  const Json waiting = status_of(rest);
   EXPECT_EQ(waiting["unavailable_shards"], waiting["shards"]);
   EXPECT_EQ(waiting["lost_shards"], 0);
 

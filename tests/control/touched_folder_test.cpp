@@ -14,6 +14,7 @@ TEST_F(TouchedFolder, TheNextControllerStillReplacesADeadServer) {
                                std::filesystem::perms::owner_all);
   const Tripwire tripwire(directory, "controller-0");
   ASSERT_TRUE(wait_until(kPatience, [&] { return tripwire.check().token != 0; }));
+  cluster->wait_healthy();
   cluster->stop(Role::kController, 0);
   cluster->kill(Role::kServer, 2);
   cluster->start(Role::kController, 0);

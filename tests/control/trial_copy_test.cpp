@@ -23,7 +23,7 @@ TEST_F(TrialCopy, ReachesNoLiveServer) {
   LocalCluster copy(options(other.path()));
   kill_daemons(copy);
   write_private_file(other.path() / "controller-0.mark", text_of(directory / "controller-0.mark"));
-  EtcdClient records(copy.config());
+  EtcdClient records(patient(copy.config()));
   records.call("kv/deleterange", every_key);
   const Json backup = back_up();
   for (const auto& [key, value] : backup.items()) {
@@ -81,7 +81,7 @@ class CopyOnTheLiveEtcd : public DeploymentTest {
     EXPECT_TRUE(has_problem(LocalCluster::attach(other.path()), "with other controllers"));
     EXPECT_FALSE(wait_until(2 * kSecond, [&] { return agents() != before; }));
     if (is_live_stopped) cluster->revive();
-    EXPECT_EQ(cluster->status()["lost_shards"], 0);
+    EXPECT_EQ(status_of(*cluster)["lost_shards"], 0);
     expect_stored("a", 7000);
   }
 };
