@@ -1,12 +1,67 @@
 # What the fixes of 0.4.0 cost in time
 
-Eight processes make 21% fewer appends a second to one table. That is the only figure for which every new run was worse than every old one.
-The columnar program through the mount has a median 10% longer, above the old range, though one new run was the fastest of the six.
+At full scale, training takes 12 to 15% longer than in 0.3.0, and the columnar program 8% longer, by their medians. The ranges of all those overlap.
+Two costs showed in every run: eight processes make 21% fewer appends a second to one table, and a sealed region is opened again 22% less often a second.
+Each section compares two commits, and its times can't be compared with another's.
 
-0c74b1da against 6555eade, alternately, three runs each with no warm-up, on an idle 32-core AMD EPYC VM with Linux 6.18. These are real processes
+## The release at full scale
+
+0c74b1da against edbd1d6d, alternately and the old one first, three runs each with no warm-up, on an idle 32-core AMD EPYC VM with Linux 6.18. These are real processes over loopback, with no faults.
+Every result was checked, and none was wrong. Each cell has the runs in order.
+
+    ./dev bench --runs 1 --seed 2027 --json r.json    # the old commit with --stores fairfetch fairfetch-best
+
+The cores waited for the host for 8.4, 3.6 and 6.5 s in the old runs, and for 89, 9.5 and 6.5 s in the new. So the first new run was disturbed, and the stores that are not fairfetch were slow in it too.
+
+| seconds | 0c74b1da | edbd1d6d | ratio of medians | CPU seconds, 0c74b1da | CPU seconds, edbd1d6d |
+|---|---|---|---|---|---|
+| training | 14.77, 12.84, 11.95 | 15.25, 14.34, 11.86 | 1.12 | 110.6, 100.9, 93.2 | 115.4, 111.2, 92.5 |
+| training, best | 16.52, 16.52, 13.90 | 20.74, 18.96, 15.72 | 1.15 | 114.2, 108.2, 93.5 | 136.4, 126.4, 103.6 |
+| serving | 9.12, 7.40, 9.50 | 8.05, 7.83, 8.65 | 0.88 | 134.3, 107.2, 132.8 | 115.8, 109.6, 122.8 |
+| serving, best | 5.63, 5.09, 4.78 | 5.19, 4.76, 5.21 | 1.02 | 58.5, 54.3, 53.5 | 55.9, 51.5, 54.1 |
+| graph | 6.81, 6.30, 5.77 | 7.00, 5.83, 5.70 | 0.93 | 43.7, 42.3, 41.7 | 43.9, 37.0, 37.2 |
+| graph, best | 3.39, 3.34, 3.15 | 3.36, 3.59, 3.09 | 1.01 | 28.4, 28.6, 27.0 | 30.0, 30.4, 27.2 |
+| columnar | 12.46, 11.15, 11.44 | 12.54, 10.65, 12.39 | 1.08 | 89.5, 81.1, 82.6 | 81.8, 68.5, 77.0 |
+| columnar, best | 13.69, 12.27, 12.66 | 21.09, 11.75, 13.72 | 1.08 | 115.1, 105.7, 110.1 | 166.8, 100.7, 114.7 |
+
+Only the best variant of training was slower in all three pairs, by 26, 15 and 13%. Most of that is in the optimizer's steps, which took 11.13, 12.05 and 9.89 s before, and 14.95, 13.99 and 11.24 s after.
+Its median is above the old range, and so, barely, is that of the columnar program through the mount. The other medians lie within the old range. Three runs can't show a cost of under about a tenth, since the old runs differ by up to 28% among themselves.
+
+| serving's requests, ms | p99 | p99.9 | longest |
+|---|---|---|---|
+| fairfetch at 0c74b1da | 17.77, 13.28, 19.32 | 24.29, 17.04, 25.76 | 33.50, 19.61, 33.29 |
+| fairfetch at edbd1d6d | 13.83, 13.23, 14.81 | 16.53, 17.04, 17.77 | 21.33, 24.14, 19.35 |
+| fairfetch-best at 0c74b1da | 11.89, 10.23, 10.34 | 13.88, 12.79, 12.69 | 15.80, 15.13, 14.65 |
+| fairfetch-best at edbd1d6d | 10.71, 9.94, 10.49 | 12.52, 11.97, 13.48 | 14.38, 14.83, 14.79 |
+
+The other stores ran only at edbd1d6d. [performance.md](../docs/performance.md) has the medians, and [those of 0.3.0](full-scale-figures.md) were taken on another day.
+
+| program | store | seconds | CPU seconds |
+|---|---|---|---|
+| training | parameter-server | 2.98, 2.69, 2.40 | 20.0, 19.0, 16.5 |
+| training | local | 5.11, 5.15, 4.04 | 19.4, 19.2, 15.7 |
+| training | local-best | 2.46, 2.27, 1.82 | 8.9, 9.0, 7.2 |
+| serving | parameter-server | 3.66, 3.56, 3.32 | 16.7, 16.6, 15.6 |
+| serving | valkey | 5.49, 5.55, 5.18 | 52.3, 52.9, 49.8 |
+| serving | local | 3.52, 3.17, 2.82 | 12.2, 11.0, 10.8 |
+| serving | local-best | 2.08, 2.13, 1.83 | 7.9, 6.9, 6.8 |
+| graph | parameter-server | 3.40, 2.78, 2.71 | 10.0, 8.1, 7.9 |
+| graph | local | 3.33, 3.03, 2.79 | 6.0, 5.4, 4.5 |
+| graph | local-best | 1.72, 1.50, 1.35 | 5.7, 5.0, 4.2 |
+| columnar | nginx | 10.17, 7.37, 8.16 | 52.5, 39.4, 44.2 |
+| columnar | fsspec | 11.22, 7.55, 9.08 | 49.3, 35.8, 42.1 |
+| columnar | local | 4.94, 4.68, 4.34 | 32.5, 31.7, 29.8 |
+
+Not measured: which fix costs what, any commit after edbd1d6d, more than four servers, links with delay, and anything during or after a fault.
+
+## Early fixes: 0c74b1da against 6555eade
+
+Appends are the only figure for which every new run was worse than every old one. The columnar program through the mount has a median 10% longer, above the old range, though one new run was the fastest of the six.
+
+The commits ran alternately, three runs each with no warm-up, on an idle 32-core AMD EPYC VM with Linux 6.18. These are real processes
 over loopback, with no faults. The host withheld cores for 0.95 to 3.5 core-seconds in each run of about 170 s. Each cell has the runs in order.
 
-## Whole programs
+### Whole programs
 
     ./dev bench --scale 0.25 --runs 1 --seed 2027 --stores fairfetch fairfetch-best --json r.json
 
@@ -26,7 +81,7 @@ Every result was checked, and none was wrong.
 The ratios below 1 show no gain. The machine seems to have sped up during the last four runs, which favours the commit that ran second:
 in the order of running, the whole command took 84.3, 85.1, 89.3, 77.4, 78.9 and 69.7 s. That drift could also hide a cost of its size.
 
-## Appends, small files and the demo
+### Appends, small files and the demo
 
 | what | 0c74b1da | 6555eade | ratio of medians |
 |---|---|---|---|
@@ -45,7 +100,7 @@ then held each row exactly once.
 For `stat`, one Python thread goes in order through 12,000 sealed files of 200 bytes, on a new mount with `--local 64M`, with two servers and one node.
 Each pass starts at the first file and stops after 8 s, so none reached all the files, and the second mixes files seen before with new ones. No `stat` failed.
 
-## A query over 12,000 files did not finish
+### A query over 12,000 files did not finish
 
 A trial loads 12,000 Parquet files, has DuckDB sum 120 of them four times through the mount, with a pattern that makes it `stat` them all, and then
 `stat`s each itself. It ran last, in what was left of 165 s a run, which was less than its own limit of 100 s. It was cut off all six times.
@@ -57,9 +112,9 @@ A trial loads 12,000 Parquet files, has DuckDB sum 120 of them four times throug
 
 So this gives no time for the trial, and doesn't show that 6555eade passes it.
 
-## Not measured
+### Not measured
 
-- Which fix costs what, and any commit after 6555eade.
+- Which fix costs what.
 - Full scale, more than four servers, links with delay, the alternatives, and anything during or after a fault.
 - Single reads and writes of rows, paging under `run`, and the times of the demo's jobs, which [the timings of 0.2](cost-of-the-fixes.md) have.
 - Serving's p99, and the promises about p99 and shares.

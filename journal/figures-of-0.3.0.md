@@ -1,9 +1,9 @@
 # The figures in the manual of 0.3.0
 
-These stood in the manual of release 0.3.0, each beside its target. Those of unmodified programs are older. [performance.md](../docs/performance.md) now sums them up, and has the medians of the whole programs.
+These stood in the manual of release 0.3.0, each beside its target. Those of unmodified programs are older. [full-scale-figures](full-scale-figures.md) has the runs of the whole programs.
 Unless a section says otherwise, these are real processes at full rate, over loopback, on an otherwise idle 32-core AMD EPYC virtual machine.
 
-The next three sections give ratios of those medians. Those for 32 servers are at a quarter of the scale, so they don't show what more servers alone cost:
+The next three sections give ratios of their medians. Those for 32 servers are at a quarter of the scale, so they don't show what more servers alone cost:
 
     ./dev bench --seed 2027 --servers 32 --scale 0.25 --programs training serving graph
 

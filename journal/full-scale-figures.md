@@ -1,7 +1,7 @@
 # The four programs at full scale
 
 Pooled lookups, the optimizers, kept tables and cached opens were tuned on a busy machine, mostly at a small scale. So they were measured again on a 32-core AMD EPYC virtual machine that ran nothing else.
-With the same calls, the programs are 1.5, 2.0, 2.3 and 5.7 times as fast as at aca604e. **None is as fast as its best alternative.** [performance.md](../docs/performance.md) sets the figures against their targets.
+With the same calls, the programs are 1.5, 2.0, 2.3 and 5.7 times as fast as at aca604e. **None is as fast as its best alternative.** [figures-of-0.3.0](figures-of-0.3.0.md) sets the figures against their targets.
 
 ## Method
 
@@ -9,7 +9,7 @@ The old code is aca604e, and the new is 16d27dae. They took turns three times at
 
 - The host disturbed the new code's second turn, in which the cores waited for it for 211 s in all, the old code's third (10 s), and the second run on 32 servers (83 s). In the others they waited for under 1.5 s.
 - The graph program now runs BFS and PageRank on four threads in every store, so part of its gain is the program's own.
-- The turns took longer than planned, so `--files`, the rows and the strings ran only once, and performance.md has those runs. The third run on 32 servers, the graph with a delay, serving beside trainers, the rows, the strings and the catalog ran on a second machine of the same kind.
+- The turns took longer than planned, so `--files`, the rows and the strings ran only once, and that entry has those runs. The third run on 32 servers, the graph with a delay, serving beside trainers, the rows, the strings and the catalog ran on a second machine of the same kind.
 
 ## Four servers, at full scale
 
