@@ -109,3 +109,10 @@ Short runs in turn on a quiet host showed no cost of the fix at 25 Gb/s. Each is
 
 On the final code, 19 reproductions of earlier faults of the link and the node ran three times, two at once on 16 cores each. All passed but one: on slices of 4 MiB, `auto` took 1.03, 1.11 and 1.11 times as long as `off`, where 1.03 is allowed.
 Neither that nor the one break of `flood reconnect` was traced, and the former was not timed before the fix.
+
+## Other figures that stood in the manual
+
+- `fairfetch bench scenarios/slice.toml --promises --stop-after 3 --repeats 3` gave p99 ratios of 1.11, 1.17 and 1.11.
+- While one of four servers was drained, three floods at 0.25 Gb/s kept two thirds of their rate in the worst half second.
+- One scan, simulated at 0.3 Gb/s and a round trip of 2.6 ms, filled 97% of its link under `auto` and 98% under `readahead`.
+- After a dip behind a real token bucket, the link was 38 to 67% full, with p99 ratios of 1.05 to 1.15.
