@@ -157,6 +157,21 @@ TEST(NodeClaims, ManyProcessesWithManyRegionsKeepNobodyFromOpeningOne) {
   holds.secure({start.held[0]});
 }
 
+TEST(NodeHolds, AReplacedVersionOpensThoughEtcdIsLateOnce) {
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0);
+  NodeLeases leases;
+  NodeHolds holds(catalog, {0, 1}, roll, leases, {host.path(), 0, 0});
+  for (const RegionId region : {7, 8}) holds.hold(1, region, {});
+  EXPECT_CALL(catalog, hold(lists({7, 8}), 0))
+      .WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "etcd does not answer")))
+      .WillOnce(testing::Return(std::vector<RegionId>{8}))
+      .WillOnce(testing::Throw(Error(FF_DENIED, "another secret")));
+  EXPECT_THAT(holds.secure({7, 8}), testing::ElementsAre(8));
+  EXPECT_THAT([&] { holds.secure({7}); }, Fails(FF_DENIED, "secret"));
+}
+
 TEST(NodeClaims, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {
   testing::StrictMock<MockCatalog> catalog;
   const ScratchDirectory host;

@@ -3,10 +3,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "base/clock.h"
 #include "runtime/http/message.h"
 
 namespace ff {
 namespace {
+
+// Like any other call of a program, an opening outlasts a late commit or a controller's restart.
+// Other threads may store their changes between its tries.
+constexpr Nanos kSecuringPatience = 6 * kSecond;
+constexpr std::chrono::milliseconds kSecuringPause(50);
 
 // Whether they take at most half of what a controller accepts in a call.
 bool fit_in_a_call(const std::vector<Holder>& holders) {
@@ -64,13 +72,20 @@ void NodeHolds::hold(TenantId tenant, RegionId region, const Owner& process) {
 
 std::vector<RegionId> NodeHolds::secure(const std::vector<RegionId>& replaced) {
   if (replaced.empty()) return {};
-  const std::lock_guard storing(storing_);
-  {
-    const std::lock_guard lock(mutex_);
-    note_replaced(replaced);
-    has_changed_ = true;
+  for (const Nanos tired_at = clock_now() + kSecuringPatience;;) {
+    try {
+      const std::lock_guard storing(storing_);
+      {
+        const std::lock_guard lock(mutex_);
+        note_replaced(replaced);
+        has_changed_ = true;
+      }
+      return store();
+    } catch (const Error& error) {
+      if (error.status() != FF_UNAVAILABLE || clock_now() >= tired_at) throw;
+    }
+    std::this_thread::sleep_for(kSecuringPause);
   }
-  return store();
 }
 
 void NodeHolds::release(TenantId tenant, RegionId region, const Owner& process, bool may_return) {
