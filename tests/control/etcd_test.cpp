@@ -97,7 +97,7 @@ TEST_F(EtcdTest, AClusterKnowsItselfAfterItsSecretChangesOrItsMarkIsLost) {
 
 // Creating a region changes no map, so the backup is at the servers' epoch.
 TEST_F(EtcdTest, ABackupThatLacksARegionIsRefusedUnderLiveOrSavedServers) {
-  up();
+  up_with_no_failover();
   const Json backup = back_up();
   store("a", 100);
   forget_mark();

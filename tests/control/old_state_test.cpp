@@ -28,6 +28,7 @@ class OldState : public DeploymentTest {
   void roll_back(const std::vector<ServerId>& servers) {
     up();
     store("a", 100);
+    cluster->wait_healthy();
     stop_daemons();
     const Json records = back_up();
     std::map<fs::path, std::string> files{{directory / "controller-0.mark", ""}};
@@ -35,6 +36,7 @@ class OldState : public DeploymentTest {
     for (auto& [path, text] : files) text = text_of(path);
     cluster->revive();
     load(attach().open("a"), 5000);
+    cluster->wait_healthy();
     stop_daemons();
     restore(records);
     for (const auto& [path, text] : files) write_private_file(path, text);
