@@ -8,6 +8,6 @@
 
 **Fix.** Each is indexed by grantee, in one pass.
 
-**Test.** Only a clock shows it, so it has none of its own. The catalog's random histories check the rules.
+**Test.** `CatalogFoldersTest.ARenamingTakesLessWorkThanASearchOfTheGrantsForEachGrantee` compares the two in its thread's own time. The catalog's random histories check the rules.
 
 **Cost.** None.

@@ -19,6 +19,7 @@ constexpr Nanos kSlowTurn = 250 * kMillisecond;
 bool is_repeatable(const JobCall& call) {
   if (!call.parts.empty()) return is_repeatable(call.parts.front());
   return call.verb != JobVerb::kDelete && call.verb != JobVerb::kRename &&
+         call.verb != JobVerb::kRenameFolder &&
          (call.verb != JobVerb::kCreate || call.makes_hidden());
 }
 

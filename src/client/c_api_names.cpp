@@ -3,6 +3,7 @@
 
 #include "client/c_api_rows.h"
 #include "client/c_api_sync.h"
+#include "client/c_api_versions.h"
 
 namespace {
 
@@ -82,6 +83,18 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
           ff::add_region(job, {.verb = ff::JobVerb::kOpen, .name = from}), ff_close);
       ff::sync_successors(std::array{moved.get()});
     }
+  });
+}
+
+ff_status ff::rename_folder(ff_job* job, const char* from, const char* to, bool replaces,
+                            bool merges, bool* has_more) {
+  return guarded([&] {
+    const JobCall call{.verb = JobVerb::kRenameFolder,
+                       .name = from,
+                       .replace = replaces,
+                       .new_name = to,
+                       .merges = merges};
+    *has_more = job->client.link().call(call, job->client.call_deadline()).listed.has_more;
   });
 }
 

@@ -1,4 +1,4 @@
-// Calls with which the mount makes a file's next version. They are no part of the C ABI.
+// Calls that only the mount makes. They are no part of the C ABI.
 #pragma once
 
 #include <cstdint>
@@ -16,5 +16,11 @@ ff_status create_in_place_of(const ff_region& old, const char* name,
 // As ff_seal, but it gives FF_EXISTS unless the name means the version with that id, or with 0
 // nothing. A repeat succeeds if any earlier try did, whatever the name means by then.
 ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor);
+
+// Renames the regions in one of the tenant's folders at one moment: all, or of a large folder the
+// first. The names are as listings spell them. It gives FF_EXISTS if there is a folder `to`, unless
+// it `merges`, or that is empty and it `replaces`.
+ff_status rename_folder(ff_job* job, const char* from, const char* to, bool replaces, bool merges,
+                        bool* has_more);
 
 }  // namespace ff

@@ -32,6 +32,8 @@ inline constexpr std::size_t kMaxRegionsPerTenant = 1 << 18;
 inline constexpr std::size_t kMaxRegions = 6 * kMaxRegionsPerTenant;
 inline constexpr std::size_t kOwnRegionsPerTenant = 4096;
 inline constexpr std::size_t kMaxGrantsPerTenant = 4096;
+// Of a folder, at one moment. All other changes, and new maps, wait while their records follow.
+inline constexpr std::size_t kMaxMovedRegions = 4096;
 inline constexpr double kMinWeight = 0.001;
 inline constexpr double kMaxWeight = 1000;
 // In a grant: all the owner's regions, future ones included.
@@ -247,7 +249,24 @@ struct VersionMove {
   FF_FIELDS(from, to)
 };
 
-// Hidden regions that get their names, or versions that move, at the moment when this is committed.
+// The names in one folder, up to the last, go on in another. Both folders end with '/'.
+struct FolderMove {
+  TenantId owner = 0;
+  std::string from;
+  std::string to;
+  bool replace = false;       // The new folder may exist, if it is empty.
+  bool merges = false;        // It need not be empty.
+  std::uint64_t request = 0;  // Random.
+  std::string last;           // The catalog chooses it.
+
+  FF_FIELDS(owner, from, to, replace, merges, request, last)
+  [[nodiscard]] bool takes(const std::string& name) const { return from <= name && name <= last; }
+  [[nodiscard]] std::string destination_of(const std::string& name) const {
+    return to + name.substr(from.size());
+  }
+};
+
+// Hidden regions that get their names, or versions or a folder that move, when this is committed.
 // Their records may need many commits to follow. Nothing else is decided until they have, and
 // nothing is answered from a catalog that has only some of them.
 struct Intent {
@@ -255,8 +274,9 @@ struct Intent {
   std::vector<RegionId> regions;
   Epoch map_epoch = 0;
   VersionMove versions;
+  FolderMove folder;
 
-  FF_FIELDS(job, regions, map_epoch, versions)
+  FF_FIELDS(job, regions, map_epoch, versions, folder)
 };
 
 // Values for keys. No value erases the key.
@@ -362,6 +382,9 @@ class Catalog {
   // The region takes the new name as a publication would, and loses the old as in a deletion.
   // Returns whether that may take a right from a grantee.
   bool rename(const Renaming& renaming, Edit& edit) const;
+  // Records the intent to rename its first regions, and returns whether it has more. It replaces
+  // nothing but the new folder's own name.
+  bool rename_folder(FolderMove move, Edit& edit) const;
   // Does nothing to a region that has that size, or more.
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId id, std::uint64_t size_bytes,
                   const ClusterMap& map, Edit& edit) const;
@@ -481,6 +504,9 @@ class Catalog {
   // `folder` ends with '/'.
   [[nodiscard]] bool has_folder(TenantId owner, std::string_view folder,
                                 RegionId besides = 0) const;
+  // The first in a folder, or the first after one of its names. Null if there is none.
+  [[nodiscard]] const RegionRecord* first_within(TenantId owner, std::string_view folder,
+                                                 std::string_view after = {}) const;
   // Each way to read it as "OWNER/NAME", the longest owner first.
   [[nodiscard]] std::vector<Path> readings(const std::string& name) const;
   // These throw if a name that somebody can use would come to mean something else, or nothing.
@@ -499,6 +525,12 @@ class Catalog {
   // to be swept.
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
   RegionInfo give_name(RegionRecord region, Epoch map_epoch, Edit& edit) const;
+  // A renaming that has been checked. True if a grantee loses.
+  bool change_name(const RegionRecord& source, const std::string& name, std::uint64_t request,
+                   Edit& edit) const;
+  [[nodiscard]] std::size_t check_move(const RegionRecord& source, const FolderMove& move) const;
+  // False if none is left.
+  bool move_next_region(const FolderMove& move, Edit& edit) const;
   // Leaves those that don't fit in the edit to an intent.
   void move_versions(const VersionMove& move, Edit& edit) const;
   // False if some are left.

@@ -42,13 +42,14 @@ void Catalog::pursue_intent(Edit& edit) const {
   if (next != end) {
     give_name(regions_.at(*next), intent_->map_epoch, edit);
   } else if (move_some_versions(intent_->versions, edit)) {
-    edit[std::string(kIntentKey)].reset();
+    if (!move_next_region(intent_->folder, edit)) edit[std::string(kIntentKey)].reset();
   }
 }
 
 void Catalog::move_versions(const VersionMove& move, Edit& edit) const {
-  if (!move_some_versions(move, edit))
-    edit[std::string(kIntentKey)] = pack(Intent{.versions = move});
+  if (move_some_versions(move, edit)) return;
+  const FolderMove rest = intent_ ? intent_->folder : FolderMove{};
+  edit[std::string(kIntentKey)] = pack(Intent{.versions = move, .folder = rest});
 }
 
 bool Catalog::move_some_versions(const VersionMove& move, Edit& edit) const {

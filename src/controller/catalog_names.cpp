@@ -35,10 +35,10 @@ const RegionRecord* Catalog::named(TenantId owner, const std::string& name) cons
 }
 
 bool Catalog::has_folder(TenantId owner, std::string_view folder, RegionId besides) const {
-  auto first = region_names_.lower_bound({owner, folder});
-  if (first != region_names_.end() && first->second->info.id == besides) ++first;
-  return first != region_names_.end() && first->first.first == owner &&
-         first->first.second.starts_with(folder);
+  const RegionRecord* first = first_within(owner, folder);
+  if (first != nullptr && first->info.id == besides)
+    first = first_within(owner, folder, first->spec.name);
+  return first != nullptr;
 }
 
 // A tenant's name may have slashes too. Only an operator can add one.
@@ -183,15 +183,22 @@ bool Catalog::rename(const Renaming& renaming, Edit& edit) const {
 
   RegionRecord moved = *source;
   moved.spec.name = name;
-  moved.renamed_by = renaming.request;
   require_hiding_nothing(moved);
   if (moved.places() > source->places()) require_places(owner, moved.places() - source->places());
   if (present != nullptr) require_as_safe(moved, *present);
+  return change_name(*source, name, renaming.request, edit);
+}
+
+bool Catalog::change_name(const RegionRecord& source, const std::string& name,
+                          std::uint64_t request, Edit& edit) const {
+  RegionRecord moved = source;
+  moved.spec.name = name;
+  moved.renamed_by = request;
   take_name(moved, edit);
   edit[region_key(moved.info.id)] = pack(moved);
-  const bool takes_a_right = move_grants(*source, &name, edit);
+  const bool takes_a_right = move_grants(source, &name, edit);
   // Whoever has an earlier version open keeps it, until the new name is deleted.
-  move_versions({source->as_lineage(), moved.as_lineage()}, edit);
+  move_versions({source.as_lineage(), moved.as_lineage()}, edit);
   return takes_a_right;
 }
 

@@ -89,7 +89,8 @@ enum class JobVerb : std::uint8_t {
   kRefresh,  // Gives the region's present size. `size_bytes` is what the caller needs.
   kEach,     // Its parts all create, open, reopen, publish, delete or sync. Each has its own reply.
   // The snapshot's targets, at one moment. The reply's region has only their sealed_epoch.
-  kPublishAll
+  kPublishAll,
+  kRenameFolder  // The reply's `listed` says whether the old folder has more.
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.
@@ -148,6 +149,7 @@ struct JobCall {
   std::uint64_t sync_up_to = 0;
   // The hidden region whose room a creation takes, or the only version that a publication replaces.
   std::optional<FullRegionId> predecessor;
+  bool merges = false;  // A folder that is renamed may add to one that is not empty.
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
@@ -155,7 +157,7 @@ struct JobCall {
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
             first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks, like,
-            snapshot, sync_up_to, predecessor)
+            snapshot, sync_up_to, predecessor, merges)
 };
 
 // The part of ff_job_stats that the agent counts.

@@ -120,6 +120,8 @@ class CatalogClient {
                                Nanos deadline) = 0;
   virtual void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
                       Nanos deadline) = 0;
+  // As Catalog::rename_folder.
+  virtual bool rename_folder(FolderMove move, Nanos deadline) = 0;
   virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,
                           std::uint64_t size_bytes, Nanos deadline) = 0;
   // For await_sync: each of one sealed region, or with 0 of all the tenant's.

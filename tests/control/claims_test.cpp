@@ -57,6 +57,7 @@ class MockCatalog : public CatalogClient {
               (override));
   MOCK_METHOD(void, rename, (TenantId, const std::string&, const std::string&, bool, Nanos),
               (override));
+  MOCK_METHOD(bool, rename_folder, (FolderMove, Nanos), (override));
   MOCK_METHOD(RegionInfo, grow, (TenantId, const JobRef&, FullRegionId, std::uint64_t, Nanos),
               (override));
   MOCK_METHOD(std::vector<SyncAnswer>, sync,

@@ -1,6 +1,7 @@
 // Many regions that get their names at one moment.
 #include "base/pack.h"
 #include "client/c_api_regions.h"
+#include "client/c_api_versions.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
 #include "runtime/catalog_client.h"
@@ -14,7 +15,7 @@ class PublishAllTest : public ControlTest {
   // Each record has one of etcd's keys to itself, so they need many commits.
   static constexpr std::size_t kCount = 200;
 
-  static std::string name(std::size_t at) { return fmt::format("{:0700}", at); }
+  static std::string name(std::size_t at) { return fmt::format("a/{:0700}", at); }
   // Their size tells their generation.
   static std::vector<ff_region*> stage(const fairfetch::Job& job, std::uint64_t size_bytes,
                                        int replace) {
@@ -33,6 +34,12 @@ class PublishAllTest : public ControlTest {
   static std::uint64_t generation(const fairfetch::Job& job, std::size_t at) {
     return job.open(name(at)).info().size_bytes;
   }
+  void take_no_steps() {
+    relay.value().follow([has_intent = false](const Json& request, const auto& pass_on) mutable {
+      if (!has_intent || !EtcdRelay::writes(request, "head")) pass_on();
+      has_intent |= EtcdRelay::writes(request, "intent");
+    });
+  }
   // etcd takes the intent of a second generation, and no commit after it.
   void interrupt_an_intent() {
     up();
@@ -40,10 +47,7 @@ class PublishAllTest : public ControlTest {
     relay.emplace(*cluster);
     const fairfetch::Job job = attach();
     const auto regions = stage(job, 2, /*replace=*/1);
-    relay->follow([has_intent = false](const Json& request, const auto& pass_on) mutable {
-      if (!has_intent || !EtcdRelay::writes(request, "head")) pass_on();
-      has_intent |= EtcdRelay::writes(request, "intent");
-    });
+    take_no_steps();
     EXPECT_THAT([&] { publish_all(regions); }, Fails(FF_UNAVAILABLE, ""));
   }
   void expect_second_generation() {
@@ -86,6 +90,26 @@ TEST_F(PublishAllTest, TheNextControllerFinishesAKilledOnesIntent) {
   restart(Role::kController, 0);
   expect_second_generation();
   store("later", 100);
+}
+
+TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHalfWay) {
+  up();
+  publish_all(stage(attach(), 1, /*replace=*/1));
+  relay.emplace(*cluster);
+  const fairfetch::Job job = attach();
+  take_no_steps();
+  bool has_more = false;
+  EXPECT_NE(rename_folder(job.get(), "a/", "b/", false, false, &has_more), FF_OK);
+  const auto expect_moved = [&] {
+    const auto catalog = make_catalog_client(cluster->config());
+    EXPECT_THAT(catalog->list(1, {.prefix = "a/"}).names, testing::IsEmpty());
+    EXPECT_EQ(catalog->list(1, {.prefix = 'b' + name(kCount - 1).substr(1)}).names.size(), 1);
+  };
+  expect_moved();
+  cluster->kill(Role::kController, 0);
+  restart(Role::kController, 0);
+  store("later", 100);
+  expect_moved();
 }
 
 TEST_F(PublishAllTest, IntentsThatComeTogetherAreAllCarriedOut) {

@@ -11,7 +11,7 @@ namespace {
 
 class CatalogHistory {
  public:
-  explicit CatalogHistory(std::uint64_t seed) : random_(seed) {
+  CatalogHistory(std::uint64_t seed, bool has_folders) : random_(seed), has_folders_(has_folders) {
     catalog_.add_tenant({.name = "t", .credential_hash = "t", .quota_bytes = kQuotaBytes}, edit_);
     commit();
     start_agent(/*lacks_holds=*/false);
@@ -19,6 +19,7 @@ class CatalogHistory {
 
   void step() {
     const std::uint64_t choice = random_.below(40);
+    if (has_folders_ && random_.below(6) == 0) return rename_folder();
     if (choice == 0) return open_many_versions(any_name());
     if (choice == 1) return start_agent(/*lacks_holds=*/random_.below(4) == 0);
     if (choice < 5) return vanish();
@@ -49,7 +50,11 @@ class CatalogHistory {
     bool has_taken_effect = false;
   };
 
-  std::string any_name() { return std::to_string(random_.below(4)); }
+  std::string& any_folder() { return folders_.at(random_.below(folders_.size())); }
+  std::string any_name() {
+    const std::string name = std::to_string(random_.below(4));
+    return has_folders_ ? any_folder() + name : name;
+  }
 
   void store() {
     EXPECT_LE(edit_.size(), Catalog::kMaxEdit);
@@ -100,6 +105,27 @@ class CatalogHistory {
     commit();
     if (!to.empty()) names_[to] = names_[from.name];
     names_.erase(from.name);
+  }
+
+  [[nodiscard]] std::map<std::string, RegionId> within(const std::string& folder) const {
+    return {names_.lower_bound(folder), names_.lower_bound(folder + '~')};
+  }
+  void rename_folder() {
+    std::string& from = any_folder();
+    const std::string to = random_.below(2) == 0 ? any_folder() : std::to_string(random_()) + '/';
+    const FolderMove move{.owner = kTenant, .from = from, .to = to, .request = random_()};
+    const auto moved = within(from);
+    if (moved.empty() || !within(to).empty()) {
+      EXPECT_THROW(catalog_.rename_folder(move, edit_), Error);
+      return;
+    }
+    EXPECT_FALSE(catalog_.rename_folder(move, edit_));
+    commit();
+    for (const auto& [name, id] : moved) {
+      names_.erase(name);
+      names_[move.destination_of(name)] = id;
+    }
+    from = to;
   }
 
   void start_agent(bool lacks_holds) {
@@ -154,6 +180,8 @@ class CatalogHistory {
   }
 
   Random random_;
+  bool has_folders_;
+  std::vector<std::string> folders_{"a/", "b/", "c/"};
   ClusterMap map_ = first_map(7, entries(3), 2);
   LeaseBook leases_;
   Catalog catalog_;
@@ -167,16 +195,22 @@ class CatalogHistory {
   std::uint64_t records_ = 0;
 };
 
-TEST(Histories, EachChangeTakesEffectWholeAndOnceAndNoOpenVersionGoesInVain) {
+void play_histories(bool has_folders) {
   for (std::uint64_t seed = 1; seed <= 200; ++seed) {
-    CatalogHistory history(seed);
+    CatalogHistory history(seed, has_folders);
     for (int step = 0; step < 100; ++step) {
       EXPECT_NO_THROW(history.step());
       history.check();
-      ASSERT_FALSE(HasFailure()) << "seed " << seed << ", step " << step;
+      ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", step " << step;
     }
   }
 }
+
+TEST(Histories, EachChangeTakesEffectWholeAndOnceAndNoOpenVersionGoesInVain) {
+  play_histories(/*has_folders=*/false);
+}
+
+TEST(Histories, SoDoesTheRenamingOfAFolder) { play_histories(/*has_folders=*/true); }
 
 }  // namespace
 }  // namespace ff

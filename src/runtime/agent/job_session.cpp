@@ -130,6 +130,8 @@ class JobSession {
       case JobVerb::kRename:
         node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace, deadline_of(call));
         return {};
+      case JobVerb::kRenameFolder:
+        return rename_folder(call);
       case JobVerb::kSnapshot:
         return snapshot(call.snapshot);
       case JobVerb::kGrow:
@@ -173,6 +175,11 @@ class JobSession {
   // The tenant's next openings go to a controller, which settles what became of a change.
   void doubt_names() const {
     node_.runtime.leases().on_changes({{{1, tenant_.id, ChangeKind::kNewFolder}}}, 0);
+  }
+
+  JobReply rename_folder(const JobCall& call) {
+    const FolderMove move{tenant_.id, call.name, call.new_name, call.replace, call.merges};
+    return {.listed = {.has_more = node_.catalog.rename_folder(move, deadline_of(call))}};
   }
 
   [[nodiscard]] JobReply describe(RegionInfo region) const { return {.region = std::move(region)}; }

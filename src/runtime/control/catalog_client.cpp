@@ -164,6 +164,14 @@ class RemoteCatalog final : public CatalogClient {
     change_once("/region/rename", {{"renaming", pack(renaming)}}, resolved, deadline);
   }
 
+  bool rename_folder(FolderMove move, Nanos deadline) override {
+    move.request = random_id();
+    const Json request{{"move", pack(move)}, {"incarnation", start_.incarnation}};
+    const std::uint64_t receipts = call("/receipts", Json::object());
+    return controllers_.change_once("/region/rename_folder", addressed(request), receipts,
+                                    deadline);
+  }
+
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,
                   Nanos deadline) override {
     const Json request{

@@ -206,6 +206,10 @@ Json rename_region(const Json& request, const State& state, Edit& edit) {
   return state.catalog.rename(packed<Renaming>(request, "renaming"), edit);
 }
 
+Json rename_folder(const Json& request, const State& state, Edit& edit) {
+  return state.catalog.rename_folder(packed<FolderMove>(request, "move"), edit);
+}
+
 // After a loss, the servers must first learn where the region ended. Null until they have.
 Json grow_region(const Json& request, const State& state, Edit& edit) {
   Edit growth;
@@ -465,6 +469,9 @@ struct Audience {
       const auto [from, to, replace, id] = packed<Renaming>(request, "renaming");
       add_own(from.owner, from.name);
       add_own(from.owner, catalog.locate(from.owner, to).name);
+    } else if (call == rename_folder) {
+      const auto move = packed<FolderMove>(request, "move");
+      for (const std::string& folder : {move.from, move.to}) add_own(move.owner, folder);
     }
   }
   [[nodiscard]] bool may_show_a_change(const Ledger& ledger) const {
@@ -483,6 +490,14 @@ struct Audience {
     const RegionRecord& region = found->second;
     add_naming(region.tenant, region.spec.name, region.spec.replace, is_repeat, catalog);
     concerns.is_everything |= region.renamed_by != 0;
+  }
+  void add_move(const FolderMove& move, bool is_repeat, const Catalog& catalog) {
+    if (is_repeat) return add_everyone();
+    concerns.is_everything = true;
+    add_naming(move.owner, move.to, /*replace=*/true, is_repeat, catalog);
+    needs_map |= std::ranges::any_of(catalog.tenant(move.owner).grants, [&](const auto& each) {
+      return each.region.starts_with(move.from) || each.region.starts_with(move.to);
+    });
   }
   void add_removal(const Json& request, const Catalog& catalog) {
     concerns.ends_handles = true;
@@ -508,6 +523,8 @@ struct Audience {
       add_name(from.owner, from.name);
       add_naming(from.owner, catalog.new_name(from.owner, to), replace, is_repeat, catalog);
       needs_map |= reply.get<bool>();
+    } else if (call == rename_folder) {
+      add_move(packed<FolderMove>(request, "move"), is_repeat, catalog);
     } else if (call == remove_region) {
       add_removal(request, catalog);
     } else if (call == grow_region) {
@@ -553,7 +570,7 @@ Json decide_once(Call call, const Json& request, std::size_t part, const State& 
 bool does_harm_if_late(Call call) {
   constexpr std::array kChanges{add_tenant,    set_tenant,     remove_tenant, grant,
                                 drain,         publish_region, publish_all,   remove_region,
-                                rename_region, grow_region};
+                                rename_region, rename_folder,  grow_region};
   return std::ranges::count(kChanges, call) != 0;
 }
 
@@ -584,6 +601,7 @@ constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/region/publish_all", publish_all},
     {"/region/remove", remove_region},
     {"/region/rename", rename_region},
+    {"/region/rename_folder", rename_folder},
     {"/region/reopen", reopen_regions},
     {"/region/resolve", resolve_region},
     {"/server/drain", drain},
@@ -758,7 +776,8 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     return after_showing({{"status", error.status()}, {"error", error.what()}}, *silence);
   }
   if (needs_room(call)) enforcer.await_room();
-  if (call == publish_all) ledger.update([](const State&, Edit&) {});  // It carries that out.
+  // Any call carries their intents out.
+  if (call == publish_all || call == rename_folder) ledger.update([](const State&, Edit&) {});
   if (call == register_agent && reply.contains("registration") &&
       packed<Registration>(reply, "registration").must_wait) {
     keeper.reflect_catalog();
