@@ -19,4 +19,4 @@ spec/file_appends.pml is unchanged: a doubt is settled before appends move to a 
 
 **Still open.** Appends that have been accepted are lost if another node then makes the file too large to copy. Room for that can't be taken ahead: versions would have to share their blocks. `test_a_written_append_outlasts_the_files_growth`
 
-**What it broke.** Independent testing found that an appender whose file had been renamed could truncate the next file with its name. That gives `ESTALE` again: `test_an_appender_cannot_cut_the_file_that_has_taken_its_name`. Two handles of one mount can now publish their appends out of order, which is open.
+**What it broke.** Independent testing found that an appender whose file had been renamed could truncate the next file with its name. That gives `ESTALE` again: `test_an_appender_cannot_cut_the_file_that_has_taken_its_name`. Two handles of one mount could also publish their appends [out of order](one-mounts-appends-change-order.md).

@@ -19,4 +19,4 @@
 **Cost.** One commit for each file. A folder's `rename` now succeeds without being atomic, which [the earlier fix](mount-move-drops-a-state.md) had avoided: a program that publishes a folder by renaming it used to get an error, and now others can see it half moved. A failure leaves each file whole under one of the two names.
 
 **What it broke.** Independent testing of this fix found four bugs. Two nodes that renamed their own folders to one new name both succeeded in 27 turns of 80, since the second took the first's claim for an empty folder. A folder now replaces no other: `test_it_takes_no_name_that_another_rename_may_have_claimed`.
-The other three are open. Two nodes that move one folder each get a part, a file that is saved during the move stays under the old name, and the parent is locked throughout. The fix stays, since the copy lost acknowledged writes and lifted revocations. A renaming of the whole folder in one commit of the catalog would end all three, and has not been tried.
+The other three were open for a time. Two nodes that move one folder each get a part, a file that is saved during the move stays under the old name, and the parent is locked throughout. The fix stays, since the copy lost acknowledged writes and lifted revocations. [One intent for the folder](folder-was-renamed-file-by-file.md) has since taken its place.

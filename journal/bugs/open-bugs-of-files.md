@@ -5,4 +5,3 @@
 | how it shows | cause |
 |---|---|
 | `get` refuses a folder that has both a trained table and a region in the place of its file in `.fairfetch-states`. | Both need one local file. |
-| Python misses a new module on the mount. | A folder's time never changes. |

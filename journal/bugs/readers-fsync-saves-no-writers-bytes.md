@@ -12,4 +12,4 @@
 
 **Cost.** Such an `fsync` makes one lookup, so it waits out an outage. Like a writer's own, it publishes a file that is still being written.
 
-**What it broke.** A bystander's `sync FILE` publishes half of a rewrite, whose room can then make the rest fail near the quota. That is open.
+**What it broke.** A bystander's `sync FILE` publishes half of a rewrite, whose room can then make the rest fail near the quota. [That is fixed](bystanders-publish-a-part-of-a-file.md).

@@ -14,4 +14,4 @@ The first try missed changed pages that only the kernel had. So drafts' mapped p
 
 **Cost.** Unmounting takes as long as those publications.
 
-**What it broke.** Independent testing found that, in an outage, each open file held the unmounting up for a whole timeout. After the first, the rest are now only named. That was checked on a real mount, and has no test. An append that is cut in the middle is still published, as a local disk would keep it.
+**What it broke.** Independent testing found that, in an outage, each open file held the unmounting up for a whole timeout. After the first, the rest are now only named. That was checked on a real mount, and has no test. An append that was cut in the middle was published too. [Now nothing unfinished is](bystanders-publish-a-part-of-a-file.md), and an outage holds nothing up.

@@ -46,6 +46,15 @@ class ComingWriters {
     return chance;
   }
 
+  // Their lookups may now be of the new folder.
+  void follow(const std::string& from, const std::string& to) {
+    const std::scoped_lock lock(mutex_);
+    for (const auto& [call, note] : Notes(notes_)) {
+      const auto& [thread, path] = call;
+      if (path.starts_with(from)) notes_[{thread, to + path.substr(from.size())}] = note;
+    }
+  }
+
   void remove_older_than(Nanos time) {
     const std::scoped_lock lock(mutex_);
     std::erase_if(notes_, [&](const auto& each) { return each.second.since < time; });

@@ -1,10 +1,11 @@
 #include "mount/draft.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
-#include <stdexcept>
+#include <random>
 #include <utility>
 
 #include "files/whole_transfers.h"
@@ -339,8 +340,30 @@ void Draft::publish_appends() {
   }
 }
 
-void Draft::publish(bool is_awaited) {
+void Draft::publish() {
   const std::scoped_lock lock(mutex_);
+  publish_locked(/*is_awaited=*/true);
+}
+
+void Draft::publish_remains() {
+  const std::scoped_lock lock(mutex_);
+  publish_locked(/*is_awaited=*/false);
+}
+
+bool Draft::publish_unless(const std::function<bool()>& is_bystander) {
+  const std::scoped_lock lock(mutex_);
+  const bool rewrites = state_ == State::kChanged && !has_only_appends_ && size_of(version_) != 0;
+  if (rewrites && !path_.empty() && is_bystander()) return false;
+  publish_locked(/*is_awaited=*/true);
+  return true;
+}
+
+void Draft::publish_if_appended() {
+  const std::scoped_lock lock(mutex_);
+  if (state_ == State::kChanged && has_only_appends_) publish_locked(/*is_awaited=*/true);
+}
+
+void Draft::publish_locked(bool is_awaited) {
   if (state_ == State::kPublished || path_.empty()) return;
   // Another's close may have published it just before it ended.
   if (state_ == State::kEnded && authors_.empty()) return;
@@ -362,14 +385,14 @@ void Draft::publish(bool is_awaited) {
   });
 }
 
-void Draft::cut_short() {
-  std::unique_lock lock(mutex_);
-  if (state_ != State::kChanged) return;
-  if (!has_only_appends_) throw std::runtime_error("it was still being written");
-  // Each would take a whole timeout to fail.
-  if (Patience::has_met_outage()) throw std::runtime_error("the cluster does not answer");
-  lock.unlock();
-  publish();
+std::optional<std::filesystem::path> Draft::set_aside() {
+  const std::scoped_lock lock(mutex_);
+  if (state_ != State::kChanged || path_.empty()) return std::nullopt;
+  std::filesystem::path place = std::filesystem::temp_directory_path() /
+                                fmt::format("fairfetch-unfinished-{:08x}", std::random_device()());
+  const std::string link = fmt::format("/proc/self/fd/{}", file_.get());
+  checked(linkat(AT_FDCWD, link.c_str(), AT_FDCWD, place.c_str(), AT_SYMLINK_FOLLOW));
+  return place;
 }
 
 void Draft::note_publication() {
@@ -384,9 +407,13 @@ void Draft::note_publication() {
   claim_id_ = 0;
 }
 
-// Another node may have renamed its version, or replaced it.
 void Draft::sync() {
   publish();
+  sync_published();
+}
+
+// Another node may have renamed its version, or replaced it.
+void Draft::sync_published() {
   std::unique_lock lock(mutex_);
   if (path_.empty()) return;
   check_alive();
@@ -397,9 +424,18 @@ void Draft::sync() {
   if (id_of(latest) != id_of(own)) sync_version(latest);
 }
 
-void Draft::move(std::string path, const std::function<void()>& change) {
-  const std::scoped_lock lock(mutex_);
+void Draft::move(const std::vector<Move>& moves, const std::function<void()>& change) {
+  std::vector<std::unique_lock<PatientMutex>> locks;
+  for (const auto& [draft, path] : moves) {
+    locks.emplace_back(draft->mutex_);
+    // The room that is in doubt has the old name.
+    if (!path.empty() && draft->state_ != State::kEnded) draft->settle_append();
+  }
   change();
+  for (const auto& [draft, path] : moves) draft->take_path(path);
+}
+
+void Draft::take_path(std::string path) {
   path_ = std::move(path);
   if (!path_.empty()) return;
   is_unlinked_ = true;

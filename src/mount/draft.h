@@ -8,6 +8,7 @@
 #pragma once
 
 #include <atomic>
+#include <filesystem>
 #include <map>
 #include <set>
 
@@ -35,6 +36,11 @@ class Draft {
  public:
   // What a handle has done since the last publication, as one process sees it.
   enum class Share : std::uint8_t { kNothing, kOwnWrites, kOthersWrites, kUnsignedChanges };
+
+  struct Move {
+    std::shared_ptr<Draft> draft;
+    std::string path;  // An empty one is no name.
+  };
 
   // It starts with the bytes of `base`, which is null if the name has no file.
   Draft(Store& store, std::string path, Version base);
@@ -77,18 +83,25 @@ class Draft {
   void write_mapped(const Author& author, std::uint64_t offset, Bytes bytes);
   void resize(const Author& author, std::uint64_t size_bytes);
   // Does nothing if it is published or has no name.
-  void publish() { publish(/*is_awaited=*/true); }
+  void publish();
   // The same for a writer that has gone. After an outage, it leaves another's later version alone.
-  void publish_remains() { publish(/*is_awaited=*/false); }
-  // For writers that can never finish. Appends take nothing from the file, so it publishes those.
-  // Other changes would put a part in the place of a whole, so it throws.
-  void cut_short();
+  void publish_remains();
+  // Does nothing and returns false if it would change bytes of the version before, and
+  // `is_bystander` says that the caller can't know whether those changes are complete.
+  bool publish_unless(const std::function<bool()>& is_bystander);
+  // Does nothing if it has any other change.
+  void publish_if_appended();
+  // For writers that can never finish. Even a part of an append can spoil a file, so its bytes get
+  // a name in $TMPDIR instead. Empty if it has nothing to publish.
+  std::optional<std::filesystem::path> set_aside();
   // Leaves it to `publish_remains`, as if an outage had interrupted a publication.
   void put_off() { has_tried_to_publish_ = true; }
   // Publishes it, and returns once it is on the servers' disks.
   void sync();
-  // Calls `change` while no publication runs, and then takes the path. An empty one is no name.
-  void move(std::string path, const std::function<void()>& change);
+  // The same for what has been published already.
+  void sync_published();
+  // Calls `change` while none of them is being published, and then gives each its path.
+  static void move(const std::vector<Move>& moves, const std::function<void()>& change);
   // Another file has been made under its name. That ends it, unless all merely append.
   void displace();
 
@@ -98,6 +111,7 @@ class Draft {
   void check_alive() const;
   void end(std::exception_ptr cause);
   void lose_name();
+  void take_path(std::string path);
   // Ends the draft if `step` fails, unless it was merely interrupted.
   void or_end(const std::function<void()>& step);
   void reserve(const Author& author, std::uint64_t size_bytes);
@@ -116,7 +130,7 @@ class Draft {
   void settle_append();
   void publish_appends();
   void note_publication();
-  void publish(bool is_awaited);
+  void publish_locked(bool is_awaited);
   void note_author(const Author& author);
   bool is_open_only_to_append();
 

@@ -107,8 +107,7 @@ void finish_releases(fuse_session* session, Releases& releases) {
 
 // A writer may never look at what its close returns, so the mount's own status must tell of a loss.
 void finish_open_files(Served& served) {
-  const Patience patience(Patience::has_met_outage);
-  if (!served.tree.cut_drafts_short() || served.has_lost_changes) {
+  if (!served.tree.set_drafts_aside() || served.has_lost_changes) {
     fail(FF_UNAVAILABLE, "unmounted before all that was written had been published");
   }
 }

@@ -13,9 +13,14 @@ struct Content {
   std::shared_ptr<Draft> draft;
 };
 
-// Its address stands for a file, through all its versions and this mount's renamings. It holds
-// the inodes of the versions that have been opened, under the tree's mutex.
-using FileIdentity = std::shared_ptr<std::set<std::uint64_t>>;
+// What has been opened of one file. The tree's mutex guards it.
+struct Opened {
+  std::set<std::uint64_t> inodes;  // Of its versions.
+  std::set<std::weak_ptr<Draft>, std::owner_less<>> drafts;
+};
+
+// Its address stands for a file, through all its versions and this mount's renamings.
+using FileIdentity = std::shared_ptr<Opened>;
 
 struct OpenFile : Content {
   FileIdentity identity;

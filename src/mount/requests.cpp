@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/fixed_array.h>
 
+#include <climits>
+#include <filesystem>
+
 #include "mount/callers.h"
 
 namespace ff::mount {
@@ -175,7 +178,8 @@ void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
 void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                const char* new_name, unsigned flags) {
   if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
-  reply_unlinked(request, tree(request).rename(parent, name, new_parent, new_name, flags == 0));
+  reply_unlinked(request, tree(request).rename(parent, name, new_parent, new_name, flags == 0,
+                                               caller(request)));
 }
 
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
@@ -249,6 +253,7 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
   } else {
     std::optional<std::uint64_t> place;  // The end that the kernel knows may be old.
     if ((info->flags & O_APPEND) == 0) place = offset;
+    if (!place) tree(request).publish_earlier_appends(file);
     written = file.draft->write({&file, info->lock_owner}, place, all);
     if ((info->flags & O_DSYNC) != 0) file.draft->sync();
   }
@@ -288,7 +293,9 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
 
 void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
-  file.draft ? file.draft->sync() : tree(request).sync_for_reader(file);
+  const bool writes = file.draft && (opens_to_write(*file.mode) ||
+                                     file.draft->share_of({&file}) != Draft::Share::kNothing);
+  writes ? file.draft->sync() : tree(request).sync_for_reader(file, caller(request));
   fuse_reply_err(request, 0);
 }
 
@@ -399,6 +406,16 @@ void on_fsyncdir(fuse_req_t request, fuse_ino_t inode, int /*data_only*/,
   fuse_reply_err(request, 0);
 }
 
+// With no free space, programs that look before they write would give up. All files pass through
+// $TMPDIR, and the cluster says only at each write whether it has room too.
+void on_statfs(fuse_req_t request, fuse_ino_t /*inode*/) {
+  struct statvfs room {};
+  std::error_code unused;
+  statvfs(std::filesystem::temp_directory_path(unused).c_str(), &room);
+  room.f_namemax = NAME_MAX;
+  fuse_reply_statfs(request, &room);
+}
+
 }  // namespace
 
 fuse_lowlevel_ops operations() {
@@ -421,6 +438,7 @@ fuse_lowlevel_ops operations() {
           .readdir = guarded<on_readdir>,
           .releasedir = on_releasedir,
           .fsyncdir = guarded<on_fsyncdir>,
+          .statfs = on_statfs,
           .create = guarded<on_create>,
           .getlk = guarded<on_getlk>,
           .setlk = guarded<on_setlk>,

@@ -1,6 +1,7 @@
 #include "mount/store.h"
 
 #include <algorithm>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -197,8 +198,33 @@ void Store::rename(const std::string& from, const std::string& to, bool replaces
   last_change_at_ = clock_now();
 }
 
-void Store::rename_if_there(const std::string& from, const std::string& to, bool replaces) {
-  succeeds({FF_NOT_FOUND}, [&] { patiently([&] { rename(from, to, replaces); }); });
+// A try that fails in an outage may have taken effect, which only the regions' places can show.
+void Store::rename_folder(const std::string& from, const std::string& to, bool replaces,
+                          std::span<const Entry> entries) {
+  std::set<std::uint64_t> ids;
+  for (const Entry& entry : entries) ids.insert(entry.id);
+  const auto has_any = [&](const std::string& folder) {
+    return std::ranges::any_of(list(folder, Listed::kAllBelow),
+                               [&](const Entry& entry) { return ids.contains(entry.id); });
+  };
+  for (bool has_more = true, merges = false; has_more; merges = true) {
+    int tries = 0;
+    patiently([&] {
+      const ff_status status =
+          ff::rename_folder(changes_.get(), from.c_str(), to.c_str(), replaces, merges, &has_more);
+      const bool may_have_met_itself =
+          ++tries > 1 && (status == FF_NOT_FOUND || status == FF_EXISTS);
+      if (merges && status == FF_NOT_FOUND) {
+        has_more = false;
+      } else if (!merges && may_have_met_itself && has_any(to)) {
+        has_more = has_any(from);
+      } else if (status == FF_EXISTS && replaces) {
+        refuse(ENOTEMPTY);
+      } else {
+        fairfetch::check(status);
+      }
+    });
+  }
 }
 
 void Store::remove(const std::string& path) {

@@ -75,7 +75,9 @@ class Store {
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
   void rename(const std::string& from, const std::string& to, bool replaces);
-  void rename_if_there(const std::string& from, const std::string& to, bool replaces);
+  // `entries` are those that were lately in it. It replaces only an empty folder.
+  void rename_folder(const std::string& from, const std::string& to, bool replaces,
+                     std::span<const Entry> entries);
   void remove(const std::string& path);
 
  private:

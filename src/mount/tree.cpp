@@ -35,6 +35,15 @@ Tree::Inode Tree::find(InodeNumber number) {
   return inodes_.at(number).second;
 }
 
+MovingFolders::Hold Tree::use_paths_of(std::initializer_list<InodeNumber> numbers) {
+  return moving_folders_.use([&] {
+    MovingFolders::Paths paths;
+    const std::scoped_lock lock(mutex_);
+    for (const InodeNumber number : numbers) paths.push_back(inodes_.at(number).second.path);
+    return paths;
+  });
+}
+
 Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts,
                   const Content& content, bool may_be_twin) {
   Kept old;  // They are closed after the lock is released.
@@ -108,6 +117,11 @@ void Tree::let_go() {
   coming_writers_.remove_older_than(oldest);
 }
 
+void Tree::touch(InodeNumber folder) {
+  const std::scoped_lock lock(mutex_);
+  clock_gettime(CLOCK_REALTIME, &inodes_.at(folder).second.facts.first_seen);
+}
+
 bool Tree::is_folder(const std::string& path) {
   if (path.empty() || !drafts_within(path).empty()) return true;
   const auto exchange_inhabitant = [&](const std::string* next) {
@@ -125,6 +139,7 @@ bool Tree::is_folder(const std::string& path) {
 }
 
 Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
+  const auto in_use = use_paths_of({parent});
   const std::string path = find(parent).path + name;
   absl::Cleanup on_failure = [&] { coming_writers_.doubt(caller, path); };
   const std::uint64_t earlier_unlinkings = unlinkings_;
@@ -215,32 +230,18 @@ std::vector<std::shared_ptr<Draft>> Tree::all_drafts_of(const std::string& path)
   return drafts;
 }
 
-bool Tree::cut_drafts_short() {
+std::set<std::string> Tree::paths_of_drafts(const std::string& folder) {
   std::set<std::string> paths;
-  std::unique_lock lock(mutex_);
+  const std::scoped_lock lock(mutex_);
   for (const auto& [path, draft] : drafts_) paths.insert(path);
   for (const auto& [path, drafts] : earlier_drafts_) paths.insert(path);
-  lock.unlock();
-  bool are_all_kept = true;
-  for (const std::string& path : paths) {
-    for (const auto& draft : all_drafts_of(path)) {
-      try {
-        draft->cut_short();
-      } catch (const std::exception& error) {
-        report("can't publish the last changes to '" + path + "': " + error.what());
-        are_all_kept = false;
-      }
-    }
-  }
-  return are_all_kept;
+  std::erase_if(paths, [&](const std::string& path) { return !path.starts_with(folder); });
+  return paths;
 }
 
-void Tree::move_drafts(const std::string& from, const std::string& to,
-                       std::function<void()> change) {
-  for (const auto& draft : all_drafts_of(from)) {
-    change = [&to, draft, change] { draft->move(to, change); };
-  }
-  change();
+void Tree::plan_moves(const std::string& from, const std::string& to,
+                      std::vector<Draft::Move>& moves) {
+  for (const auto& draft : all_drafts_of(from)) moves.push_back({draft, to});
 }
 
 std::vector<std::string> Tree::drafts_within(const std::string& folder) {
@@ -340,17 +341,21 @@ void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, In
   if (file.version && !is_sealed(file.version)) {
     file.unsealed_region = identity_of(unsealed_regions_, file.version->id());
   }
-  if (!file.version) return;
   const std::scoped_lock lock(mutex_);
-  std::erase_if(*file.identity, [&](InodeNumber each) { return !inodes_.contains(each); });
-  file.identity->insert(number);
+  if (file.draft) {
+    std::erase_if(file.identity->drafts, std::mem_fn(&std::weak_ptr<Draft>::expired));
+    file.identity->drafts.insert(file.draft);
+    return;
+  }
+  std::erase_if(file.identity->inodes, [&](InodeNumber each) { return !inodes_.contains(each); });
+  file.identity->inodes.insert(number);
   const bool is_overtaken = identities_[path].lock() != file.identity;
   if (is_overtaken) inodes_.at(number).second.unlinking = ++unlinkings_;
 }
 
 std::set<InodeNumber> Tree::end_identity(const std::string& path, std::uint64_t latest_id) {
   std::set<InodeNumber> numbers;
-  if (const auto identity = std::exchange(identities_[path], {}).lock()) numbers = *identity;
+  if (const auto identity = std::exchange(identities_[path], {}).lock()) numbers = identity->inodes;
   if (numbers_.contains(latest_id)) numbers.insert(numbers_.at(latest_id));
   for (const InodeNumber number : numbers) {
     if (inodes_.contains(number)) inodes_.at(number).second.unlinking = ++unlinkings_;
@@ -359,6 +364,7 @@ std::set<InodeNumber> Tree::end_identity(const std::string& path, std::uint64_t 
 }
 
 void Tree::open(InodeNumber number, int flags, OpenFile& file) {
+  const auto in_use = use_paths_of({number});
   const Inode inode = find(number);
   if (opens_to_write(flags)) {
     file.draft = draft_to_write(inode, flags, file.opener);
@@ -370,8 +376,10 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
 }
 
 Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
+  const auto in_use = use_paths_of({parent});
   const std::string path = find(parent).path + name;
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
+  touch(parent);
   finish_opening(path, flags, file);
   const Facts made = refer_to_draft(path, file.draft);
   if ((flags & O_ACCMODE) == O_RDWR) file.pages_home = file.draft->keep_pages_in(made.number);
@@ -380,6 +388,7 @@ Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenF
 
 // By name, it is published at once, since no close may follow.
 void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
+  const auto in_use = use_paths_of({number});
   const Inode inode = find(number);
   auto draft = inode.draft.lock();
   if (!draft) {
@@ -393,6 +402,7 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
 }
 
 std::vector<Entry> Tree::list(InodeNumber folder) {
+  const auto in_use = use_paths_of({folder});
   const std::string path = find(folder).path;
   std::map<std::string, Entry> by_name;
   const auto add = [&](const std::string& whole) {
@@ -410,30 +420,16 @@ std::vector<Entry> Tree::list(InodeNumber folder) {
 }
 
 void Tree::sync_folder(InodeNumber folder) {
+  const auto in_use = use_paths_of({folder});
   releases_.await([](const OpenFile* file) { return file->draft != nullptr; });
   store_.sync(find(folder).path);
 }
 
-void Tree::sync_for_reader(const OpenFile& file) {
-  sync_version(file.version);
-  std::unique_lock naming(naming_);
-  std::unique_lock lock(mutex_);
-  const auto named = std::ranges::find(identities_, file.identity,
-                                       [](const auto& each) { return each.second.lock(); });
-  if (named == identities_.end()) return;
-  const std::string path = named->first;
-  lock.unlock();
-  const auto drafts = all_drafts_of(path);
-  naming.unlock();
-  for (const auto& draft : drafts) {
-    if (draft->has_changes()) draft->sync();
-  }
-  sync_version(store_.open(path));  // A writer may have closed it since it was opened.
-}
-
 Facts Tree::make_folder(InodeNumber parent, const std::string& name) {
+  const auto in_use = use_paths_of({parent});
   const std::string path = find(parent).path + name + '/';
   if (!store_.claim(path)) refuse(EEXIST);
+  touch(parent);
   return refer_to_folder(path);
 }
 
@@ -453,11 +449,13 @@ void Tree::refuse_unless_empty(const std::string& folder) {
 }
 
 void Tree::remove_folder(InodeNumber parent, const std::string& name) {
+  const auto in_use = use_paths_of({parent});
   const std::string folder = find(parent).path;
   const std::string path = folder + name + '/';
   refuse_unless_empty(path);
   keep_folder(folder);
   store_.remove(path);
+  touch(parent);
   const std::scoped_lock lock(mutex_);
   numbers_.erase(path);  // The kernel holds that inode for dead, so a new folder needs another.
 }
@@ -475,15 +473,19 @@ std::uint64_t Tree::refuse_to_end_open_region(const std::string& path) {
 }
 
 std::set<InodeNumber> Tree::unlink(InodeNumber parent, const std::string& name) {
+  const auto in_use = use_paths_of({parent});
   const std::string folder = find(parent).path;
   const std::string path = folder + name;
   const std::uint64_t latest_id = refuse_to_end_open_region(path);
   keep_folder(folder);
   const std::scoped_lock naming(naming_);
   const auto draft = draft_of(path);
-  move_drafts(path, "", [&] {
+  std::vector<Draft::Move> moves;
+  plan_moves(path, "", moves);
+  Draft::move(moves, [&] {
     if (!draft || store_.find(path)) store_.remove(path);
   });
+  touch(parent);
   const std::scoped_lock lock(mutex_);
   drafts_.erase(path);
   earlier_drafts_.erase(path);

@@ -16,6 +16,7 @@
 #include <variant>
 
 #include "mount/coming_writers.h"
+#include "mount/moving_folders.h"
 #include "mount/releases.h"
 
 namespace ff::mount {
@@ -29,7 +30,7 @@ struct Facts {
   InodeNumber number = 0;
   Kind kind = kFolder;
   std::uint64_t size_bytes = 0;
-  timespec first_seen{};
+  timespec first_seen{};         // Or when this mount last changed what is in the folder.
   InodeNumber shown_number = 0;  // What programs see. The twins of an inode share it.
   bool is_unlinked = false;
 };
@@ -54,20 +55,24 @@ class Tree {
   // With paths that are relative to it.
   std::vector<Entry> list(InodeNumber folder);
   void sync_folder(InodeNumber folder);
-  // Saves its version, and all that others have written to the file since.
-  void sync_for_reader(const OpenFile& file);
+  // Saves its version, and all that others have written to the file since. A part of another
+  // program's rewrite must not replace a whole version, so that gives EBUSY.
+  void sync_for_reader(const OpenFile& file, pid_t caller);
+  // Comes before each append, so that all of this mount's keep their order.
+  void publish_earlier_appends(const OpenFile& file);
   void remove_folder(InodeNumber parent, const std::string& name);
   // These two return the inodes that lose their name, and whose facts the kernel may have kept.
   std::set<InodeNumber> unlink(InodeNumber parent, const std::string& name);
   std::set<InodeNumber> rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
-                               const std::string& new_name, bool replaces);
+                               const std::string& new_name, bool replaces, pid_t caller);
 
   // A lookup keeps its file for the open that may follow. This lets go of those that are older
   // than the call before, since a version that is kept takes room.
   void let_go();
 
-  // For when no more requests come. Reports each file whose changes are lost. False if any is.
-  bool cut_drafts_short();
+  // For when no more requests come. Reports each file that has unpublished changes. False if any
+  // has.
+  bool set_drafts_aside();
 
   Releases& releases() { return releases_; }
 
@@ -95,6 +100,8 @@ class Tree {
   using Kept = std::map<InodeNumber, Content>;
 
   Inode find(InodeNumber number);
+  // No folder above them is renamed while the result lasts.
+  MovingFolders::Hold use_paths_of(std::initializer_list<InodeNumber> numbers);
   Facts look_up_path(const std::string& path, pid_t caller);
   Facts refer(const Identity& identity, const std::string& path, Facts facts,
               const Content& content, bool may_be_twin = false);
@@ -102,6 +109,8 @@ class Tree {
   Facts refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft);
   Facts refer_to_version(const std::string& path, const Found& found, bool may_be_twin);
   bool is_folder(const std::string& path);
+  // Programs keep a listing for as long as its folder's time stays the same.
+  void touch(InodeNumber folder);
   // A folder lasts until it is removed, even if it began with its first file.
   void keep_folder(const std::string& path);
   std::shared_ptr<Draft> draft_of(const std::string& path);
@@ -115,13 +124,14 @@ class Tree {
   // Returns the id of the latest version, or 0.
   std::uint64_t refuse_to_end_open_region(const std::string& path);
   void refuse_unless_empty(const std::string& folder);
-  void publish_changes(const std::string& path);
+  void publish_before_renaming(const std::string& path, pid_t caller);
   // `change` renames the region. Its drafts and its locks follow.
   std::set<InodeNumber> move_file(const std::string& from, const std::string& to,
-                                  const std::function<void()>& change,
-                                  std::uint64_t replaced_id = 0);
-  void rename_folder(const std::string& from, const std::string& to);
-  // The kernel keeps a renamed folder's inodes, such as a program's working directory.
+                                  const std::function<void()>& change, std::uint64_t replaced_id);
+  void rename_folder(const std::string& from, const std::string& to, bool replaces);
+  // These two are for a folder that has been renamed. The kernel keeps its inodes, such as a
+  // program's working directory.
+  void move_open_files(const std::string& from, const std::string& to);
   void move_inodes(const std::string& from, const std::string& to);
   Content content_to_read(const Inode& inode, pid_t caller);
   template <typename Key>
@@ -131,14 +141,20 @@ class Tree {
   std::set<InodeNumber> end_identity(const std::string& path, std::uint64_t latest_id);
   // The one that new writers join comes last.
   std::vector<std::shared_ptr<Draft>> all_drafts_of(const std::string& path);
-  // Calls `change` while no draft of the path is being published, and gives them all the new one.
-  void move_drafts(const std::string& from, const std::string& to, std::function<void()> change);
+  std::vector<std::shared_ptr<Draft>> open_drafts_of(const OpenFile& file);
+  // Whether its process has the draft open to write.
+  bool is_writer(pid_t caller, const std::shared_ptr<Draft>& draft);
+  // Adds a move for each draft of the path.
+  void plan_moves(const std::string& from, const std::string& to, std::vector<Draft::Move>& moves);
+  // The paths of all drafts in this folder or below it.
+  std::set<std::string> paths_of_drafts(const std::string& folder);
   // The paths of drafts that make files, in this folder or below it.
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;
   Releases releases_;
   ComingWriters coming_writers_;
+  MovingFolders moving_folders_;
   std::atomic<std::uint64_t> unlinkings_ = 0;
   PatientMutex naming_;  // Held while a draft gets, changes or loses its path.
 

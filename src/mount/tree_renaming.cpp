@@ -13,6 +13,16 @@ void move_key(std::map<std::string, Value>& values, const std::string& from,
   if (auto moved = values.extract(from)) values.emplace(to, std::move(moved.mapped()));
 }
 
+template <typename Value>
+std::map<std::string, Value> take_folder(std::map<std::string, Value>& values,
+                                         const std::string& folder) {
+  std::map<std::string, Value> taken;
+  for (auto at = values.lower_bound(folder); at != values.end() && at->first.starts_with(folder);) {
+    taken.insert(values.extract(at++));
+  }
+  return taken;
+}
+
 // Where a path is once the folder `from` has become `to`.
 std::string moved_path(const std::string& path, const std::string& from, const std::string& to) {
   return path.starts_with(from) ? to + path.substr(from.size()) : path;
@@ -20,21 +30,35 @@ std::string moved_path(const std::string& path, const std::string& from, const s
 
 }  // namespace
 
-void Tree::publish_changes(const std::string& path) {
-  if (const auto draft = draft_of(path); draft && draft->has_changes()) draft->publish();
-}
-
 std::set<InodeNumber> Tree::move_file(const std::string& from, const std::string& to,
                                       const std::function<void()>& change,
                                       std::uint64_t replaced_id) {
   const std::scoped_lock naming(naming_);
-  move_drafts(to, "", [&] { move_drafts(from, to, change); });
+  std::vector<Draft::Move> moves;
+  plan_moves(to, "", moves);
+  plan_moves(from, to, moves);
+  Draft::move(moves, change);
   const std::scoped_lock lock(mutex_);
   move_key(drafts_, from, to);
   move_key(earlier_drafts_, from, to);
   auto unlinked = end_identity(to, replaced_id);
   move_key(identities_, from, to);
   return unlinked;
+}
+
+// The new folder was empty. So a draft that is there has lost its file to another node, and stays.
+void Tree::move_open_files(const std::string& from, const std::string& to) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [path, drafts] : take_folder(earlier_drafts_, from)) {
+    std::ranges::copy(drafts, std::back_inserter(earlier_drafts_[moved_path(path, from, to)]));
+  }
+  for (const auto& [path, draft] : take_folder(drafts_, from)) {
+    const std::string new_path = moved_path(path, from, to);
+    earlier_drafts_[new_path].push_back(std::exchange(drafts_[new_path], draft));
+  }
+  for (const auto& [path, identity] : take_folder(identities_, from)) {
+    if (!identity.expired()) identities_[moved_path(path, from, to)] = identity;
+  }
 }
 
 void Tree::move_inodes(const std::string& from, const std::string& to) {
@@ -53,44 +77,52 @@ void Tree::move_inodes(const std::string& from, const std::string& to) {
 }
 
 // Each region is renamed, since a copy would lack its later writes, its optimizers' states and its
-// revocations. The new folder is made first: only one node can do that, and Python's shutil.move,
-// which copies after any error, doesn't copy into a folder that exists.
-void Tree::rename_folder(const std::string& from, const std::string& to) {
+// revocations. A file that is being written goes along unpublished.
+void Tree::rename_folder(const std::string& from, const std::string& to, bool replaces) {
+  if (to.starts_with(from)) refuse(EINVAL);
+  if (from.starts_with(to)) refuse(ENOTEMPTY);
+  const auto cleared = moving_folders_.clear({from, to});
   releases_.await([](const OpenFile* file) { return file->draft != nullptr; });
-  const std::vector<std::string> drafts = drafts_within(from);
-  std::set<std::string> paths(drafts.begin(), drafts.end());
-  for (const Entry& entry : store_.list(from, Listed::kAllBelow)) paths.insert(entry.path);
-  if (paths.empty()) refuse(ENOENT);
-  for (const std::string& path : paths) {
-    if (moved_path(path, from, to).size() > kMaxPathBytes) refuse(ENAMETOOLONG);
+  if (!drafts_within(to).empty()) refuse(ENOTEMPTY);
+  if (!drafts_within(from).empty()) keep_folder(from);
+  const auto destination_of = [&](const std::string& path) {
+    std::string moved = moved_path(path, from, to);
+    if (moved.size() > kMaxPathBytes) refuse(ENAMETOOLONG);
+    return moved;
+  };
+  const std::vector<Entry> entries = store_.list(from, Listed::kAllBelow);
+  for (const Entry& entry : entries) destination_of(entry.path);
+  std::vector<Draft::Move> moves;
+  for (const std::string& path : paths_of_drafts(from)) {
+    if (!all_drafts_of(path).empty()) plan_moves(path, destination_of(path), moves);
   }
-  refuse_unless_empty(to);
-  if (!store_.claim(to)) refuse(EEXIST);  // An empty one may be another node's claim.
-  for (const std::string& path : paths) publish_changes(path);
-  for (const std::string& path : paths) {
-    const std::string new_path = moved_path(path, from, to);
-    move_file(path, new_path, [&] { store_.rename_if_there(path, new_path, path == from); });
-  }
+  Draft::move(moves, [&] { store_.rename_folder(from, to, replaces, entries); });
+  move_open_files(from, to);
   move_inodes(from, to);
+  coming_writers_.follow(from, to);
 }
 
 std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
                                    InodeNumber new_parent, const std::string& new_name,
-                                   bool replaces) {
+                                   bool replaces, pid_t caller) {
+  const auto in_use = use_paths_of({parent, new_parent});
   const std::string folder = find(parent).path;
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
-  publish_changes(from);
+  publish_before_renaming(from, caller);
   const bool is_file = store_.find(from).has_value();
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
   if (parent != new_parent) keep_folder(folder);
+  std::set<InodeNumber> unlinked;
   if (is_file) {
-    return move_file(
-        from, to, [&] { store_.rename(from, to, replaces); }, replaced_id);
+    const auto change = [&] { store_.rename(from, to, replaces); };
+    unlinked = move_file(from, to, change, replaced_id);
+  } else {
+    rename_folder(from + '/', to + '/', replaces);
   }
-  rename_folder(from + '/', to + '/');
-  return {};
+  for (const InodeNumber each : {parent, new_parent}) touch(each);
+  return unlinked;
 }
 
 }  // namespace ff::mount

@@ -31,7 +31,9 @@ def mounted(node=0, local="16M", before=(), stderr=None, **environment):
         pytest.skip("this machine has no /dev/fuse")
     folder = Path(tempfile.mkdtemp())
     command = [*before, FAIRFETCH, "mount", folder, "--local", local, "--node", str(node)]
-    with subprocess.Popen(command, env={**os.environ, **environment}, stderr=stderr) as process:
+    scratch = tempfile.TemporaryDirectory()  # For the unfinished files that it leaves.
+    environment = {**os.environ, "TMPDIR": scratch.name, **environment}
+    with scratch, subprocess.Popen(command, env=environment, stderr=stderr) as process:
         try:
             wait_for(lambda: folder.is_mount() or process.poll() is not None)
             assert process.poll() is None

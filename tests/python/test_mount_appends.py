@@ -83,7 +83,8 @@ def test_an_appender_outlasts_a_successor_that_its_own_mount_makes(here, there, 
         with open(here / "log", mode) as successor:
             successor.write(b"new ")
         appender.write(b"late")
-    assert (there / "log").read_bytes() == b"new " + early + b"late"
+    start = early + b"new " if mode == "ab" else b"new " + early  # Appends keep their order.
+    assert (there / "log").read_bytes() == start + b"late"
 
 
 def test_no_append_fails_while_a_log_is_rotated(here, there):
@@ -111,7 +112,6 @@ def test_an_appender_cannot_cut_the_file_that_has_taken_its_name(here, there):
     assert (there / "log").read_bytes() == b"new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second gets a draft of its own")
 def test_one_mounts_appends_keep_their_order(here, there):
     (here / "log").write_bytes(b"0")
     with open(here / "log", "a+b", 0) as first:
@@ -120,3 +120,17 @@ def test_one_mounts_appends_keep_their_order(here, there):
             with open(folder / "log", "ab") as other:
                 other.write(data)
     assert (there / "log").read_bytes().replace(b"x", b"") == b"012"
+
+
+@pytest.mark.parametrize("mode", ["ab", "a+b"])
+@pytest.mark.parametrize("first_to_close", [0, 1])
+def test_so_do_those_that_alternate_between_two_versions(here, there, mode, first_to_close):
+    (here / "log").write_bytes(b"0")
+    with open(here / "log", "r+b"), open(here / "log", "ab", 0) as early:
+        with open(there / "log", "ab") as other:
+            other.write(b"x")
+        with open(here / "log", mode, 0) as late:
+            for number, file in enumerate([late, early, early, late, early], 1):
+                file.write(b"%d" % number)
+            [early, late][first_to_close].close()
+    assert (there / "log").read_bytes() == b"0x12345"

@@ -6,6 +6,7 @@ import errno
 import mmap
 import os
 import resource
+import shutil
 import subprocess
 import threading
 from pathlib import Path
@@ -76,6 +77,11 @@ def test_a_written_append_outlasts_the_files_growth(cramped_twice):
         file.write(b"line")
         cramped_twice[1].write_bytes(bytes(5 * MIB // 2))
     assert cramped_twice[1].read_bytes()[-4:] == b"line"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no job can ask for its quota")
+def test_its_free_space_is_within_the_quota(cramped):
+    assert shutil.disk_usage(cramped).free <= 4 * MIB
 
 
 def test_what_has_been_written_keeps_its_room(cramped):

@@ -1,13 +1,16 @@
 """A folder that is moved on the mount keeps all that its files would if each were renamed."""
 
+import concurrent.futures
 import errno
 import os
+import signal
+import threading
 
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, output
-from mounts import contents, error_of, mounted
+from harness import FAIRFETCH, first, local_cluster, output, wait_for
+from mounts import contents, error_of, mounted, start_agent
 
 
 @pytest.fixture
@@ -17,11 +20,129 @@ def old(here):
     return here / "old"
 
 
-def test_it_takes_no_name_that_another_rename_may_have_claimed(here, there, old):
+def together(*calls):
+    """Gives each one's errno, or 0."""
+    def outcome_of(call):
+        start.wait()
+        try:
+            call[0](*call[1:])
+        except OSError as error:
+            return error.errno
+        return 0
+
+    start = threading.Barrier(len(calls))
+    with concurrent.futures.ThreadPoolExecutor(len(calls)) as threads:
+        return list(threads.map(outcome_of, calls))
+
+
+def fill(folder, names):
+    """Makes empty files, much faster than the mount."""
+    with fairfetch.Job() as job:
+        for at in range(0, len(names), 1000):
+            paths = [f"{folder.parent.name}/{folder.name}/{name}" for name in names[at:at + 1000]]
+            regions = job.create_many(dict.fromkeys(paths, 0), "sealed")
+            job.publish_many(regions)
+            for region in regions:
+                region.close()
+
+
+NAMES = [f"{number:04}" for number in range(60)]
+
+
+def test_it_replaces_an_empty_folder(here, there, old):
     (there / "new").mkdir()
-    before = contents(here)
-    assert error_of(os.rename, old, here / "new") == errno.EEXIST
-    assert contents(here) == before
+    before = contents(old)
+    os.rename(old, here / "new")
+    assert contents(there / "new") == before and os.listdir(there) == ["new"]
+
+
+def test_of_two_nodes_that_move_it_one_gets_all(here, there):
+    fill(here / "old", NAMES)
+    outcomes = together(*[(os.rename, root / "old", root / name)
+                          for root, name in [(here, "0"), (there, "1")]])
+    assert sorted(outcomes) == [0, errno.ENOENT]
+    [winner] = here.iterdir()
+    assert winner.name == str(outcomes.index(0)) and sorted(os.listdir(winner)) == NAMES
+
+
+def test_of_two_folders_that_go_to_one_name_one_stays(here, there):
+    for name in "01":
+        fill(here / name, [name + each for each in NAMES])
+    outcomes = together((os.rename, here / "0", here / "new"),
+                        (os.rename, there / "1", there / "new"))
+    assert sorted(outcomes) == [0, errno.ENOTEMPTY]
+    assert {name[0] for name in os.listdir(here / "new")} == {str(outcomes.index(0))}
+
+
+def test_another_node_sees_all_of_it_or_none(here):
+    fill(here / "old", NAMES)
+    with fairfetch.Job(node=1) as job, concurrent.futures.ThreadPoolExecutor() as threads:
+        renaming = threads.submit(os.rename, here / "old", here / "new")
+        while not renaming.done():
+            assert len(list(job.entries(f"{here.name}/new/"))) in (0, len(NAMES))
+        renaming.result()
+
+
+def test_a_folder_too_large_for_one_moment_moves_too(here, there):
+    names = [f"{number:04}" for number in range(4200)]
+    fill(here / "old", names)
+    with open(here / "old" / names[-1], "ab", 0) as file:
+        file.write(b"last")
+        os.rename(here / "old", here / "new")
+    assert os.listdir(there) == ["new"] and sorted(os.listdir(there / "new")) == names
+    assert (there / "new" / names[-1]).read_bytes() == b"last"
+
+
+def test_files_that_are_saved_in_it_meanwhile_go_along(here, there):
+    def save(start):
+        for name in NAMES[start::3]:
+            for flag in os.O_CREAT, os.O_TRUNC:
+                os.close(os.open(f"{name}.part", os.O_WRONLY | flag, dir_fd=folder))
+            os.rename(f"{name}.part", name, src_dir_fd=folder, dst_dir_fd=folder)
+
+    (here / "0").mkdir()
+    folder, moves = os.open(here / "0", os.O_RDONLY), 0
+    with concurrent.futures.ThreadPoolExecutor(3) as threads:
+        savers = [threads.submit(save, start) for start in range(3)]
+        while moves < 200 and not all(saver.done() for saver in savers):
+            os.rename(here / str(moves), here / str(moves + 1))
+            moves += 1
+    os.close(folder)
+    for saver in savers:
+        saver.result()
+    assert os.listdir(there) == [str(moves)] and sorted(os.listdir(there / str(moves))) == NAMES
+
+
+def test_it_outlasts_an_agent_that_is_killed_during_the_call():
+    def rename():
+        while not has_ended.is_set():
+            os.rename(parent / str(len(moves)), parent / str(len(moves) + 1))
+            moves.append(None)
+
+    has_ended, moves = threading.Event(), []
+    with local_cluster(), mounted() as (root, _), concurrent.futures.ThreadPoolExecutor() as pool:
+        parent = root / "parent"
+        fill(parent / "0", NAMES)
+        renamer = pool.submit(rename)
+        try:
+            for _ in range(5):
+                before = len(moves)
+                wait_for(lambda: len(moves) > before or renamer.done())
+                os.kill(first("agent"), signal.SIGKILL)
+                start_agent(0)
+        finally:
+            has_ended.set()
+        renamer.result()
+        assert os.listdir(parent) == [str(len(moves))]
+        assert sorted(os.listdir(parent / str(len(moves)))) == NAMES
+
+
+def test_it_publishes_no_part_of_a_rewrite(here, there, old):
+    with open(old / "inner/file", "wb", 0) as file:
+        file.write(b"half")
+        os.rename(old, here / "new")
+        assert (there / "new/inner/file").read_bytes() == b"one"
+    assert (there / "new/inner/file").read_bytes() == b"half" and os.listdir(there) == ["new"]
 
 
 def test_all_of_it_moves(here, there, old):

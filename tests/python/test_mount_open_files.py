@@ -1,10 +1,13 @@
 """What others' fsync, unlink and unmounting do to a file that is open on the mount."""
 
 import contextlib
+import errno
 import mmap
 import os
+import sys
 
 import pytest
+from harness import attempt, output
 from mounts import mounted, needs_shared_mappings
 
 
@@ -14,6 +17,33 @@ def test_a_readers_fsync_saves_a_writers_bytes(here, there):
         writer.write(b"b")
         os.fsync(reader)
         assert (there / "log").read_bytes() == b"ab"
+
+
+@pytest.mark.parametrize("reader_is_early", [False, True])
+def test_a_bystanders_fsync_publishes_no_part_of_a_rewrite(here, there, reader_is_early):
+    with contextlib.ExitStack() as stack:
+        with open(here / "file", "wb", 0) as first:
+            first.write(b"whole")
+            early = stack.enter_context(open(here / "file", "rb"))  # It follows the writers.
+        reader = early if reader_is_early else stack.enter_context(open(here / "file", "rb"))
+        with open(here / "file", "wb", 0) as writer:
+            writer.write(b"half")
+            outcome = attempt(sys.executable, "-c", "import os; os.fsync(0)", stdin=reader)
+            assert (there / "file").read_bytes() == b"whole"
+            assert f"Errno {errno.EBUSY}" in outcome.stderr
+            os.fsync(reader)  # The writer's own.
+            assert (there / "file").read_bytes() == b"half"
+
+
+def test_nor_does_a_bystanders_renaming(here, there):
+    (here / "file").write_bytes(b"whole")
+    with open(here / "file", "wb", 0) as writer:
+        writer.write(b"half")
+        output("mv", here / "file", here / "moved")
+        assert (there / "moved").read_bytes() == b"whole"
+        os.rename(here / "moved", here / "final")  # The writer's own.
+        assert (there / "final").read_bytes() == b"half"
+    assert os.listdir(there) == ["final"]
 
 
 def test_a_readers_fsync_follows_its_file_to_a_new_name(here, there):
@@ -52,16 +82,19 @@ def test_a_file_that_another_node_has_renamed_keeps_its_link(here, there):
         assert (here / "old").stat().st_nlink == os.fstat(file.fileno()).st_nlink == 1
 
 
-@pytest.mark.parametrize(("mode", "status", "content"), [("ab", 0, b"oldnew"), ("wb", 1, b"old")])
-def test_unmounting_keeps_what_was_written_or_fails(there, tmp_path, mode, status, content):
+@pytest.mark.parametrize(("mode", "part"), [("ab", b"oldnew"), ("wb", b"new")])
+def test_unmounting_keeps_an_unfinished_file_apart_and_fails(there, tmp_path, mode, part):
     (there / "file").write_bytes(b"old")
-    with (tmp_path / "log").open("w") as errors, mounted(stderr=errors) as (folder, process):
+    log = tmp_path / "log"
+    with log.open("w") as errors, mounted(stderr=errors, TMPDIR=str(tmp_path)) as (folder, process):
         file = open(folder / there.name / "file", mode, 0)
         file.write(b"new")
     with contextlib.suppress(OSError):
         file.close()
-    assert (process.returncode, (there / "file").read_bytes()) == (status, content)
-    assert (f"'{there.name}/file'" in (tmp_path / "log").read_text()) == bool(status)
+    assert (process.returncode, (there / "file").read_bytes()) == (1, b"old")
+    [kept] = tmp_path.glob("fairfetch-unfinished-*")
+    assert kept.read_bytes() == part
+    assert f"'{there.name}/file'" in log.read_text() and str(kept) in log.read_text()
 
 
 @needs_shared_mappings

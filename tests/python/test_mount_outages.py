@@ -1,5 +1,6 @@
 """The mount waits while it has no cluster, for as long as anybody wants its answer."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -60,6 +61,20 @@ def test_it_unmounts_while_a_program_waits(outage):
     assert (program.returncode, process.wait()) == (1, 1)  # The open file is lost.
 
 
+def test_it_keeps_every_open_files_bytes_when_it_unmounts_in_an_outage(tmp_path):
+    parts = {b"%d" % number for number in range(20)}
+    with local_cluster(), mounted(TMPDIR=str(tmp_path)) as (folder, process):
+        files = {part: open(folder / part.decode(), "ab", 0) for part in parts}
+        for part, file in files.items():
+            file.write(part)
+        kill_all("agent")
+    for file in files.values():
+        with contextlib.suppress(OSError):
+            file.close()
+    assert process.returncode == 1
+    assert {path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")} == parts
+
+
 def test_a_child_starts_while_its_parents_write_waits(outage):
     _, _, file, await_waiter = outage
     writer = threading.Thread(target=file.write, args=[bytes(100_000)])
@@ -83,8 +98,7 @@ def test_the_mount_attends_to_any_number_of_programs_that_wait(outage):
         place = Path(f"/proc/{ask(outage[0] / str(number)).native_id}/wchan")
         wait_for(lambda: "request_wait_answer" in place.read_text())
     needs_no_cluster = ask(outage[0])
-    needs_no_cluster.join(10)
-    assert not needs_no_cluster.is_alive()
+    wait_for(lambda: not needs_no_cluster.is_alive())
 
 
 def test_a_handled_signal_fails_no_call_without_an_outage(here):

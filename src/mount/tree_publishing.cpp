@@ -1,0 +1,101 @@
+// When the tree publishes a draft, or doesn't, for somebody other than its writer.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "mount/tree.h"
+
+namespace ff::mount {
+
+std::vector<std::shared_ptr<Draft>> Tree::open_drafts_of(const OpenFile& file) {
+  std::vector<std::shared_ptr<Draft>> drafts;
+  const std::scoped_lock lock(mutex_);
+  for (const auto& each : file.identity->drafts) drafts.push_back(each.lock());
+  std::erase(drafts, nullptr);
+  return drafts;
+}
+
+// A file has several drafts if another node has replaced it while one could be read.
+void Tree::publish_earlier_appends(const OpenFile& file) {
+  for (const auto& draft : open_drafts_of(file)) {
+    if (draft == file.draft || !draft->has_changes()) continue;
+    try {
+      draft->publish_if_appended();
+    } catch (const std::exception& error) {
+      if (draft->has_changes()) throw;
+      report(error.what());  // That has ended it, and its own writers get the error.
+    }
+  }
+}
+
+bool Tree::is_writer(pid_t caller, const std::shared_ptr<Draft>& draft) {
+  std::set<InodeNumber> numbers;
+  std::unique_lock lock(mutex_);
+  for (const auto& [number, known] : inodes_) {
+    const Inode& inode = known.second;
+    const bool is_same = !inode.draft.owner_before(draft) && !draft.owner_before(inode.draft);
+    if (is_same) numbers.insert(inode.facts.shown_number);
+  }
+  lock.unlock();
+  for (const int mode : {O_WRONLY, O_RDWR, O_WRONLY | O_APPEND, O_RDWR | O_APPEND}) {
+    const auto is_open = [&](InodeNumber number) { return has_open(caller, number, mode); };
+    if (std::ranges::any_of(numbers, is_open)) return true;
+  }
+  return false;
+}
+
+// A program may give its file the final name before it closes it. An unknown caller may be that
+// one.
+void Tree::publish_before_renaming(const std::string& path, pid_t caller) {
+  const auto draft = draft_of(path);
+  if (!draft || !draft->has_changes()) return;
+  releases_.await([&](const OpenFile* file) { return file->draft == draft; });
+  if (!draft->has_changes()) return;
+  draft->publish_unless([&] { return caller != kUnknownCaller && !is_writer(caller, draft); });
+}
+
+void Tree::sync_for_reader(const OpenFile& file, pid_t caller) {
+  sync_version(file.version);
+  releases_.await([&](const OpenFile* other) { return other->identity == file.identity; });
+  bool is_being_rewritten = false;
+  for (const auto& draft : open_drafts_of(file)) {
+    if (draft != file.draft && !draft->has_changes()) continue;
+    is_being_rewritten |= !draft->publish_unless([&] { return !is_writer(caller, draft); });
+    draft->sync_published();
+  }
+  const auto paths = moving_folders_.use([&] {
+    const std::scoped_lock lock(mutex_);
+    const auto named = std::ranges::find(identities_, file.identity,
+                                         [](const auto& each) { return each.second.lock(); });
+    return named == identities_.end() ? MovingFolders::Paths{} : std::vector{named->first};
+  });
+  for (const std::string& path : *paths) {
+    sync_version(store_.open(path));  // A writer may have closed it since it was opened.
+    if (!is_being_rewritten) continue;
+    throw std::system_error(EBUSY, std::system_category(),
+                            "only the version before is synced, since another program is still "
+                            "rewriting '" +
+                                path + "'");
+  }
+}
+
+bool Tree::set_drafts_aside() {
+  bool are_all_published = true;
+  for (const std::string& path : paths_of_drafts("")) {
+    for (const auto& draft : all_drafts_of(path)) {
+      std::string outcome;
+      try {
+        const auto place = draft->set_aside();
+        if (!place) continue;
+        outcome = "what it has so far is in " + place->string();
+      } catch (const std::exception& error) {
+        outcome = error.what();
+      }
+      report(fmt::format("'{}' was still being written, and is not published: {}", path, outcome));
+      are_all_published = false;
+    }
+  }
+  return are_all_published;
+}
+
+}  // namespace ff::mount
