@@ -50,8 +50,12 @@ Relay::~Relay() {
   heal();
   for (const Front& front : fronts_) shutdown(front.listener.get(), SHUT_RDWR);
   fronts_.clear();
-  for (const Flow& flow : flows_) flow.shut();
-  flows_.clear();
+  std::list<Flow> ending;
+  {
+    const std::lock_guard lock(mutex_);  // A pump may be about to go through them.
+    ending.swap(flows_);
+  }
+  for (const Flow& flow : ending) flow.shut();
 }
 
 std::string Relay::front(Daemon target, const std::string& listen) {
