@@ -7,6 +7,6 @@
 **Cause.** A server that is silent for 300 ms is rightly replaced, and gets its shards back later. The tests took the map for the one that the cluster had started with.
 
 **Fix.** A test that has no failover in it, and needs the map to rest, has a cluster that waits 6 s for a server. One that injects a fault keeps its timing, and first waits until the cluster is healthy.
-No assertion about data has changed.
+`BrokenPath` waits for its victim to be down, since that is let in again while another server is late. No assertion about data has changed.
 
 **Cost.** None.

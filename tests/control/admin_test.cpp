@@ -127,23 +127,26 @@ TEST_F(AdminTest, AWrongSecretOrASecondCopyOfARequestRunsNothing) {
   EXPECT_THAT([&] { admin_call(address, "other", "/echo", {}, kTimeout); },
               Fails(FF_DENIED, "secret"));
   httplib::Client client = client_of(address);
-  const std::string nonce = challenge_of(address) + "-1";
-  const httplib::Headers headers{{kNonceHeader, nonce}};
   std::string text;
   Json::to_msgpack(kCredential, text);
-  const std::string body = encrypt("secret", request_context(address, "/echo", nonce), text);
-  for (std::size_t at = 0; at < body.size(); ++at) {
+  // A challenge would not last for every byte's turn.
+  for (std::size_t at = 0, size = 1; at < size; ++at) {
+    SCOPED_TRACE(at);
+    const std::string nonce = challenge_of(address) + "-1";
+    const httplib::Headers headers{{kNonceHeader, nonce}};
+    const std::string body = encrypt("secret", request_context(address, "/echo", nonce), text);
+    size = body.size();
     std::string altered = body;
     altered[at] ^= 1;
-    EXPECT_EQ(client.Post("/echo", headers, altered, kBinary)->status, 401) << at;
-    EXPECT_EQ(client.Post("/echo", headers, body.substr(0, at), kBinary)->status, 401) << at;
+    EXPECT_EQ(client.Post("/echo", headers, altered, kBinary)->status, 401);
+    EXPECT_EQ(client.Post("/echo", headers, body.substr(0, at), kBinary)->status, 401);
+    EXPECT_EQ(client.Post("/fail", headers, body, kBinary)->status, 401);
+    const httplib::Result reply = client.Post("/echo", headers, body, kBinary);
+    EXPECT_EQ(reply->status, 200);
+    EXPECT_THAT(reply->body, Not(HasSubstr(kCredential)));
+    EXPECT_EQ(client.Post("/echo", headers, body, kBinary)->status, 408);
+    ASSERT_EQ(daemon.calls, at + 1);
   }
-  EXPECT_EQ(client.Post("/fail", headers, body, kBinary)->status, 401);
-  const httplib::Result reply = client.Post("/echo", headers, body, kBinary);
-  EXPECT_EQ(reply->status, 200);
-  EXPECT_THAT(reply->body, Not(HasSubstr(kCredential)));
-  EXPECT_EQ(client.Post("/echo", headers, body, kBinary)->status, 408);
-  EXPECT_EQ(daemon.calls, 1);
   EXPECT_THAT(client.Get("/metrics")->body, HasSubstr("fairfetch_test_reads_total 3\n"));
 }
 

@@ -1,4 +1,6 @@
 // Servers that start without their disks, so that shards are reset, and later get them back.
+#include <absl/strings/match.h>
+
 #include "control/deployment_fixture.h"
 #include "runtime/control/operator_client.h"
 
@@ -107,19 +109,22 @@ TEST_F(MissingDisks, ABlockWhoseNewerValueIsMissingTooStaysLostUntilThatIsBack) 
 
 TEST_F(MissingDisks, AServerIsNotDrainedWhileItsSaveHasBlocksToGiveBack) {
   start_without_disks(3);
+  // If one of the two was admitted first, the other had the last copy, and only its save counts.
+  const std::string log = text_of(directory / "logs/controller-0.log");
+  const ServerId last = absl::StrContains(log, "server 0 is forgotten") ? 0 : 1;
   for (std::uint64_t block = 0; block < kBlocks; block += kExtentBlocks)
     write(attach().open("a"), block, 9999);
   const Disks hidden = restart_with_disks();
-  OperatorClient(cluster->config()).set_draining(0, true, true);
+  OperatorClient(cluster->config()).set_draining(last, true, true);
   ASSERT_TRUE(status_comes_to([](const Json& status) {
     return status["problems"].dump().find("keeps a save") != std::string::npos;
   }));
-  EXPECT_EQ(status_of(*cluster)["servers"][0]["emptied"], false);
+  EXPECT_EQ(status_of(*cluster)["servers"][last]["emptied"], false);
   for (const auto& [path, bytes] : hidden) {
     if (path.extension() == ".data") write_private_file(path.string() + ".unused-2", bytes);
   }
-  ASSERT_TRUE(
-      status_comes_to([](const Json& status) { return status["servers"][0]["emptied"] == true; }));
+  ASSERT_TRUE(status_comes_to(
+      [&](const Json& status) { return status["servers"][last]["emptied"] == true; }));
   EXPECT_TRUE(nothing_is_lost());
 }
 

@@ -3,6 +3,7 @@
 
 #include "bench/drills/faults/relay.h"
 #include "client/cluster_fixture.h"
+#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
@@ -40,7 +41,9 @@ TEST(BrokenPath, CallsSucceedWhileAServerIsCutFromItsPeersOrTheAgents) {
     load(out, base += kBlocks);
     for (std::uint64_t block = 0; block < kBlocks; ++block)
       ASSERT_EQ(read(in, block), base + block);
-    EXPECT_EQ(cluster.status()["servers"][kVictim.id]["up"], false);
+    // It is let in again while another server is late, since writes need two.
+    EXPECT_TRUE(wait_until(60 * kSecond,
+                           [&] { return cluster.status()["servers"][kVictim.id]["up"] == false; }));
     relay.heal();
     cluster.wait_healthy();
   }

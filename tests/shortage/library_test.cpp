@@ -115,8 +115,20 @@ TEST_P(EachInTurn, AProgramThatFailsToReturnKeepsItsPrivateRegion) {
 }
 
 TEST_P(EachInTurn, AWriteThatAPausedAgentMayYetTakeIsUnknown) {
-  const auto job = attach(0, {.timeout_ms = 100});
-  const auto region = create(job, "data", 1);
+  create(attach(0), "data", 1);
+  // Such a job gives etcd only a second, so it just opens the region, for as long as that takes.
+  std::optional<Program> hasty;
+  ASSERT_TRUE(wait_until(60 * kSecond, [&] {
+    try {
+      const auto job = attach(0, {.timeout_ms = 100});
+      hasty = {job, job.open("data")};
+    } catch (const Error& error) {
+      EXPECT_EQ(error.status(), FF_UNAVAILABLE) << error.what();
+    }
+    return hasty.has_value();
+  }));
+  const fairfetch::Job& job = hasty.value().job;
+  const fairfetch::Region& region = hasty.value().own;
   const Channel& channel = attachment_of(job).channel(0);
   cluster.signal(Role::kAgent, 0, SIGSTOP);
   const auto pending = [&] { return std::ranges::count_if(channel.tickets, is_pending); };
