@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import re
 from typing import Iterator
 
 from ._abi import Error, Status
@@ -13,6 +14,7 @@ ERRNOS = {
     Status.EXISTS: errno.EEXIST,
     Status.FULL: errno.ENOSPC,
 }
+_STATES = re.compile(r"\.state/[0-9]+\.")
 
 
 @contextlib.contextmanager
@@ -36,6 +38,14 @@ def unrooted(path: str) -> str:
 def folders_of(path: str) -> list[str]:
     """Those that it lies in, from the top."""
     return [path[:at] for at, letter in enumerate(path) if letter == "/" and at > 0]
+
+
+def without_states(moves: dict[str, str]) -> dict[str, str]:
+    """Optimizers' states follow their tables by id. To move nothing else is left to be refused."""
+    others = {old: new for old, new in moves.items() if not _STATES.match(unrooted(old))}
+    if len(others) == len(moves) or all(unrooted(old) == ".state" for old in others):
+        return moves
+    return {old: new for old, new in others.items() if unrooted(old) != ".state"}
 
 
 def refuse_clashes(paths: set[str]) -> None:

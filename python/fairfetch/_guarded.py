@@ -4,7 +4,8 @@ PyTorch has no read-only tensors, but each operator's schema says which argument
 """
 
 import contextlib
-from typing import Any, Callable, ContextManager, NoReturn, Optional
+import re
+from typing import Any, Callable, ContextManager, Iterable, NoReturn, Optional
 
 import torch
 from numpy.typing import NDArray
@@ -17,6 +18,17 @@ from ._compiling import outside_graphs
 # Encloses an operator's write to a plain tensor. It stores the result, or refuses by raising.
 Writer = Callable[[Any, torch.Tensor], ContextManager[None]]
 
+
+class Keeper:
+    """A Writer that also hears what is computed from the memory."""
+
+    def __call__(self, operator: Any, view: torch.Tensor) -> ContextManager[None]:
+        raise NotImplementedError
+
+    def note_use(self, view: torch.Tensor) -> None:
+        raise NotImplementedError
+
+
 # Makes a write raise in a tensor that has taken this one's storage by `.data =`. Since PyTorch 2.4.
 _forbid_pointers = getattr(torch._C, "_set_throw_on_mutable_data_ptr", lambda tensor: None)
 
@@ -24,6 +36,8 @@ _forbid_pointers = getattr(torch._C, "_set_throw_on_mutable_data_ptr", lambda te
 _UPDATES_STATISTICS = "training", "use_input_stats"
 
 _RESHAPING = {"aten::squeeze_", "aten::t_", "aten::transpose_", "aten::unsqueeze_"}
+# Their results are the same values, or hold nothing of them.
+_NOT_COMPUTING = re.compile(r"aten::(clone|copy_|equal|allclose|new_\w+|\w+_like)")
 
 
 def _refuse(*_: object, **__: object) -> NoReturn:
@@ -63,6 +77,12 @@ def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["G
     if torch.Tag.inplace_view in operator.tags or (written and any(x.is_out for x in targets)):
         _refuse()  # These may change its shape, or give its memory to a plain tensor, as set_ does.
     return written
+
+
+def _note_uses(sources: Iterable["GuardedTensor"]) -> None:
+    for each in sources:
+        if isinstance(each._writer, Keeper):
+            each._writer.note_use(each._plain)
 
 
 def _makes_ranks_equal(name: str) -> bool:
@@ -129,6 +149,7 @@ class GuardedTensor(_Fields):
                 return _if_nothing_changes(operator, *given)
         guarded, written = _guarded_in(given), _written(operator, *given)
         arguments, keywords = tree_map(lambda x: x._plain if isinstance(x, cls) else x, given)
+        _note_uses(x for x in guarded if written and not any(x is each for each in written))
         with contextlib.ExitStack() as stack:
             for each in written:
                 stack.enter_context((each._writer or _refuse)(operator, each._plain))
@@ -142,7 +163,10 @@ class GuardedTensor(_Fields):
                     return each if value is each._plain else each._view(value)
             return value
 
-        return tree_map(guard, result)
+        result = tree_map(guard, result)
+        if not (written or _guarded_in(result) or _NOT_COMPUTING.fullmatch(operator._schema.name)):
+            _note_uses(guarded)
+        return result
 
     def _view(self, plain: torch.Tensor) -> torch.Tensor:
         return GuardedTensor(plain, self._writer or _refuse, self._storages)

@@ -20,8 +20,7 @@ class NewVersion:
     def __init__(self, job: Job, name: str, replace: bool, after: Callable[[], object]) -> None:
         """It calls `after` once it is published."""
         self.name, self._job, self._replace, self._after = name, job, replace, after
-        self._region: Optional[Region] = None
-        self._is_loaded = False
+        self._region: Optional[Region] = None  # Once it is loaded.
 
     def _create(self, size_bytes: int) -> Region:
         deadline = time.monotonic() + _FREEING_SECONDS
@@ -35,15 +34,22 @@ class NewVersion:
                 time.sleep(_RETRY_SECONDS)
 
     def load(self, source: IO[bytes]) -> Region:
-        if self._region is None:
-            self._region = self._create(source.seek(0, os.SEEK_END))
-        region = self._region
+        """A table's header counts its rows, so the source's start is read before its size."""
+        if self._region is not None:
+            return self._region
         source.seek(0)
-        for first in range(0, 0 if self._is_loaded else region.blocks, STEP_BYTES // BLOCK_SIZE):
-            part = source.read(STEP_BYTES)[:region.size_bytes - first * BLOCK_SIZE]
-            part += bytes(-len(part) % BLOCK_SIZE)
-            region.write(first + np.arange(len(part) // BLOCK_SIZE), part)
-        self._is_loaded = True
+        part = source.read(STEP_BYTES)
+        size = len(part) if len(part) < STEP_BYTES else source.seek(0, os.SEEK_END)
+        with contextlib.ExitStack() as on_failure:
+            region = on_failure.enter_context(self._create(size))
+            for start in range(0, size, STEP_BYTES):
+                if start > 0:
+                    source.seek(start)
+                    part = source.read(min(STEP_BYTES, size - start))
+                part += bytes(-len(part) % BLOCK_SIZE)
+                region.write(start // BLOCK_SIZE + np.arange(len(part) // BLOCK_SIZE), part)
+            on_failure.pop_all()
+        self._region = region
         return region
 
     def publish(self, source: IO[bytes]) -> None:
@@ -54,4 +60,4 @@ class NewVersion:
     def close(self) -> None:
         if self._region is not None:
             self._region.close()
-        self._region, self._is_loaded = None, False
+        self._region = None

@@ -10,13 +10,13 @@ import mmap
 import os
 import threading
 import weakref
-from typing import Any, Iterator, Optional
+from typing import Any, Iterator, NoReturn, Optional
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from ._guarded import GuardedTensor
+from ._guarded import GuardedTensor, Keeper
 from ._state import gathered, has_rows, identity, parts, writing_in_parts
 from ._tensors import unguarded_tensor
 from ._weak import WeakSet
@@ -45,13 +45,14 @@ def _differing(left: NDArray[Any], right: NDArray[Any]) -> NDArray[np.intp]:
     return np.flatnonzero((left.view(np.uint8) != right.view(np.uint8)).any(1))
 
 
-class _Copy:
+class _Copy(Keeper):
     """Its memory is read-only between writes, so that no pointer can change it unnoticed."""
 
     def __init__(self, table: Table) -> None:
         self.table, self.identity = table, identity(table)
         native = table.dtype.newbyteorder("=")
         self.rows = _read(table, slice(0, len(table)), native)
+        self.used = np.zeros(len(self.rows), bool)  # Something has been computed from these.
         self._given: Optional[weakref.ref[torch.Tensor]] = None
         self._open_writes = 0
         self._protect()
@@ -61,7 +62,7 @@ class _Copy:
         tensor = None if self._given is None else self._given()
         if tensor is None:
             with torch.inference_mode(False):
-                tensor = GuardedTensor(unguarded_tensor(self.rows), self._write)
+                tensor = GuardedTensor(unguarded_tensor(self.rows), self)
             self._given = weakref.ref(tensor)
         return tensor
 
@@ -92,21 +93,36 @@ class _Copy:
         last, row_bytes = first + (reach + 1) * view.element_size() - 1, self.rows[0].nbytes
         return slice(first // row_bytes, last // row_bytes + 1)
 
+    def note_use(self, view: torch.Tensor) -> None:
+        self.used[self._span(view)] = True
+
+    def _refuse_old_rows(self) -> NoReturn:
+        raise RuntimeError(
+            f"{self.table!r} has changed since this state was taken: change a new state_dict(), "
+            "or a clone() of this one"
+        )
+
+    def _require_current_sources(self) -> None:
+        """What is written may have been computed from those rows, and would undo their training."""
+        for part in parts(self.table, slice(len(self.rows))):
+            if (ids := np.flatnonzero(self.used[part]) + part.start).size:
+                if _differing(self.rows[ids], np.asarray(self.table[ids], self.rows.dtype)).size:
+                    self._refuse_old_rows()
+        self.used[:] = False
+
     @contextlib.contextmanager
-    def _write(self, operator: Any, view: torch.Tensor) -> Iterator[None]:
+    def __call__(self, operator: Any, view: torch.Tensor) -> Iterator[None]:
         """Stores only the rows that change, since other processes may be training the rest."""
         table, span = self.table, self._span(view)
         with _writing, self._writable(), writing_in_parts():
+            self._require_current_sources()
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)
             pieces = list(parts(table, slice(0, len(rows))))
             for part in pieces:
                 outdated = _differing(rows[part], before[part])
                 if outdated.size and operator._schema.name not in _OVERWRITING:
-                    raise RuntimeError(
-                        f"{table!r} has changed since this state was taken: change a new "
-                        "state_dict(), or a clone() of this one"
-                    )
+                    self._refuse_old_rows()
                 rows[part][outdated] = before[part][outdated]
             yield
             for part in pieces:
@@ -129,4 +145,5 @@ def state_tensor(table: Table) -> torch.Tensor:
     if (copy := next(same, None)) is None:
         return _Copy(table).tensor()
     copy.table = table  # The earlier one may have been closed.
+    copy.used[:] = False
     return copy.tensor()

@@ -27,7 +27,7 @@ from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
 from ._calls import arguments_of, caller_of
 from ._duckdb import Footers, is_duckdb_calling, undoubled, with_single_slashes
-from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted
+from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted, without_states
 from ._new_file import NewFile, NewFiles, NewText, adapt_codecs
 from ._new_version import NewVersion
 from .file import File
@@ -577,9 +577,12 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         is_folder: Callable[[str], bool],
     ) -> tuple[Any, Any]:
         """The base class would place the copies of a literal name as those of a pattern."""
-        if not isinstance(source, str) or isinstance(target, list) or not self._is_literal(source):
+        if not isinstance(source, str) or isinstance(target, list):
             return source, target
         old, new = self._strip_protocol(source), stringify_path(target)
+        if not self._is_literal(source):
+            # It would also take a name without a slash for its own parent.
+            return f"/{source.removeprefix(_URL)}" if old and "/" not in old else source, target
         if not source.endswith("/") and (new.endswith("/") or is_folder(new)):
             new = f"{new.rstrip('/')}/{old.rpartition('/')[2]}"
         names = self.expand_path(old, recursive, maxdepth)
@@ -605,7 +608,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         **options: object,
     ) -> None:
         """Renames each file in one step. The base class deletes even what it has not copied."""
-        moves = self._moves(path1, path2, recursive, maxdepth)
+        moves = without_states(self._moves(path1, path2, recursive, maxdepth))
         files = {old: new for old, new in moves.items() if not self.isdir(old)}
         if len({*map(unrooted, files.values())} - {*map(unrooted, files)}) < len(files):
             raise OSError(errno.EINVAL, "one of the files that are moved would replace another")

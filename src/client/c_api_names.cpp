@@ -4,6 +4,7 @@
 #include "client/c_api_rows.h"
 #include "client/c_api_sync.h"
 #include "client/c_api_versions.h"
+#include "client/state_names.h"
 
 namespace {
 
@@ -70,6 +71,10 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
   return ff::guarded([&] {
     ff::require(job, from, to);
     ff::check_length(to, "region's name");
+    if (ff::is_state_name(from)) {
+      ff::fail(FF_INVALID, "'{}' is an optimizer's state, which its table finds by that name",
+               from);
+    }
     const ff::JobCall call{
         .verb = ff::JobVerb::kRename, .name = from, .replace = replace != 0, .new_name = to};
     while (true) {  // Another region may have got the old name meanwhile.

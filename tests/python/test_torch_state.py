@@ -102,6 +102,53 @@ def test_an_old_state_may_overwrite_the_table_but_not_be_added_to(far):
     assert not rows_of(far).any()
 
 
+def outdated_state(module):
+    """Its row 1 has been trained since."""
+    weight = module.state_dict()["weight"]
+    module(torch.tensor([1])).sum().backward()
+    return weight
+
+
+@pytest.mark.parametrize("mode", [torch.no_grad, torch.inference_mode])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "w.copy_(w.clamp(-9, 9))",
+        "w[:] = w * 0.5",
+        "w[3] += w[1]",
+        "w[3] = w[1]",
+        "w[3].fill_(w[1, 0].item())",
+        pytest.param(
+            "w.copy_(w.clone().mul_(2))",
+            marks=pytest.mark.xfail(strict=True, reason="a clone may be meant as a way back"),
+        ),
+    ],
+)
+def test_nothing_that_is_computed_from_its_old_rows_is_stored(far, statement, mode):
+    weight, trained = outdated_state(far), rows_of(far)
+    with pytest.raises(RuntimeError, match="has changed since"), mode():
+        exec(statement, {"w": weight})
+    assert torch.equal(rows_of(far), trained)
+
+
+@pytest.mark.parametrize("mode", [torch.no_grad, torch.inference_mode])
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "w.copy_(torch.ones_like(w))",
+        "w.copy_(w.new_ones(w.shape))",
+        "w.clone(); torch.empty(w.shape).copy_(w); w.equal(w); w.view(-1).fill_(1)",
+        "w[:] = w[2] * 0 + 1",
+        "w.zero_(); w.copy_(w + 1)",
+    ],
+)
+def test_its_old_rows_can_still_be_overwritten(far, statement, mode):
+    weight = outdated_state(far)
+    with mode():
+        exec(statement, globals() | {"w": weight})
+    assert torch.all(rows_of(far) == 1)
+
+
 @pytest.mark.parametrize(
     "statement",
     [

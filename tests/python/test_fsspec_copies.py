@@ -1,0 +1,74 @@
+"""Where fsspec's copies and moves put their files, and what those hold."""
+
+import io
+import pathlib
+
+import numpy as np
+import pytest
+from test_fsspec_closing import files
+
+import fairfetch
+
+__all__ = ["files"]
+
+TREE = {"x": b"x", "2026/a": b"a", "2026/in/b": b"b"}
+
+
+@pytest.mark.parametrize("call", ["copy", "mv", "get"])
+@pytest.mark.parametrize("target", ["old", "old/", "new", "new/"])
+@pytest.mark.parametrize("source", ["x", "x*", "2026", "2026/", "[2x]*"])
+def test_a_name_at_the_top_is_placed_as_any_other_is(files, tmp_path, call, source, target):
+    def place(start, end):
+        files.pipe({start + name: content for name, content in TREE.items()})
+        if call == "get":
+            (root := tmp_path / end).joinpath("old").mkdir(parents=True)
+            files.get(start + source, f"{root}/{target}", recursive=True)
+            found = filter(pathlib.Path.is_file, root.rglob("*"))
+            return {each.relative_to(root): each.read_bytes() for each in found}
+        files.makedirs(f"{end}/old")
+        getattr(files, call)(start + source, f"{end}/{target}", recursive=True)
+        return {name.removeprefix(end): files.cat(name) for name in files.find(end)}
+
+    assert place("", "first") == place("below/", "second")
+
+
+def test_two_folders_that_are_moved_into_one_keep_their_files(files):
+    files.pipe({"2025/sales": b"5", "2026/sales": b"6"})
+    for year in "2025", "fairfetch://2026":
+        files.mv(year, "archive/", recursive=True)
+    assert files.cat("archive/*/*") == {"archive/2025/sales": b"5", "archive/2026/sales": b"6"}
+    assert files.ls("", detail=False) == ["archive", "file"]
+
+
+def by_a_copy(files):
+    files.copy("log", "copy")
+    return files.cat("copy")
+
+
+@pytest.mark.parametrize("read", [by_a_copy, lambda files: files.cat_ranges(["log"], 0, None)[0]])
+def test_a_copy_of_a_growing_table_has_the_rows_that_it_counts(files, monkeypatch, read):
+    def growing_after(method):
+        def call(*arguments, **options):
+            result = method(*arguments, **options)
+            table.append(np.ones((40, 512)))
+            return result
+
+        return call
+
+    table = files.job.store("log", np.ones((1, 512)), writable=True)
+    for name in "create", "open_many":
+        monkeypatch.setattr(files.job, name, growing_after(getattr(files.job, name)))
+    assert np.load(io.BytesIO(read(files))).all()
+
+
+def test_a_state_keeps_the_name_by_which_its_table_finds_it(files):
+    table = files.job.empty("model/items", (1, 8), "f4")
+    files.job.create(state := f".state/{table.region._id}.adam", 8)
+    for name in state, f"/{state}":
+        with pytest.raises(fairfetch.Error, match="optimizer's state"):
+            files.job.rename(name, "other")
+    with pytest.raises(OSError, match="optimizer's state"):
+        files.mv(".state", "other", recursive=True)
+    files.mv("*", "archive/", recursive=True)
+    assert files.find("") == [state, "archive/file", "archive/model/items"]
+    assert not files.exists("archive/.state")
