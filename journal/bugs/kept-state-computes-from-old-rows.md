@@ -6,7 +6,8 @@
 
 **Cause.** A write checked only its own rows, and an overwriting one took any source.
 
-**Fix.** A state notes the rows that any operator computes from. Its next write first compares those with the table, and raises if they differ. Plain copies, comparisons and `zeros_like` and its kin don't count.
+**Fix.** A state notes the rows that any operator computes from. Its next write, or the table's next backward pass in this process, compares those with the table. If they differ, every write raises.
+The first version compared only at the write, and so refused to overwrite a state whose norm had been logged before the training. Plain copies, comparisons and `zeros_like` and its kin don't count.
 
 | option | why not |
 |---|---|
@@ -17,4 +18,4 @@
 
 **Left.** What is computed from a clone or an array can't be seen, and a clone is also the way to go back on purpose. That case of the test is expected to fail.
 
-**Cost.** A write is refused too if the computing came before the change, or has nothing to do with what is written. A new `state_dict()` takes it.
+**Cost.** A write is refused too if the computing has nothing to do with what is written, or came before a change that no backward pass of this process announced. A new `state_dict()` takes it. The pass after a use reads the used rows once.

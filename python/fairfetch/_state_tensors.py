@@ -16,7 +16,9 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
+from ._abi import Error
 from ._guarded import GuardedTensor, Keeper
+from ._kernels import Rows
 from ._state import gathered, has_rows, identity, parts, writing_in_parts
 from ._tensors import unguarded_tensor
 from ._weak import WeakSet
@@ -52,7 +54,9 @@ class _Copy(Keeper):
         self.table, self.identity = table, identity(table)
         native = table.dtype.newbyteorder("=")
         self.rows = _read(table, slice(0, len(table)), native)
-        self.used = np.zeros(len(self.rows), bool)  # Something has been computed from these.
+        # The rows that something has been computed from, and that have yet to be checked.
+        self.used: Optional[NDArray[np.bool_]] = None
+        self.has_used_old_rows = False
         self._given: Optional[weakref.ref[torch.Tensor]] = None
         self._open_writes = 0
         self._protect()
@@ -94,7 +98,10 @@ class _Copy(Keeper):
         return slice(first // row_bytes, last // row_bytes + 1)
 
     def note_use(self, view: torch.Tensor) -> None:
-        self.used[self._span(view)] = True
+        with _writing:
+            if self.used is None:
+                self.used = np.zeros(len(self.rows), bool)
+            self.used[self._span(view)] = True
 
     def _refuse_old_rows(self) -> NoReturn:
         raise RuntimeError(
@@ -102,20 +109,25 @@ class _Copy(Keeper):
             "or a clone() of this one"
         )
 
-    def _require_current_sources(self) -> None:
-        """What is written may have been computed from those rows, and would undo their training."""
-        for part in parts(self.table, slice(len(self.rows))):
-            if (ids := np.flatnonzero(self.used[part]) + part.start).size:
-                if _differing(self.rows[ids], np.asarray(self.table[ids], self.rows.dtype)).size:
-                    self._refuse_old_rows()
-        self.used[:] = False
+    def check_uses(self, table: Table) -> None:
+        """What is written later may come from the used rows, and would undo their training."""
+        if self.used is None:
+            return
+        for part in parts(table, slice(len(self.used))):
+            ids = np.flatnonzero(self.used[part]) + part.start
+            if ids.size and not self.has_used_old_rows:
+                present = np.asarray(table[ids], self.rows.dtype)
+                self.has_used_old_rows = _differing(self.rows[ids], present).size > 0
+        self.used = None
 
     @contextlib.contextmanager
     def __call__(self, operator: Any, view: torch.Tensor) -> Iterator[None]:
         """Stores only the rows that change, since other processes may be training the rest."""
         table, span = self.table, self._span(view)
         with _writing, self._writable(), writing_in_parts():
-            self._require_current_sources()
+            self.check_uses(table)
+            if self.has_used_old_rows:
+                self._refuse_old_rows()
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)
             pieces = list(parts(table, slice(0, len(rows))))
@@ -138,6 +150,15 @@ class _Copy(Keeper):
                         other.rows[span] = rows[:len(other.rows[span])]  # It may be shorter.
 
 
+def check_uses_before_step(tables: list[Rows]) -> None:
+    """Then what was computed from a state while it was current doesn't count against it."""
+    for copy in [each for each in _copies if each.used is not None and not each.has_used_old_rows]:
+        for table in tables:
+            if isinstance(table, Table) and identity(table) == copy.identity:
+                with _writing, contextlib.suppress(Error):  # Its next write checks them, then.
+                    copy.check_uses(table)
+
+
 def state_tensor(table: Table) -> torch.Tensor:
     """While a writable table stays as it is, all its states are one tensor, as tied weights are."""
     known = [] if table.region._is_frozen else list(_copies)
@@ -145,5 +166,6 @@ def state_tensor(table: Table) -> torch.Tensor:
     if (copy := next(same, None)) is None:
         return _Copy(table).tensor()
     copy.table = table  # The earlier one may have been closed.
-    copy.used[:] = False
+    with _writing:
+        copy.used, copy.has_used_old_rows = None, False
     return copy.tensor()

@@ -8,6 +8,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from . import _abi
 from ._abi import Handle, JobKeywords, JobStats, MappingStats, check, lib
+from ._in_place import without_operators_in_place
 from ._layout import Layout, Shape, as_shape, find_layout
 from ._values import plain
 
@@ -28,6 +29,7 @@ class _Memory:
         }
 
 
+@without_operators_in_place("change its `array`")
 class Mapping:
     """`array` is the memory. It stays mapped until this object and every view of it are gone."""
 

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from ._abi import BLOCK_SIZE, NUMPY_API, Error, Rows, Status, check
 from ._appends import Appends
 from ._elements import as_new_rows, as_rows, element_of
+from ._in_place import without_operators_in_place
 from ._layout import Layout, Shape, find_layout
 from ._numpy_index import index_as_numpy, whole_rows
 from ._numpy_take import take_as_numpy
@@ -46,6 +47,7 @@ def _present_layout(region: Region, dtype: Optional[DTypeLike], row_shape: Shape
                 raise
 
 
+@without_operators_in_place("call its `add`, or assign to `table[:]`")
 class Table(Rows):
     """`table[ids]` is a copy of what NumPy would give, fetched in one batch without the GIL.
 
@@ -373,6 +375,10 @@ Lookups = Iterable[tuple[Table, Union[ArrayLike, slice]]]
 Updates = Iterable[tuple["Table", Union[ArrayLike, slice], ArrayLike]]
 
 
+def _is_slice(ids: object) -> bool:
+    return isinstance(ids[0] if isinstance(ids, tuple) else ids, slice)
+
+
 def gather(
     lookups: Lookups, reading: int = 0, ends: Optional[list[int]] = None
 ) -> list[NDArray[Any]]:
@@ -386,7 +392,7 @@ def gather(
         ends.clear()
     rows = gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading, ends)
     return [
-        protected(each).view(RowCopy) if isinstance(ids, slice) else each
+        protected(each).view(RowCopy) if _is_slice(ids) else each
         for each, (_, ids) in zip(rows, pairs)
     ]
 

@@ -206,7 +206,8 @@ def test_nor_does_one_on_several_threads_replace_anything(files, kind, options):
     """DuckDB removes none of these files, and ends their compressed streams as it drops them."""
     rows = "select if(range < 290_000, range % 2, error('bad row')) from numbers"
     files.pipe(name := f"a/out.{kind}", b"whole")
-    with duckdb.connect(config={"threads": 2}) as database:
+    # It plans for two threads, and starts none, so nothing can wait for the GIL.
+    with duckdb.connect(config={"threads": 2, "external_threads": 2}) as database:
         database.register_filesystem(files)
         database.execute("create table numbers as from range(300_000)")
         with pytest.raises(duckdb.Error, match="bad row"):

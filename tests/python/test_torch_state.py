@@ -105,6 +105,7 @@ def test_an_old_state_may_overwrite_the_table_but_not_be_added_to(far):
 def outdated_state(module):
     """Its row 1 has been trained since."""
     weight = module.state_dict()["weight"]
+    weight.sum()  # It is still current.
     module(torch.tensor([1])).sum().backward()
     return weight
 
@@ -147,6 +148,13 @@ def test_its_old_rows_can_still_be_overwritten(far, statement, mode):
     with mode():
         exec(statement, globals() | {"w": weight})
     assert torch.all(rows_of(far) == 1)
+
+
+def test_a_further_step_does_not_hide_that_old_rows_were_used(far):
+    half = (weight := outdated_state(far)) / 2
+    far(ALL).sum().backward()
+    with pytest.raises(RuntimeError, match="has changed since"):
+        weight.copy_(half)
 
 
 @pytest.mark.parametrize(
