@@ -71,13 +71,17 @@ def _has_values_of(rows: NDArray[Any], given: NDArray[Any]) -> bool:
         return all(_has_values_of(rows[own], given[other]) for own, other in pairs)
     if given.dtype.hasobject:
         given = np.array(given.tolist())
+    return not np.count_nonzero(_changes(rows, given))  # `any` imports, which a finalizer can't.
+
+
+def _changes(rows: NDArray[Any], given: NDArray[Any]) -> Any:
     kind, given_kind = rows.dtype.kind, given.dtype.kind
     if kind == "f" and given_kind == "c":
-        return not given.imag.any()
+        return given.imag
     if kind in "SU":
-        return bool(np.array_equal(rows, given.astype(kind)))
+        return rows != given.astype(kind)
     if kind in "biu" and given_kind in "biufc":  # Either way alone could wrap round, or round.
-        return bool(np.array_equal(rows, given) and np.array_equal(rows.astype(given.dtype), given))
+        return (rows != given) | (rows.astype(given.dtype) != given)
     if kind in "mM" and given_kind == kind:
-        return bool(np.array_equal(rows.astype(given.dtype), given, equal_nan=True))
-    return True
+        return (rows.astype(given.dtype) != given) & ~np.isnat(given)
+    return False

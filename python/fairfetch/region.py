@@ -45,6 +45,11 @@ def _content(data: Data) -> NDArray[np.uint8]:
     return bytes_of(data if isinstance(data, np.ndarray) else np.asarray(memoryview(data)))
 
 
+def _address(content: NDArray[np.uint8]) -> int:
+    """`ctypes.data` imports a module, which a finalizer can't do as Python ends."""
+    return int(content.__array_interface__["data"][0])
+
+
 def _reopen(job: Membership, number: int, name: str, is_sealed: bool = False) -> "Region":
     handle = Handle(lib.ff_close, job)
     check(lib.ff_reopen(job, number, text(name), handle.out()))
@@ -165,7 +170,7 @@ class Region:
         content = _content(data)
         if content.size != numbers.size * BLOCK_SIZE:
             raise ValueError(f"data has {content.size} bytes, not {numbers.size * BLOCK_SIZE}")
-        source = content.ctypes.data
+        source = _address(content)
         check(lib.ff_write_batch(self._handle, numbers.tobytes(), numbers.size, source))
 
     def gather(self, offsets: ArrayLike, length: int) -> NDArray[np.uint8]:
@@ -182,13 +187,13 @@ class Region:
         length = content.size // max(starts.size, 1)
         if content.size != starts.size * length:
             raise ValueError(f"{content.size} bytes can't be cut into {starts.size} equal ranges")
-        source = content.ctypes.data
+        source = _address(content)
         check(lib.ff_scatter(self._handle, starts.tobytes(), starts.size, length, source))
 
     def _scatter_before(self, fence_ns: int, offset: int, data: Data) -> None:
         """Writes one range. No part of that takes effect after this time of CLOCK_BOOTTIME."""
         content = _content(data)
-        source = content.ctypes.data
+        source = _address(content)
         check(lib.ff_scatter_before(self._handle, fence_ns, offset, content.size, source))
 
     def _fill(self, offset: int, values: NDArray[Any]) -> Iterator[int]:

@@ -16,6 +16,8 @@ import pytest
 from fsspec.core import OpenFile
 from harness import FAIRFETCH, output
 
+from fairfetch import _calls
+
 
 @pytest.fixture
 def files(tmp_path):
@@ -214,6 +216,13 @@ def test_nor_does_one_on_several_threads_replace_anything(files, kind, options):
             database.execute(f"copy ({rows}) to 'fairfetch://{name}' {options}")
     files.invalidate_cache()
     assert files.cat(files.find("a")) == {name: b"whole"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its symbol shows a destructor")
+def test_nor_if_duckdb_exports_no_symbols(files, monkeypatch):
+    names_at = _calls._names_at
+    monkeypatch.setattr(_calls, "_names_at", lambda address: (names_at(address)[0], b""))
+    test_nor_does_one_on_several_threads_replace_anything(files, "csv.gz", "")
 
 
 @pytest.mark.parametrize("options", [

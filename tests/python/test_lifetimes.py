@@ -190,6 +190,20 @@ def test_a_finalizer_can_write_a_slice_once_nothing_can_be_imported():
         assert job.table("last words")[0] == 1
 
 
+@pytest.mark.parametrize("count", [1, 100_000])  # The second makes it grow.
+def test_and_append_to_a_table(count):
+    program = f"""if True:
+    import fairfetch, numpy as np
+    class Log:
+        def __del__(self):
+            self.table.append([7] * {count})
+    log = Log()
+    log.table = fairfetch.Job().empty("last {count}", 0, "i4")"""
+    assert attempt(sys.executable, "-c", program).stderr == ""
+    with fairfetch.Job() as job:
+        assert job.table(f"last {count}")[:].tolist() == [7] * count
+
+
 def test_a_lookup_works_in_a_finalizer_that_runs_after_modules_are_emptied():
     program = """if True:
     import logging, fairfetch, numpy as np

@@ -502,6 +502,16 @@ def test_so_it_does_for_an_optimizer_that_takes_over(job):
     pair.train()
 
 
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="a new state covers the spare room")
+def test_a_new_optimizer_needs_no_state_for_spare_room():
+    credential = output(FAIRFETCH, "tenant", "add", "tighter", "--quota", "26M").split()[-1]
+    with fairfetch.Job(credential=credential) as tight:
+        (table := tight.empty("table", (1 << 17, 16), "f4")).append(np.zeros((1, 16), "f4"))
+        optimizer = far.Adam(module := far.Embedding(table), lr=1)
+        module(torch.tensor([1])).sum().backward()
+        optimizer.step()
+
+
 def test_a_tables_spare_room_needs_no_state_at_the_quota():
     credential = output(FAIRFETCH, "tenant", "add", "tight", "--quota", "26M").split()[-1]
     with fairfetch.Job(credential=credential) as tight:

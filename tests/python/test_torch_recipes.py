@@ -212,6 +212,13 @@ def test_a_conversion_that_a_table_cannot_follow_is_refused_until_it_is_undone(m
     assert steps_of(model) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="a table keeps its dtype")
+def test_a_collection_of_two_dtypes_can_be_converted_to_the_narrower(job):  # noqa: F811
+    rows = torch.ones(ROWS, WIDTH)
+    bags = fairfetch.torch.EmbeddingBagCollection([store(job, rows.half(), "a"), store(job, rows)])
+    assert [each.dtype for each in bags.half()([IDS, IDS])] == [torch.float16] * 2
+
+
 def test_a_collection_of_two_dtypes_can_be_converted_to_their_common_one(job):  # noqa: F811
     rows = torch.ones(ROWS, WIDTH)
     bags = fairfetch.torch.EmbeddingBagCollection([store(job, rows.half(), "a"), store(job, rows)])
