@@ -135,9 +135,15 @@ class NewFile(_Closing, io.RawIOBase):
             self.discard()
 
     def discard(self) -> None:
+        is_given_up = not self._spool.closed and not self._is_finished
         self._is_closed = True
         self._spool.close()
         self._version.close()
+        ending = sys.exc_info()[1]
+        is_silent = isinstance(ending, (GeneratorExit, SystemExit))  # Python reports neither.
+        if is_given_up and is_silent and os.getpid() == self._process:
+            message = f"'{self.path}' was still open at {ending!r}, so it is not stored"
+            warnings.warn(message, RuntimeWarning)
 
     def finish(self) -> None:
         self._is_closed = self._is_finished = True

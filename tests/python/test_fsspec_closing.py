@@ -72,6 +72,17 @@ def test_a_block_that_raises_within_a_wrappers_replaces_nothing(files, wrap, cod
     assert files.cat("file") == b"whole"
 
 
+@pytest.mark.parametrize("opener", OPENERS)
+@pytest.mark.parametrize("ending", [SystemExit, GeneratorExit])
+def test_one_that_ends_by_an_unreported_exception_says_so(files, opener, ending):
+    """A signal's handler may have asked for the exit, and a generator may have been abandoned."""
+    with pytest.warns(RuntimeWarning, match="not stored"), pytest.raises(ending):
+        with opener(files) as file:
+            write_half(file)
+            raise ending
+    assert files.cat("file") == b"whole"
+
+
 def test_a_close_that_the_program_asks_for_publishes(files):
     with files.open("early", "wb") as file:
         file.close()
