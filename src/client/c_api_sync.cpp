@@ -2,6 +2,7 @@
 #include "client/c_api_sync.h"
 
 #include "base/clock.h"
+#include "client/c_api_versions.h"
 
 namespace {
 
@@ -12,6 +13,8 @@ void await_disks(ff::ClientJob& job, ff::HandleId handle) {
   };
   ff::await_sync(ask, job.call_deadline() - ff::clock_now());
 }
+
+thread_local bool is_disk_failure_met = false;
 
 std::string why_not_replaced(const ff_region& region, std::string_view cause) {
   return fmt::format(
@@ -57,6 +60,7 @@ std::vector<ff::JobReply> ff::sync_each_successor(std::span<ff_region* const> re
     await_sync([&](std::uint64_t /*up_to*/) { return ask_about_each(regions, outcomes); },
                regions.front()->job->client.call_deadline() - clock_now());
   } catch (const Error& error) {
+    is_disk_failure_met = dynamic_cast<const DiskFailure*>(&error) != nullptr;
     for (std::size_t at = 0; at < regions.size(); ++at) {
       if (outcomes[at].status != FF_PENDING) continue;
       outcomes[at] = {static_cast<std::uint32_t>(error.status()),
@@ -77,6 +81,8 @@ void ff::sync_successors(std::span<ff_region* const> regions) {
     }
   }
 }
+
+bool ff::has_met_disk_failure() { return std::exchange(is_disk_failure_met, false); }
 
 ff_status ff_sync(ff_job* job) {
   return ff::guarded([&] {

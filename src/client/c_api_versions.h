@@ -17,6 +17,10 @@ ff_status create_in_place_of(const ff_region& old, const char* name,
 // nothing. A repeat succeeds if any earlier try did, whatever the name means by then.
 ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor);
 
+// Whether a failing disk has kept one of this thread's calls from replacing a synced region, since
+// it last asked. Their status is that of an outage.
+bool has_met_disk_failure();
+
 // Renames the regions in one of the tenant's folders at one moment: all, or of a large folder the
 // first. The names are as listings spell them. It gives FF_EXISTS if there is a folder `to`, unless
 // it `merges`, or that is empty and it `replaces`.

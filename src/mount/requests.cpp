@@ -149,7 +149,7 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
                 fuse_file_info* info) {
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     info != nullptr ? file_of(info).draft->resize({&file_of(info)}, wanted->st_size)
-                    : tree(request).resize(inode, wanted->st_size);
+                    : tree(request).resize(inode, wanted->st_size, caller(request));
   }
   on_getattr(request, inode, info);
 }

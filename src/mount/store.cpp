@@ -34,6 +34,14 @@ bool succeeds(std::initializer_list<ff_status> failures, const std::function<voi
   }
 }
 
+// For a call that may replace a synced version. Failing disks are no outage to be waited out.
+void check_replacement(ff_status status) {
+  if (has_met_disk_failure() && status != FF_OK) {
+    throw std::system_error(EIO, std::system_category(), ff_last_error());
+  }
+  fairfetch::check(status);
+}
+
 void read_range(const fairfetch::Region& version, std::uint64_t offset,
                 std::span<std::byte> out) try {
   static TransferTurns turns;
@@ -90,12 +98,15 @@ Version Store::open(const std::string& path) const {
   });
 }
 
-// A listing takes no handle, but always asks a controller.
 std::optional<Found> Store::find(const std::string& path) const {
   if (Version version; succeeds({FF_LIMIT}, [&] { version = open(path); })) {
     if (!version) return std::nullopt;
     return Found{version->id(), version->info().size_bytes, is_sealed(version), version};
   }
+  return find_listed(path);
+}
+
+std::optional<Found> Store::find_listed(const std::string& path) const {
   const NamesPage page = patiently([&] { return list_page(reads_, path, nullptr, true); });
   if (page->count == 0 || page->entries->name != path) return std::nullopt;
   const ff_entry& entry = *page->entries;
@@ -179,7 +190,7 @@ Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
     const ff_status status = seal_after(loaded->get(), predecessor());
     if (status == FF_EXISTS) return Sealing::kOvertaken;
     if (status == FF_NOT_FOUND) return Sealing::kDeleted;
-    fairfetch::check(status);
+    check_replacement(status);
     last_change_at_ = clock_now();
     return Sealing::kDone;
   });
@@ -193,8 +204,26 @@ Version Store::claim(const std::string& path, Room room) {
   return succeeds({FF_EXISTS}, take_name) ? room.region : nullptr;
 }
 
-void Store::rename(const std::string& from, const std::string& to, bool replaces) {
-  fairfetch::check(ff_rename(changes_.get(), own(from).c_str(), own(to).c_str(), replaces ? 1 : 0));
+// After an error programs copy, and a copy lacks the optimizers' states and the revocations.
+void Store::rename(const std::string& from, const std::string& to, bool replaces,
+                   std::uint64_t id) {
+  const auto is_at = [&](const std::string& path) {
+    return find_listed(path).value_or(Found{}).id == id;
+  };
+  const auto try_once = [&] {
+    check_replacement(
+        ff_rename(changes_.get(), own(from).c_str(), own(to).c_str(), replaces ? 1 : 0));
+  };
+  int tries = 0;
+  patiently([&] {
+    if (++tries == 1) return try_once();
+    // An earlier try may have taken effect, or may do so yet.
+    if (is_at(from) && succeeds({FF_NOT_FOUND, FF_EXISTS}, try_once)) return;
+    if (is_at(to)) return;
+    if (is_at(from)) refuse(EEXIST);
+    throw std::system_error(EIO, std::system_category(),
+                            "can't tell whether '" + from + "' was renamed in the outage");
+  });
   last_change_at_ = clock_now();
 }
 

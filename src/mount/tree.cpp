@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <random>
 
+#include "client/state_names.h"
+
 namespace ff::mount {
 namespace {
 
@@ -387,7 +389,7 @@ Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenF
 }
 
 // By name, it is published at once, since no close may follow.
-void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
+void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
   const auto in_use = use_paths_of({number});
   const Inode inode = find(number);
   auto draft = inode.draft.lock();
@@ -396,6 +398,12 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
     const auto latest = store_.find(inode.path);
     if (!latest || latest->id != inode.version_id) refuse(ESTALE);
     draft = draft_for(inode.path);
+  }
+  // The kernel cuts only the pages of the inode that it has come to, so it is sent to theirs.
+  const bool is_back = coming_writers_.remove(caller, inode.path) == Chance::kSure;
+  if (inode.draft.expired() && draft->may_be_mapped() && !is_back) {
+    coming_writers_.add(caller, inode.path);
+    refuse(ESTALE);
   }
   draft->resize({}, size_bytes);
   draft->publish();
@@ -412,7 +420,13 @@ std::vector<Entry> Tree::list(InodeNumber folder) {
     by_name.try_emplace(name, Entry{rest.substr(0, name.size() + 1)});
   };
   for (const std::string& draft : drafts_within(path)) add(draft);
-  for (const Entry& entry : store_.list(path)) add(entry.path);
+  // States follow their tables wherever those go. A program that moved every entry would take them
+  // away, by a copy if need be.
+  const auto is_state = [](const Entry& each) { return is_state_name(each.path); };
+  for (const Entry& entry : store_.list(path)) {
+    const bool holds_states = path.empty() && entry.path == kStateFolder;
+    if (!holds_states || !std::ranges::all_of(store_.list(entry.path), is_state)) add(entry.path);
+  }
   std::vector<Entry> entries;
   entries.reserve(by_name.size());
   for (auto& [name, entry] : by_name) entries.push_back(std::move(entry));

@@ -51,7 +51,7 @@ class Tree {
   Facts facts(InodeNumber number);
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);
-  void resize(InodeNumber number, std::uint64_t size_bytes);
+  void resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller);
   // With paths that are relative to it.
   std::vector<Entry> list(InodeNumber folder);
   void sync_folder(InodeNumber folder);

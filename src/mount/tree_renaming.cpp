@@ -1,5 +1,6 @@
 #include <set>
 
+#include "client/state_names.h"
 #include "controller/catalog.h"
 #include "mount/tree.h"
 
@@ -91,7 +92,10 @@ void Tree::rename_folder(const std::string& from, const std::string& to, bool re
     return moved;
   };
   const std::vector<Entry> entries = store_.list(from, Listed::kAllBelow);
-  for (const Entry& entry : entries) destination_of(entry.path);
+  for (const Entry& entry : entries) {
+    if (is_state_name(entry.path)) refuse(EINVAL);  // Its table finds it by that name.
+    destination_of(entry.path);
+  }
   std::vector<Draft::Move> moves;
   for (const std::string& path : paths_of_drafts(from)) {
     if (!all_drafts_of(path).empty()) plan_moves(path, destination_of(path), moves);
@@ -111,12 +115,13 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
   publish_before_renaming(from, caller);
-  const bool is_file = store_.find(from).has_value();
+  const std::uint64_t id = store_.find(from).value_or(Found{}).id;
+  const bool is_file = id != 0;
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
   if (parent != new_parent) keep_folder(folder);
   std::set<InodeNumber> unlinked;
   if (is_file) {
-    const auto change = [&] { store_.rename(from, to, replaces); };
+    const auto change = [&] { store_.rename(from, to, replaces, id); };
     unlinked = move_file(from, to, change, replaced_id);
   } else {
     rename_folder(from + '/', to + '/', replaces);

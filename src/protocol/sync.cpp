@@ -18,7 +18,7 @@ void await_sync(const std::function<SyncState(std::uint64_t up_to)>& ask, Nanos 
     if (state.lost != 0) throw Error(FF_DATA_LOST, state.obstacle);
     // The first failure that it sees may have been mended since.
     if (state.failures != 0 && failures != 0 && state.failures != failures) {
-      throw Error(FF_UNAVAILABLE, state.obstacle);
+      throw DiskFailure(state.obstacle);
     }
     if (state.failures != 0) failures = state.failures;
     if (clock_now() - moved_at >= patience_ns) throw Error(FF_TIMEOUT, state.obstacle);

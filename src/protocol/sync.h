@@ -5,6 +5,7 @@
 #include <functional>
 #include <string>
 
+#include "base/error.h"
 #include "base/fields.h"
 #include "base/types.h"
 
@@ -21,7 +22,13 @@ struct SyncState {
   FF_FIELDS(up_to, obstacle, progress, failures, lost)
 };
 
-// `ask` is given 0 at first, and then the `up_to` of its first answer. Throws FF_UNAVAILABLE if a
+// Unlike an outage, it does not pass by itself.
+class DiskFailure : public Error {
+ public:
+  explicit DiskFailure(const std::string& message) : Error(FF_UNAVAILABLE, message) {}
+};
+
+// `ask` is given 0 at first, and then the `up_to` of its first answer. Throws DiskFailure if a
 // disk fails meanwhile, and FF_TIMEOUT if the servers don't get on for `patience_ns`.
 void await_sync(const std::function<SyncState(std::uint64_t up_to)>& ask, Nanos patience_ns);
 

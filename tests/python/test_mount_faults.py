@@ -166,6 +166,19 @@ def test_syncs_fail_while_a_renamed_file_cannot_reach_the_disks():
         assert "Input/output error" in attempt("sync", folder).stderr
 
 
+def test_so_does_the_replacement_of_a_synced_file():
+    with local_cluster(), mounted() as (folder, _):
+        (folder / "file").write_bytes(b"old")
+        output(FAIRFETCH, "sync")
+        for disk in list(Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.sealed")):
+            disk.rename(disk.with_suffix(".gone"))
+            disk.touch()
+        (folder / "other").write_bytes(b"new")
+        for command in "cp", "mv":
+            assert "Input/output error" in attempt(command, "other", "file", cwd=folder).stderr
+        assert (folder / "file").read_bytes() == b"old"
+
+
 def test_sendfile_gives_no_old_bytes_of_a_writable_region(here, tmp_path):
     if attempt("cat", f"/proc/{os.getpid()}/syscall").returncode != 0:
         pytest.skip("the mount may not see its callers' system calls")

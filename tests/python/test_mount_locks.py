@@ -44,6 +44,14 @@ def test_a_lock_holds_through_versions_and_names_until_its_owner_ends(here, ther
         lock(writer, AT_ONCE)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount knows a file by its name")
+def test_so_it_does_through_another_nodes_renaming(here, there):
+    (here / "lock").touch()
+    with locker(here / "lock", "flock(file, LOCK_EX)"):
+        os.rename(there / "lock", there / "moved")
+        assert attempt("flock", "-n", "-E", "7", here / "moved", "true").returncode == 7
+
+
 def test_the_flock_command_excludes_on_a_file_that_it_creates(here):
     inner = 'echo data > "$0"; flock -n -E 7 "$0" true'
     assert attempt("flock", here / "lock", "sh", "-c", inner, here / "lock").returncode == 7

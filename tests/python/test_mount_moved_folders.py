@@ -3,8 +3,10 @@
 import concurrent.futures
 import errno
 import os
+import random
 import signal
 import threading
+import time
 
 import fairfetch
 import numpy as np
@@ -113,7 +115,8 @@ def test_files_that_are_saved_in_it_meanwhile_go_along(here, there):
     assert os.listdir(there) == [str(moves)] and sorted(os.listdir(there / str(moves))) == NAMES
 
 
-def test_it_outlasts_an_agent_that_is_killed_during_the_call():
+@pytest.mark.parametrize("is_file", [False, True])
+def test_it_outlasts_an_agent_that_is_killed_during_the_call(is_file):
     def rename():
         while not has_ended.is_set():
             os.rename(parent / str(len(moves)), parent / str(len(moves) + 1))
@@ -123,18 +126,22 @@ def test_it_outlasts_an_agent_that_is_killed_during_the_call():
     with local_cluster(), mounted() as (root, _), concurrent.futures.ThreadPoolExecutor() as pool:
         parent = root / "parent"
         fill(parent / "0", NAMES)
+        if is_file:
+            (parent / "0").rename(root / "aside")
+            (parent / "0").touch()
         renamer = pool.submit(rename)
         try:
             for _ in range(5):
                 before = len(moves)
                 wait_for(lambda: len(moves) > before or renamer.done())
+                time.sleep(random.random() / 20)  # So that it comes at any point of a renaming.
                 os.kill(first("agent"), signal.SIGKILL)
                 start_agent(0)
         finally:
             has_ended.set()
         renamer.result()
         assert os.listdir(parent) == [str(len(moves))]
-        assert sorted(os.listdir(parent / str(len(moves)))) == NAMES
+        assert is_file or sorted(os.listdir(parent / str(len(moves)))) == NAMES
 
 
 def test_it_publishes_no_part_of_a_rewrite(here, there, old):

@@ -1,5 +1,6 @@
 """The mount waits while it has no cluster, for as long as anybody wants its answer."""
 
+import concurrent.futures
 import contextlib
 import ctypes
 import os
@@ -10,7 +11,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import kill_all, local_cluster, wait_for
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, wait_for
 from mounts import mounted, start_agent
 
 
@@ -73,6 +74,21 @@ def test_it_keeps_every_open_files_bytes_when_it_unmounts_in_an_outage(tmp_path)
             file.close()
     assert process.returncode == 1
     assert {path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")} == parts
+
+
+def test_a_renaming_waits_for_a_controller(tmp_path):
+    log = tmp_path / "log"
+    with local_cluster(), log.open("w") as errors, mounted(stderr=errors) as (folder, _):
+        for name in "best", "latest":
+            (folder / name).write_text(name)
+            (folder / name).stat()  # Its lookup then needs no controller.
+        kill_all("controller")
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            renaming = threads.submit(os.rename, folder / "latest", folder / "best")
+            wait_for(lambda: "a program waits" in log.read_text() or renaming.done())
+            wait_for(lambda: attempt(FAIRFETCH, "cluster", "up").returncode == 0)
+        renaming.result()
+        assert os.listdir(folder) == ["best"] and (folder / "best").read_text() == "latest"
 
 
 def test_a_child_starts_while_its_parents_write_waits(outage):

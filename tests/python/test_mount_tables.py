@@ -10,7 +10,7 @@ import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, output
-from mounts import error_of
+from mounts import error_of, mounted
 
 
 @pytest.fixture
@@ -65,6 +65,22 @@ def test_a_table_whose_folder_is_moved_is_not_parted_from_its_state(here, job, m
     move(here / "epoch", here / "best")
     assert job.open(f"{here.name}/best/model/items")._id == table._id
     assert job.open(f".state/{table._id}.adam")._id == state._id
+
+
+def test_nor_is_one_that_is_moved_with_all_else():
+    credential = output(FAIRFETCH, "tenant", "add", "archivist").split()[-1]
+    with mounted(FAIRFETCH_CREDENTIAL=credential) as (root, _):
+        with fairfetch.Job(credential=credential) as job:
+            state = f".state/{job.create('items', 9, 'shared')._id}.adam"
+            job.create(state, 9, "shared")
+        names = os.listdir(root)
+        (root / "archive").mkdir()
+        for name in names:
+            shutil.move(root / name, root / "archive")
+        assert error_of(os.rename, root / ".state", root / "moved") == errno.EINVAL
+        assert (root / state).exists()
+        (root / ".state/own").touch()
+        assert sorted(os.listdir(root)) == [".state", "archive"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount sees a read and an unlink")

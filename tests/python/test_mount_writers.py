@@ -122,6 +122,25 @@ def test_an_append_follows_a_truncation_by_name(here):
     assert (here / "file").read_bytes() == b"onew"
 
 
+@needs_shared_mappings
+def test_so_does_a_mapping(here, there):
+    (here / "file").write_bytes(b"a" * 8192)
+    with open(here / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as view:
+        view[4096] = view[0]
+        for size in 1, 8192:
+            os.truncate(here / "file", size)
+            assert (there / "file").stat().st_size == size
+        assert view[:].count(b"a") == 1
+    assert (there / "file").read_bytes() == b"a" + bytes(8191)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draft has an inode of its own")
+def test_a_name_and_its_writer_have_one_inode_number(here):
+    (here / "file").write_bytes(b"old")
+    with open(here / "file", "r+b") as file:
+        assert os.path.samestat(os.fstat(file.fileno()), (here / "file").stat())
+
+
 def test_readers_follow_the_writer_of_an_exclusive_new_file(here):
     with open(here / "file", "xb", 0) as file, open(here / "file", "rb", 0) as early:
         file.write(b"new")
