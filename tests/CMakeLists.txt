@@ -11,7 +11,11 @@ function(fairfetch_tests name)
   if(name STREQUAL sim)
     set(early COST 20)  # Some are long, so they start early.
   endif()
-  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST PROPERTIES LABELS ${name} ${early})
+  if(name STREQUAL faults AND FAIRFETCH_SANITIZE STREQUAL thread)
+    set(wide PROCESSORS 8)  # A drill then keeps 16 cores busy, and ./dev counts two as one.
+  endif()
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST
+    PROPERTIES LABELS ${name} ${early} ${wide})
 endfunction()
 
 file(GLOB lists CONFIGURE_DEPENDS */CMakeLists.txt)
