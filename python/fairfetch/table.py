@@ -78,8 +78,15 @@ class Table(Rows):
         self._lay_out(region, layout._replace(torn_rows=torn_rows, grows=grows))
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
+        region, layout = state
+        if not layout.grows and layout.row_bytes > 0 and Appends.have_room(region, layout):
+            # A pickle of release 0.2 does not say, so the region's header must.
+            layout = layout._replace(grows=Appends(region, layout).length() is not None)
+        self._take_over(region, layout)
+
+    def _take_over(self, region: Region, layout: Layout) -> None:
         """A copy is given the layout, since the region's first bytes may suggest another by now."""
-        self._lay_out(*state)
+        self._lay_out(region, layout)
         rows = self._appends.length() if self._appends is not None else None
         if rows is not None and rows < self._rows:  # It was pickled after a restored backup.
             len(self)
@@ -208,7 +215,7 @@ class Table(Rows):
     @classmethod
     def _laid_out(cls, region: Region, layout: Layout) -> "Table":
         table = _blank(cls)
-        table.__setstate__((region, layout))
+        table._take_over(region, layout)
         return table
 
     def _look_up_slowly(self, ids: Union[ArrayLike, slice]) -> NDArray[Any]:

@@ -74,6 +74,17 @@ def test_a_fork_amid_other_threads_calls_works() -> None:
                 thread.join()
 
 
+def test_a_table_that_release_0_2_pickled_sees_appended_rows() -> None:
+    with fairfetch.Job() as job:
+        table = job.store("grown-later", np.arange(10), writable=True)
+        make, arguments, (region, layout) = table.__reduce__()
+        old = make(*arguments)
+        old.__setstate__((region, type(layout)(*layout[:5])))  # The fields that it had.
+        table.append(np.arange(10, 15))
+        assert (len(old), old[-1]) == (15, 14)
+        job.delete("grown-later")
+
+
 def test_a_pickle_outlives_its_job_and_holds_no_secret() -> None:
     with fairfetch.Job() as job:
         table = job.store("kept", ROWS)
