@@ -1,5 +1,6 @@
 #include "runtime/agent/roll.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include "base/scratch_directory.h"
@@ -21,6 +22,26 @@ TEST(Roll, AProcessThatHasSignedAnotherFileHasNotEnded) {
   EXPECT_FALSE(roll.has_ended(owner, 7));
   second.reset();
   EXPECT_TRUE(roll.has_ended(owner, 7));
+}
+
+TEST(Roll, ALockOnAWholeFileIsNoHoldOfEveryRegion) {
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  const Signature reader = roll.sign(1, getpid(), 0);
+  std::set<std::pair<RegionId, TenantId>> held;
+  for (RegionId region = 7; held.size() < kMaxOpenHandles; ++region) {
+    reader.hold(region);
+    held.emplace(region, 1);
+  }
+  const Signature locker = roll.sign(2, getpid(), 1);
+  for (const off_t length : {off_t{0}, off_t{1} << 40}) {
+    const flock none{.l_type = F_UNLCK};
+    const flock all{.l_type = F_RDLCK, .l_len = length};
+    ASSERT_EQ(fcntl(locker.fd(), F_OFD_SETLK, &none), 0);
+    ASSERT_EQ(fcntl(locker.fd(), F_OFD_SETLK, &all), 0);
+    const auto found = roll.locked_regions();
+    EXPECT_TRUE(found == held) << found.size() << " regions";
+  }
 }
 
 }  // namespace

@@ -18,7 +18,6 @@ namespace {
 
 constexpr Nanos kGreetingTimeout = 5 * kSecond;
 constexpr Nanos kLastLockLimit = 50 * kMillisecond;
-constexpr std::size_t kMaxOpenHandles = 4096;
 constexpr std::size_t kRegionsOnRoll = 16;  // See Signature::hold_more.
 
 // When the controllers must be done with a call, if the program is to hear of it in time.

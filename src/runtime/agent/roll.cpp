@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <utility>
 
 #include "base/error.h"
 #include "protocol/job_control.h"
@@ -61,9 +62,13 @@ std::vector<RegionId> regions_locked_in(const FileDescriptor& file) {
     flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first, .l_len = end - first};
     if (first == end || fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK)
       continue;
-    const off_t byte = std::max(first, lock.l_start);
-    found.push_back(static_cast<RegionId>(byte - hold_byte(0)));
-    unseen.insert(unseen.end(), {{byte + 1, end}, {first, byte}});
+    const off_t from = std::max(first, lock.l_start);
+    const off_t to = lock.l_len == 0 ? end : std::min(end, lock.l_start + lock.l_len);
+    unseen.insert(unseen.end(), {{to, end}, {first, from}});
+    // The kernel joins one process's adjacent locks. A longer one was not taken for handles.
+    if (lock.l_len == 0 || std::cmp_greater(lock.l_len, kMaxOpenHandles)) continue;
+    for (off_t byte = from; byte < to; ++byte)
+      found.push_back(static_cast<RegionId>(byte - hold_byte(0)));
   }
   return found;
 }

@@ -16,6 +16,9 @@
 
 namespace ff {
 
+// For one process, and so for one Signature.
+inline constexpr std::size_t kMaxOpenHandles = 4096;
+
 // The agent's copy of one process's descriptor. With that, it can keep a lock but not break one.
 class Signature {
  public:
