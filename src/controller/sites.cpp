@@ -31,6 +31,11 @@ std::vector<ShardId> shards_where(const ClusterMap& map, Predicate is_wanted) {
   return shards;
 }
 
+// An empty region's first extent has its shard too, which one that is placed like it may use.
+std::uint64_t placed_blocks(const RegionInfo& region) {
+  return std::max<std::uint64_t>(region.blocks(), 1);
+}
+
 // Whether `later` is placed as `earlier` would be after it had grown.
 bool continues(const RegionInfo& later, const RegionInfo& earlier) {
   return later.hashed_id() == earlier.hashed_id() &&
@@ -152,7 +157,7 @@ void Sites::place(TenantId tenant, RegionInfo& region, const SiteWish& wish,
   if (survey(map).is_one_sound_group) {
     region.hashed_shards = static_cast<std::uint32_t>(map.shards.size());
   } else {
-    const auto end = static_cast<std::uint32_t>(std::max<std::uint64_t>(blocks, 1));
+    const auto end = static_cast<std::uint32_t>(placed_blocks(region));
     region.stretches = {{end, slice(tenant, end, wish.min_servers, map)}};
   }
   if (is_even(map)) return;
@@ -170,7 +175,7 @@ void Sites::place_like(RegionInfo model, RegionInfo& region, std::uint64_t size_
     return blocks == 0 ? 0 : each.extents.of(static_cast<std::uint32_t>(blocks - 1)) + 1;
   };
   const std::uint64_t blocks = region.layout().blocks_for(size_bytes);
-  if (extents_in(region, blocks) > std::max(extents_in(model, model.blocks()), 1U)) {
+  if (extents_in(region, blocks) > extents_in(model, placed_blocks(model))) {
     fail(FF_INVALID, "a region can't be longer than the one that it is placed like");
   }
   complete(model, map);
@@ -204,7 +209,7 @@ void Sites::grow(TenantId tenant, RegionInfo& region, std::uint64_t size_bytes,
     server_shares(map).require_room(more, region.shards);
   } else if (!region.stretches.empty() || !survey(map).is_one_sound_group) {
     const bool was_hashed = region.stretches.empty();
-    const std::uint64_t begin = was_hashed ? region.blocks() : region.stretches.back().end;
+    const std::uint64_t begin = was_hashed ? placed_blocks(region) : region.stretches.back().end;
     if (blocks > begin) {
       const std::uint64_t end =
           std::min(std::max({blocks, 2 * begin, kLeastGrownBlocks}), kMaxRegionBlocks);

@@ -23,7 +23,7 @@ enum class ChangeKind : std::uint8_t {
 // Where the blocks are that a region has grown by. It leaves out the stretches from before, so most
 // growths have none.
 struct Growth {
-  std::uint32_t hashed_shards = 0;
+  std::uint32_t hashed_shards = 0;  // 0 if the record is too old to say. An opening always does.
   std::uint32_t earlier_stretches = 0;
   std::vector<Stretch> stretches;
 
@@ -38,7 +38,7 @@ struct Growth {
                                                      std::uint64_t size_bytes) const {
     if (region.stretches.size() < earlier_stretches) return std::nullopt;
     region.size_bytes = size_bytes;
-    region.hashed_shards = hashed_shards;
+    if (hashed_shards != 0) region.hashed_shards = hashed_shards;
     region.stretches.resize(earlier_stretches);
     region.stretches.insert(region.stretches.end(), stretches.begin(), stretches.end());
     return region;
