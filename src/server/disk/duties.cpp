@@ -11,6 +11,11 @@ std::vector<RegionId> page_of(const std::vector<RegionId>& regions, std::size_t 
   return {part.begin(), part.end()};
 }
 
+// Whether that changes it.
+bool set_member(absl::flat_hash_set<ShardId>& shards, ShardId shard, bool is_member) {
+  return is_member ? shards.insert(shard).second : shards.erase(shard) != 0;
+}
+
 }  // namespace
 
 const Seal* Duties::seal_of(RegionId region) const {
@@ -53,7 +58,8 @@ void Duties::on_map(const ClusterMap& old, const Keepers& keepers) {
     const auto shard = static_cast<ShardId>(index);
     const bool is_kept =
         keepers.includes(shard, self) || (is_failing && usual.includes(shard, self));
-    const bool has_changed = is_kept ? kept_.insert(shard).second : kept_.erase(shard) != 0;
+    bool has_changed = set_member(kept_, shard, is_kept);
+    has_changed |= set_member(stood_in_for_, shard, replica_.stood_in_for.contains(shard));
     if ((is_kept || map.shards[shard].has_role(self)) && bands_.insert(band_of(shard)).second) {
       heard_ = 0;
     }

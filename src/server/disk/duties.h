@@ -56,6 +56,7 @@ class Duties {
   absl::btree_map<RegionId, Seal> seals_;
   absl::btree_map<ShardId, absl::btree_set<RegionId>> regions_;
   absl::flat_hash_set<ShardId> kept_;
+  absl::flat_hash_set<ShardId> stood_in_for_;  // Of these it loads only what is read.
   absl::btree_set<ShardId> unreviewed_;
   absl::btree_set<std::pair<ShardId, Segment>> lacking_;
   DiskReport list_;  // All its pages, of which `page` is the last that was sent.
