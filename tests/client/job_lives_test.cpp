@@ -226,6 +226,18 @@ TEST_F(JobLivesTest, AnAbsentJobsRoomIsKeptUntilItEnds) {
   EXPECT_TRUE(finds_room(kCacheLimit * 3 / 4, other));
 }
 
+TEST_F(JobLivesTest, AJobComesBackThoughItsRecordOnTheRollIsDamaged) {
+  constexpr std::streamoff kCacheSizeInRecord = 40;
+  const auto job = attach();
+  const auto region = scratch(job);
+  cluster.stop(Role::kAgent, 0);
+  ASSERT_TRUE(
+      std::fstream(cluster.directory() / "agent-0.roll").seekp(kCacheSizeInRecord).put(17).flush());
+  start_agent();
+  write(region, 0, 1);
+  EXPECT_EQ(read(region, 3), 103);
+}
+
 TEST_F(JobLivesTest, ATenantsLocksKeepNothingOfAnothersAlive) {
   const std::string other = cluster.add_tenant("other");
   const auto locker = attach(1, other.c_str());

@@ -21,8 +21,8 @@ class Bookings {
 
   // By number. At first, those that earlier starts have left.
   [[nodiscard]] const std::map<std::uint32_t, Booking>& all() const { return all_; }
-  // Earlier starts left no file, so it may lack some of their processes.
-  [[nodiscard]] bool is_new() const { return is_new_; }
+  // Of earlier starts' processes, since those left no file, or a record is damaged.
+  [[nodiscard]] bool may_lack_some() const { return may_lack_some_; }
   std::uint32_t add(const Booking& booking);
   void remove(std::uint32_t number);
 
@@ -32,7 +32,7 @@ class Bookings {
   void store(std::uint32_t number, const Record& record) const;
 
   std::uint64_t cluster_id_;
-  bool is_new_ = false;
+  bool may_lack_some_ = false;
   FileDescriptor file_;
   std::map<std::uint32_t, Booking> all_;
 };

@@ -53,7 +53,7 @@ JobTable::JobTable(AgentRuntime& runtime, const NodeConfig& limits, const Roll& 
                    Bookings bookings)
     : runtime_(runtime),
       roll_(roll),
-      is_in_grace_(bookings.is_new()),
+      is_in_grace_(bookings.may_lack_some()),
       places_(count_places(runtime.staff()), limits.tenant_share),
       cache_blocks_(limits.cache_limit_blocks, limits.tenant_share),
       buffer_blocks_(std::max(limits.cache_limit_blocks / 4, kLeastBufferBlocks),
