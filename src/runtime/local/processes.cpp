@@ -27,7 +27,8 @@ bool take_lock(const char* file) {
   struct flock lock {
     .l_type = F_WRLCK
   };
-  return fcntl(open(file, O_RDWR | O_CREAT, 0600), F_SETLK, &lock) == 0;
+  const int opened = open(file, O_RDWR | O_CREAT, 0600);
+  return opened >= 0 && fcntl(opened, F_SETLK, &lock) == 0;
 }
 
 // The pid is 0 for a process that can't be seen from here.
@@ -37,6 +38,17 @@ std::optional<pid_t> find_holder(const FileDescriptor& file) {
   };
   check_system(fcntl(file.get(), F_GETLK, &lock), "can't test a lock");
   return lock.l_type == F_UNLCK ? std::nullopt : std::optional(lock.l_pid);
+}
+
+// A file that can't be written takes only a shared lock, which must then be the only one.
+bool take_lock_to_read(const char* file) {
+  FileDescriptor shared(open(file, O_RDONLY));
+  struct flock lock {
+    .l_type = F_RDLCK
+  };
+  if (fcntl(shared.get(), F_SETLK, &lock) != 0 || find_holder(shared)) return false;
+  std::ignore = shared.release();
+  return true;
 }
 
 bool send_signal(const FileDescriptor& handle, int signal_number) {
@@ -138,7 +150,8 @@ bool has_running_daemon(const fs::path& directory) {
 }
 
 Process::Process(const fs::path& directory, Role role, std::size_t id)
-    : name_(fmt::format("{} {}", role_name(role), id)),
+    : role_(role),
+      name_(fmt::format("{} {}", role_name(role), id)),
       directory_(directory),
       lock_file_(directory / "run" / fmt::format("{}-{}", role_name(role), id)),
       log_file_(directory / "logs" / fmt::format("{}-{}.log", role_name(role), id)) {}
@@ -148,6 +161,8 @@ void Process::become() const {
   fs::create_directories(lock_file_.parent_path(), error);
   if (error) fail(FF_INVALID, "{}: {}", lock_file_.parent_path().string(), error.message());
   if (take_lock(lock_file_.c_str())) return;
+  // A server's disk may have gone read-only with the last copies on it. The others must write.
+  if (errno == EROFS && role_ == Role::kServer && take_lock_to_read(lock_file_.c_str())) return;
   require_stopped();
   fail(FF_DENIED, "can't lock {}", lock_file_.string());
 }

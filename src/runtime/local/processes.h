@@ -65,6 +65,7 @@ class Process {
   // One that a reuse of its pid can't confuse. Empty only if it is known not to be running.
   [[nodiscard]] FileDescriptor open_handle() const;
 
+  Role role_;
   std::string name_;
   std::filesystem::path directory_;
   std::filesystem::path lock_file_;
