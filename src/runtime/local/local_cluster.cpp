@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/files.h"
+#include "protocol/job_control.h"
 #include "runtime/control/adoption.h"
 #include "runtime/control/crypto.h"
 #include "runtime/control/ledger.h"
@@ -57,10 +58,12 @@ class LocalCluster::Impl {
     if (!last) make_token("secret");
     for (int plans = 1;; ++plans) {
       if (last) keep_settings(*last, options, planned);
+      if (last) keep_crashed_nodes(*last, planned);
       write_private_file(config_file(), config_text(planned));
       load();
       try {
-        return start_all(/*has_own_etcd=*/true);
+        start_all(/*has_own_etcd=*/true);
+        return drop_nodes_from(options.nodes);
       } catch (const std::exception& error) {
         const std::vector<std::string> failures = daemons.stop_all();
         if (!failures.empty() && daemons.is_running()) {
@@ -192,6 +195,22 @@ class LocalCluster::Impl {
            "cluster, stop it, move its whole folder, and set FAIRFETCH_DIR",
            config_file().string());
     }
+  }
+
+  // Shards may wait for word of a node whose agent has crashed, so each such agent runs once more.
+  void keep_crashed_nodes(const ClusterConfig& last, ClusterConfig& planned) {
+    for (std::size_t id = planned.nodes.size(); id < last.nodes.size(); ++id) {
+      if (!fs::exists(agent_socket(directory_.path(), static_cast<NodeId>(id)))) continue;
+      while (planned.nodes.size() <= id)
+        planned.nodes.emplace_back(last.nodes[planned.nodes.size()]).admin = ports_.reserve();
+    }
+  }
+  void drop_nodes_from(std::size_t first) {
+    if (config.nodes.size() == first) return;
+    for (std::size_t id = first; id < config.nodes.size(); ++id) daemons.stop(Role::kAgent, id);
+    config.nodes.resize(first);
+    write_private_file(config_file(), config_text(config));
+    load();
   }
 
   // After a failed start, so that the next need not be as large. Servers that hold data stay.
