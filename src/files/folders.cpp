@@ -47,18 +47,24 @@ bool may_name_a_tenant(const std::string& name) {
   return !name.starts_with('/') && prefix.find('/') + 1 != prefix.size();
 }
 
-// As listings spell it. Only the catalog knows whether the name begins with the job's own tenant.
+// Only the catalog knows whether `head` is the name of the job's own tenant, with a slash.
+bool is_own_folder(const fairfetch::Job& job, const std::string& head, const std::string& folder) {
+  const auto own = list_names(job, folder, Listed::kAllBelow);
+  try {
+    return !own.empty() && job.open(head + own[0].path).id() == job.open('/' + own[0].path).id();
+  } catch (const Error& error) {
+    if (error.status() == FF_UNAVAILABLE) throw;
+    return false;
+  }
+}
+
+// As listings spell it. A tenant's name may have slashes too.
 std::string listed_prefix(const fairfetch::Job& job, const std::string& name) {
   std::string prefix = prefix_of(name);
   if (!may_name_a_tenant(name)) return prefix;
-  const std::size_t rest = prefix.find('/') + 1;
-  const auto own = list_names(job, prefix.substr(rest), Listed::kAllBelow);
-  try {
-    if (!own.empty() &&
-        job.open(prefix.substr(0, rest) + own[0].path).id() == job.open('/' + own[0].path).id())
-      return prefix.substr(rest);
-  } catch (const Error& error) {
-    if (error.status() == FF_UNAVAILABLE) throw;
+  for (std::size_t rest = prefix.find('/') + 1; rest < prefix.size();
+       rest = prefix.find('/', rest) + 1) {
+    if (is_own_folder(job, prefix.substr(0, rest), prefix.substr(rest))) return prefix.substr(rest);
   }
   return prefix;
 }
