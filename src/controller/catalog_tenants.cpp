@@ -4,6 +4,24 @@
 #include "controller/names.h"
 
 namespace ff {
+namespace {
+
+// A folder's marker is a region of its own, whose revocation would pass for the whole folder's.
+void require_no_right_below(const std::string& folder, TenantId grantee,
+                            const TenantRecord& owner) {
+  for (const RegionGrant& old : owner.grants) {
+    const bool is_below = old.region.starts_with(folder) && !old.region.ends_with('/');
+    if (old.grantee == grantee && old.permission != Permission::kNone &&
+        (is_below || old.region == kEveryRegion)) {
+      fail(FF_INVALID,
+           "nothing has changed: '{}' is a folder, and its files would stay readable by the grant "
+           "on '{}'. Revoke each file, or '*'",
+           folder, old.region);
+    }
+  }
+}
+
+}  // namespace
 
 bool may_take_a_right(const TenantRecord& owner, const RegionGrant& grant) {
   if (grant.permission != Permission::kRead) return grant.permission == Permission::kNone;
@@ -114,6 +132,11 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
   if (grant.grantee == owner.id) {
     if (revoking) fail(FF_INVALID, "tenant '{}' is the owner, and keeps every right", owner.name);
     return;
+  }
+  if (revoking && grant.region.ends_with('/')) {
+    const RegionRecord* marker = named(owner.id, grant.region);
+    if (marker == nullptr || marker->info.size_bytes == 0)
+      require_no_right_below(grant.region, grant.grantee, owner);
   }
   if (grant.permission > permission(grant.grantee, owner.id, grant.region))
     require_in_sight(owner, grant.grantee);
