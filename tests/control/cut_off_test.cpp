@@ -3,6 +3,7 @@
 
 #include "control/deployment_fixture.h"
 #include "controller/enforcement.h"
+#include "known_issue.h"
 #include "protocol/permit.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
@@ -214,6 +215,29 @@ TEST_F(CutOffTest, CachedSealedBlocksEndWhileTheirAgentIsPaused) {
   EXPECT_NE(ff_peek(table.get(), 0, nullptr), FF_OK);
   cluster->signal(Role::kAgent, 1, SIGCONT);
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table) == FF_NOT_FOUND; }));
+}
+
+TEST_F(CutOffTest, ManyDeletionsWaitForASilentNodeOnlyOnce) {
+  const fairfetch::Job owner = attach();
+  std::vector<std::string> names;
+  std::vector<fairfetch::Region> opened;
+  while (opened.size() < 3) {
+    const std::string& name = names.emplace_back(std::to_string(names.size()));
+    if (names.size() % kMaxParts != 1) continue;
+    std::ignore = owner.create(name, {.size_bytes = 1});
+    opened.push_back(attach(1).open(name));
+  }
+  std::vector<const char*> texts(names.size());
+  std::ranges::transform(names, texts.begin(), &std::string::c_str);
+  std::vector<ff_status> statuses(names.size());
+  const Nanos paused_at = clock_now();
+  cluster->signal(Role::kAgent, 1, SIGSTOP);
+  ff_delete_many(owner.get(), texts.data(), texts.size(), statuses.data());
+  expect_known_issue([&] {
+    EXPECT_EQ(std::ranges::count(statuses, FF_OK), 3);
+    EXPECT_LT(clock_now() - paused_at, 2 * kPermitNs);
+  });
+  cluster->signal(Role::kAgent, 1, SIGCONT);
 }
 
 TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) {

@@ -419,6 +419,34 @@ TEST_F(OldState, NorIfItsFolderWasCopiedOverInPlace) {
   expect_refused(*own);
 }
 
+// A file system that is rolled back gives the very files again, as a folder that was set aside
+// does.
+TEST_F(OldState, NorIfItsFileSystemWasRolledBack) {
+  const auto change_run_folder = [&](const char* last, const char* next) {
+    fs::create_directory(directory / next);
+    for (const fs::path& file :
+         std::vector<fs::path>(fs::directory_iterator(directory / "run"), {})) {
+      if (!file.filename().string().starts_with("agent-0."))
+        fs::rename(file, directory / next / file.filename());
+    }
+    fs::rename(directory / "run", directory / last);
+    fs::rename(directory / next, directory / "run");
+  };
+  start_program();
+  std::function<void()> put_back;
+  stop_and_start([&] {
+    put_back = back_up_hosts();
+    change_run_folder("snapshot", "later");
+  });
+  write(open_in_worker(), 0, 2);
+  stop_and_start([&] {
+    put_back();
+    change_run_folder("later", "snapshot");
+    empty_shared_memory();
+  });
+  expect_known_issue([&] { EXPECT_THAT([&] { read(*own, 0); }, Fails(FF_NOT_FOUND, "")); });
+}
+
 TEST_F(OldState, AControllerWhoseFolderWasPutBackHearsEveryHolder) {
   up();
   store("a", 100);
