@@ -23,4 +23,4 @@ The ousted agent closes its sockets and stays idle. If it ended, a supervisor wo
 
 An exact image of the machine has the same folder, so its agent takes nothing over. Counting a new boot id as a takeover was tried, and [undone](up-waited-for-an-agent-that-took-over.md).
 
-Independent testing also found that the second host's agent deletes the first one's private regions, since `Roll::is_gone` takes any other boot for a reboot. That is open, and no fix was tried.
+Independent testing also found that the second host's agent deletes the first one's private regions, which is [a bug of its own](a-second-host-took-programs-for-ended.md).

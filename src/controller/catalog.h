@@ -80,8 +80,9 @@ struct HiddenRegion {
   Owner owner;
   TenantId tenant = 0;
   Lifetime lifetime = Lifetime::kCreator;
+  std::uint64_t machine = 0;  // As in NewRegion.
 
-  FF_FIELDS(id, job, owner, tenant, lifetime)
+  FF_FIELDS(id, job, owner, tenant, lifetime, machine)
 };
 
 struct NewRegion {
@@ -98,9 +99,10 @@ struct NewRegion {
   Likeness like;
   // A hidden region of the job, which this one deletes and whose room it takes. It is not stored.
   RegionId in_place_of = 0;
+  std::uint64_t machine = 0;  // The owner's. The catalog takes it from the node's FolderHistory.
 
   FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner,
-            first_block_bytes, min_servers, like)
+            first_block_bytes, min_servers, like, machine)
 };
 
 // A hidden region that is to get its name.
@@ -205,7 +207,7 @@ struct RegionRecord {
   [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
   [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
   [[nodiscard]] HiddenRegion as_hidden() const {
-    return {info.full_id(), creator, spec.owner, tenant, lifetime};
+    return {info.full_id(), creator, spec.owner, tenant, lifetime, spec.machine};
   }
 };
 

@@ -46,8 +46,7 @@ std::optional<AgentRecord> Catalog::register_agent(AgentRecord agent, const Clus
   agent.deleted_below = may_have_lost_writes(last, agent, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;
-  // No program outlives its machine's start.
-  agent.doubts_below = agent.folder.boot == last.folder.boot ? last.doubts_below : 0;
+  agent.doubts_below = has_rebooted(last, agent) ? 0 : last.doubts_below;
   if (may_have_lost_holds(last, agent)) agent.doubts_below = counters_.next_region;
   edit[agent_key(agent.node)] = pack(agent);
   return agent;

@@ -105,6 +105,8 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   check_size({spec.block_bytes, spec.first_block_bytes}, spec.size_bytes);
   if (spec.kind != RegionKind::kPrivate) require_free_name(draft);
 
+  if (const auto agent = agents_.find(draft.creator.node); agent != agents_.end())
+    spec.machine = agent->second.folder.machine;
   Counters counters = counters_;
   draft.info = {take_region_id(draft.tenant, counters), spec.size_bytes, spec.kind, true};
   draft.info.key = key_of(draft);
@@ -223,6 +225,7 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
 RegionInfo Catalog::give_name(RegionRecord region, Epoch map_epoch, Edit& edit) const {
   take_name(region, edit);
   region.spec.owner = {};  // No process owns it any more, and this is most of its record.
+  region.spec.machine = 0;
   region.published = true;
   seal(region, map_epoch, edit);
   edit[region_key(region.info.id)] = pack(region);

@@ -15,6 +15,11 @@ bool has_kept_folder(const AgentRecord& last, const AgentRecord& next) {
           folder.found_token == last.folder.found_token);
 }
 
+bool is_on_another_machine(const AgentRecord& last, const AgentRecord& next) {
+  return last.folder.boot != next.folder.boot && last.folder.machine != 0 &&
+         last.folder.machine != next.folder.machine && !has_kept_folder(last, next);
+}
+
 }  // namespace
 
 bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, const ClusterMap& map,
@@ -32,10 +37,14 @@ bool may_serve_on(const AgentRecord& last, const AgentRecord& next) {
   return !last.has_ended && (next.folder.is_copy || next.folder.last_start < last.incarnation);
 }
 
+bool has_rebooted(const AgentRecord& last, const AgentRecord& next) {
+  return last.folder.boot != next.folder.boot && !is_on_another_machine(last, next);
+}
+
 bool may_have_lost_holds(const AgentRecord& last, const AgentRecord& next) {
   const FolderHistory& folder = next.folder;
-  if (last.holds_nothing || folder.boot.empty() || folder.boot != last.folder.boot) return false;
-  return folder.lacks_holds ||
+  if (last.holds_nothing || folder.boot.empty() || has_rebooted(last, next)) return false;
+  return folder.lacks_holds || is_on_another_machine(last, next) ||
          (folder.last_start < last.incarnation && !has_kept_folder(last, next));
 }
 

@@ -27,10 +27,11 @@ struct FolderHistory {
   // since. And the one that this start leaves before it serves.
   std::uint64_t found_token = 0;
   std::uint64_t own_token = 0;
-  bool lacks_holds = false;  // It doesn't say which sealed regions the node's programs have open.
-  std::string boot;          // The kernel's id for this start of the machine.
+  bool lacks_holds = false;   // It doesn't say which sealed regions the node's programs have open.
+  std::string boot;           // The kernel's id for this start of the machine.
+  std::uint64_t machine = 0;  // It outlasts a reboot. 0 from earlier releases.
 
-  FF_FIELDS(last_start, is_copy, found_token, own_token, lacks_holds, boot)
+  FF_FIELDS(last_start, is_copy, found_token, own_token, lacks_holds, boot, machine)
 };
 
 struct AgentRecord {
@@ -63,6 +64,8 @@ bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, cons
                           std::uint64_t run);
 // Whether `last` may have ended elsewhere, or not at all, so that its programs can't be told.
 bool may_serve_on(const AgentRecord& last, const AgentRecord& next);
+// Whether the machine of `last` has started again since, which no program outlives.
+bool has_rebooted(const AgentRecord& last, const AgentRecord& next);
 // Whether programs of `last` may have sealed regions open that `next` knows nothing of.
 bool may_have_lost_holds(const AgentRecord& last, const AgentRecord& next);
 

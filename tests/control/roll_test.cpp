@@ -19,9 +19,24 @@ TEST(Roll, AProcessThatHasSignedAnotherFileHasNotEnded) {
   std::optional second = roll.sign(1, getpid(), 0);
   second->own(7);
   first.reset();
-  EXPECT_FALSE(roll.has_ended(owner, 7));
+  EXPECT_FALSE(roll.has_ended({7, {}, owner}));
   second.reset();
-  EXPECT_TRUE(roll.has_ended(owner, 7));
+  EXPECT_TRUE(roll.has_ended({7, {}, owner}));
+}
+
+TEST(Roll, AnotherBootShowsAnEndOnlyOnItsOwnMachine) {
+  const ScratchDirectory first;
+  Owner owner = Roll(first.path(), 0).sign(1, getpid(), 0).owner();
+  owner.boot = "another";
+  const ScratchDirectory second;
+  const Roll roll(second.path(), 0);
+  for (const Lifetime lifetime : {Lifetime::kCreator, Lifetime::kHolders, Lifetime::kJob}) {
+    const HiddenRegion elsewhere{7, {}, owner, 1, lifetime, ~roll.machine()};
+    EXPECT_FALSE(roll.has_ended(elsewhere));
+    EXPECT_TRUE(Roll(first.path(), 0).has_ended(elsewhere)) << "its machine has a new name";
+    EXPECT_TRUE(roll.has_ended({7, {}, owner, 1, lifetime, roll.machine()}));
+    EXPECT_TRUE(roll.has_ended({7, {}, owner, 1, lifetime})) << "an earlier release made it";
+  }
 }
 
 TEST(Roll, ALockOnAWholeFileIsNoHoldOfEveryRegion) {

@@ -5,9 +5,11 @@
 
 #include "base/pack.h"
 #include "base/table.h"
+#include "controller/footprint.h"
 #include "controller/maps.h"
 #include "controller/names.h"
 #include "fails.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -88,6 +90,40 @@ TEST_F(CatalogTest, TheDeletionOfAStateIsAChangeToItsTablesName) {
   EXPECT_TRUE(std::ranges::any_of(catalog.changes_in(edit), [&](const CatalogChange& each) {
     return each.subject == state && each.name == Catalog::hash_name(kAnn, "table");
   }));
+}
+
+TEST_F(CatalogTest, AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded) {
+  const auto start = [&](const char* boot, std::uint64_t machine) {
+    const FolderHistory folder{.own_token = ++request, .boot = boot, .machine = machine};
+    catalog.register_agent({0, catalog.incarnation(0) + 1, request, {}, folder}, map, edit);
+    commit();
+  };
+  start("first", 1);
+  const RegionId version = new_version();
+  stage({"", 1, RegionKind::kPrivate});
+  start("second", 2);
+  EXPECT_EQ(catalog.hidden_regions(0).at(0).machine, 1);
+  new_version();
+  EXPECT_TRUE(exists(version));
+
+  catalog.end_agent(0, catalog.incarnation(0), edit, /*holds_nothing=*/true);
+  commit();
+  start("first", 1);
+  sweep();
+  EXPECT_TRUE(exists(version));
+  start("after a reboot", 1);
+  sweep();
+  EXPECT_FALSE(exists(version));
+}
+
+TEST_F(CatalogTest, AFolderIsNotRevokedWhileItsFilesWouldStayReadable) {
+  for (const char* name : {"folder/", "folder/file"}) publish(stage({name}));
+  for (const char* granted : {"*", "folder/file"}) {
+    for (const char* name : {"folder/", granted}) grant(name, Permission::kRead);
+    EXPECT_THAT([&] { grant("folder/", Permission::kNone); }, Fails(FF_INVALID, "is a folder"));
+    for (const char* name : {granted, "folder/"}) grant(name, Permission::kNone);
+    EXPECT_THAT([&] { return catalog.open(kBob, "ann/folder/"); }, Fails(FF_DENIED, "no grant"));
+  }
 }
 
 TEST_F(CatalogTest, ARegionIsHiddenUntilPublishedAndThenReplacesTheOldOne) {
@@ -572,6 +608,26 @@ TEST_F(CatalogTest, NorDoManyTenantsInTurn) {
   for (int count = 0; count < 1 << 16; ++count) remove(stage({"r"}));
   EXPECT_THAT([&] { stage({"r"}); }, Fails(FF_LIMIT, "its share"));
   EXPECT_TRUE(exists(stage({"r"}, kBob)));
+}
+
+TEST_F(CatalogTest, AnEmptyClusterNeverLacksARegionId) {
+  catalog.apply("counters", pack(std::tuple(3, std::numeric_limits<RegionId>::max() - 1)));
+  remove(stage({"r"}));
+  expect_known_issue([&] { EXPECT_NO_THROW(stage({"r"})); });
+}
+
+TEST_F(CatalogTest, AnyNumberOfRegionsThatHaveLostBlocksMayGrow) {
+  for (RegionId id = 1; id <= 16'384; ++id) map = list_size({id, 1}, std::move(map));
+  expect_known_issue([&] { EXPECT_NO_THROW(list_size({16'385, 1}, map)); });
+}
+
+TEST_F(CatalogTest, AnAgentOnAnImageOfARunningNodesMachineTakesTheNodeOver) {
+  FolderHistory folder{.last_start = 1, .own_token = 5, .boot = "first", .machine = 1};
+  catalog.register_agent({0, 2, 12, {}, folder}, map, edit);
+  commit();
+  folder = {.last_start = 2, .found_token = 5, .own_token = 6, .boot = "second", .machine = 1};
+  const AgentRecord image = catalog.register_agent({0, 3, 13, {}, folder}, map, edit).value();
+  expect_known_issue([&] { EXPECT_EQ(image.takeover, 3); });
 }
 
 TEST_F(CatalogTest, AVersionIsReopenedOnlyByWhoeverHasItsKey) {

@@ -117,6 +117,7 @@ FolderHistory examine_folder(const ClusterConfig& config, NodeId id, const LifeS
   FolderHistory folder = life.history();
   folder.lacks_holds = !HoldsFile::read(config.directory, id, 0) && !roll.shows_every_hold();
   folder.boot = roll.boot();
+  folder.machine = roll.machine();
   return folder;
 }
 

@@ -70,8 +70,9 @@ class JobSession {
       auto& [id, last] = *handles_.begin();
       // One that has yet to return is watched already, under the process's earlier signature.
       last.is_owner &= !last.is_returning;
-      if (last.is_owner && !node_.roll.has_ended(signature_.owner(), last.full_id)) {
-        node_.claims.watch({last.full_id, name_, signature_.owner()});
+      const HiddenRegion region{last.full_id, name_, signature_.owner()};
+      if (last.is_owner && !node_.roll.has_ended(region)) {
+        node_.claims.watch(region);
         last.is_owner = false;
       }
       close(id);

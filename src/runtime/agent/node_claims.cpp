@@ -144,7 +144,7 @@ void NodeClaims::sweep() {
   list_hidden();
   const std::lock_guard lock(mutex_);
   std::erase_if(watched_, [&](const auto& watched) {
-    const auto& [id, job, owner, tenant, lifetime] = watched.second.region;
+    const auto& [id, job, owner, tenant, lifetime, machine] = watched.second.region;
     if (grace_ > 0 && job.incarnation < incarnation_) return false;
     if (may_be_new(watched.second) || !roll_.has_ended(watched.second.region)) return false;
     discards_.push_back({job, static_cast<RegionId>(id), lifetime});

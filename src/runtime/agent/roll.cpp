@@ -5,11 +5,11 @@
 #include <sys/stat.h>
 
 #include <csignal>
-#include <fstream>
 #include <utility>
 
 #include "base/error.h"
 #include "protocol/job_control.h"
+#include "runtime/machine_ids.h"
 
 namespace ff {
 namespace {
@@ -96,12 +96,6 @@ FileId read_pid_space() {
 
 }  // namespace
 
-std::string read_boot() {
-  std::string boot;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-  return boot;
-}
-
 void Signature::own(FullRegionId region) const { lock_byte(file_, byte_of(region)); }
 
 void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(region)); }
@@ -126,6 +120,7 @@ Roll::Roll(const std::filesystem::path& directory, NodeId node)
     : stem_(directory / fmt::format("agent-{}.roll-", node)),
       heirs_stem_(directory / "heirs" / fmt::format("agent-{}.", node)),
       boot_(read_boot()),
+      machine_(read_machine()),
       pid_space_(read_pid_space()) {
   for (const std::filesystem::path& stem : {stem_, heirs_stem_}) {
     if (!exists(stem.parent_path())) continue;
@@ -214,7 +209,7 @@ std::optional<Owner> Roll::find_heirs(TenantId tenant, off_t byte) const {
   return is_locked(file, byte) ? std::optional(Owner{id_of(file), boot_}) : std::nullopt;
 }
 
-// This needs no roll, which may have been deleted, or be on another machine.
+// From this machine. This needs no roll, which may have been deleted.
 bool Roll::is_gone(const Owner& owner) const {
   if (owner.roll == FileId{}) return true;  // Processes of release 0.1 can't come back.
   if (owner.boot != boot_) return !owner.boot.empty() && !boot_.empty();
@@ -222,19 +217,22 @@ bool Roll::is_gone(const Owner& owner) const {
   return can_see && kill(owner.pid, 0) != 0 && errno == ESRCH;
 }
 
-bool Roll::has_ended(const Owner& owner, FullRegionId region) const {
+bool Roll::has_ended(const HiddenRegion& region) const {
+  const Owner& owner = region.owner;
+  const bool goes_with_owner = region.lifetime == Lifetime::kCreator;
   const std::lock_guard lock(mutex_);
   const FileDescriptor file = file_of(owner);
-  if (file.get() < 0) return is_gone(owner);
-  return !is_locked(file, byte_of(region)) && !is_on_roll(paths_.at(owner.roll), byte_of(region));
-}
-
-bool Roll::has_ended(const HiddenRegion& region) const {
-  if (region.lifetime == Lifetime::kCreator) return has_ended(region.owner, region.id);
+  if (file.get() < 0) {
+    // The node's id may have been started here while the process lives on elsewhere.
+    if (owner.boot != boot_ && region.machine != 0 && region.machine != machine_) return false;
+    // Nothing says who else had signed a file that is lost.
+    return is_gone(goes_with_owner ? owner : Owner{owner.roll, owner.boot});
+  }
+  if (goes_with_owner) {
+    const off_t owned = byte_of(region.id);
+    return !is_locked(file, owned) && !is_on_roll(paths_.at(owner.roll), owned);
+  }
   const off_t held = hold_byte(static_cast<RegionId>(region.id));
-  const std::lock_guard lock(mutex_);
-  // Nothing says who else had signed a file that is lost.
-  if (file_of(region.owner).get() < 0) return is_gone({region.owner.roll, region.owner.boot});
   const off_t byte = region.lifetime == Lifetime::kJob ? byte_of(region.job) : held;
   return !is_on_roll(path_of(region.tenant), byte) && !find_heirs(region.tenant, held);
 }

@@ -41,9 +41,6 @@ class Signature {
   Owner owner_;
 };
 
-// The kernel's id for this start of the machine. Empty if it can't be read.
-std::string read_boot();
-
 // Whether a process that has attached to any agent of this folder may still live.
 [[nodiscard]] bool is_anyone_on_rolls(const std::filesystem::path& directory);
 
@@ -59,9 +56,7 @@ class Roll {
   [[nodiscard]] int heirs_file(TenantId tenant);
   // Closes and deletes the files of the tenants that were removed, once no process is on them.
   void forget_removed_tenants(const ClusterMap& map);
-  // Whether it is certain that the process has ended, or has let go of the region.
-  [[nodiscard]] bool has_ended(const Owner& owner, FullRegionId region) const;
-  // The same, of all those whom its lifetime makes it wait for.
+  // Whether it is certain that all whom its lifetime makes it wait for have ended, or let go of it.
   [[nodiscard]] bool has_ended(const HiddenRegion& region) const;
   // Of a process that attached to an earlier start: whether it has yet to come back or end.
   [[nodiscard]] bool is_absent(TenantId tenant, std::uint32_t booking) const;
@@ -73,6 +68,7 @@ class Roll {
   // Whether there are rolls, and those are all the sealed regions that their processes have open.
   [[nodiscard]] bool shows_every_hold() const;
   [[nodiscard]] const std::string& boot() const { return boot_; }
+  [[nodiscard]] std::uint64_t machine() const { return machine_; }
 
  private:
   [[nodiscard]] std::filesystem::path path_of(TenantId tenant) const;
@@ -88,6 +84,7 @@ class Roll {
   const std::filesystem::path stem_;
   const std::filesystem::path heirs_stem_;
   const std::string boot_;
+  const std::uint64_t machine_;
   const FileId pid_space_;
 
   mutable std::mutex mutex_;

@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
-#include "runtime/agent/roll.h"
 #include "runtime/control/crypto.h"
+#include "runtime/machine_ids.h"
 
 namespace ff {
 

@@ -11,6 +11,7 @@
 #include "base/files.h"
 #include "base/pack.h"
 #include "runtime/control/crypto.h"
+#include "runtime/machine_ids.h"
 #include "runtime/server/file_storage.h"
 #include "runtime/server/postscripts.h"
 
@@ -27,8 +28,7 @@ std::uint64_t place_of(const fs::path& folder) {
   struct statx found {};
   statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &found);
   const std::uint64_t born_at = found.stx_btime.tv_sec * kSecond + found.stx_btime.tv_nsec;
-  std::string machine;
-  std::ifstream("/etc/machine-id") >> machine;
+  const std::string machine = read_machine_id();
   // An overlay may give a folder a new number at any time.
   return hash_number(fmt::format("{} {}", machine, born_at != 0 ? born_at : found.stx_ino));
 }

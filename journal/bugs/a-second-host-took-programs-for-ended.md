@@ -1,0 +1,21 @@
+# A node's id on a second host took the first host's programs for ended
+
+**Found by.** Independent testing of [the fix for two agents](two-agents-spoke-for-one-node.md).
+
+**How it showed.** A node's agent was started on a second host by mistake. After `reap_after_ms` it deleted the private regions of programs that lived on the first, and let their replaced versions go.
+
+**Cause.** Without a process's roll, any other boot id counted as a reboot, which no program outlives.
+
+**Fix.** An agent's start names its machine, by a hash of `/etc/machine-id` and the host's name, and the catalog notes that in each hidden region. Another boot ends a process only on that machine, or where its roll is.
+A start on another machine, without the last one's folder, also doubts every older version, as [a lost folder](lost-file-of-holds-frees-a-version.md) does. So those go only for a region that needs their room.
+
+| option | why not |
+|---|---|
+| Only the roll itself proves a reboot | Each reboot would leak regions where the folder is in memory, or its device gets another number. |
+| The machine is part of each process's `Owner` | The file of holds has no room for it, and one process would have two identities. |
+
+**Test.** `Roll.AnotherBootShowsAnEndOnlyOnItsOwnMachine` and `CatalogTest.AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded`.
+
+**Cost.** Eight bytes more in the record of each agent and hidden region. If a node moves because its host has died, its programs' private regions stay until `region delete --id`, as they did if it never started again. One generation of replaced versions then counts as used until its room is needed.
+
+**What remains.** Regions that an earlier release made name no machine. An exact image has the same name and id, and passes for a reboot.
