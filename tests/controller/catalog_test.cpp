@@ -610,6 +610,16 @@ TEST_F(CatalogTest, NorDoManyTenantsInTurn) {
   EXPECT_TRUE(exists(stage({"r"}, kBob)));
 }
 
+TEST_F(CatalogTest, AnOldTenantWhoseNameBeginsWithASlashKeepsItsGrantees) {
+  publish(stage({"data"}));
+  grant("data", Permission::kRead);
+  TenantRecord old = catalog.tenant(kAnn);
+  old.name = "/research";
+  Catalog::update_tenant(old, edit);
+  commit();
+  expect_known_issue([&] { EXPECT_NO_THROW(std::ignore = catalog.open(kBob, "/research/data")); });
+}
+
 TEST_F(CatalogTest, AnEmptyClusterNeverLacksARegionId) {
   catalog.apply("counters", pack(std::tuple(3, std::numeric_limits<RegionId>::max() - 1)));
   remove(stage({"r"}));
