@@ -1,4 +1,6 @@
 // What keeps a region alive, and what lets it go.
+#include <fcntl.h>
+
 #include <csignal>
 #include <thread>
 
@@ -156,6 +158,23 @@ TEST(NodeClaims, ManyProcessesWithManyRegionsKeepNobodyFromOpeningOne) {
   });
   holds.hold(2, start.held[0], {});
   holds.secure({start.held[0]});
+}
+
+TEST(NodeHolds, AnHeirsVersionStaysInTheFileWhenItsParentReturnsWithoutIt) {
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  const Owner parent = roll.sign(1, getpid(), 0, /*link=*/5).owner();
+  const Signature heir(
+      FileDescriptor(open(fmt::format("/proc/self/fd/{}", roll.heirs_file(1)).c_str(), O_RDONLY)),
+      {});
+  heir.hold(7);
+  for (const RegionId region : {7, 8}) HoldsFile(host.path(), 0, 0).add({1, region, parent});
+  NodeLeases leases;
+  NodeHolds(catalog, {0, 2}, roll, leases, {host.path(), 0, 0}).note_return(1, parent);
+  const HoldsFile::Entries left = HoldsFile::read(host.path(), 0, 0).value();
+  ASSERT_EQ(left.size(), 1);
+  EXPECT_EQ(left.begin()->second.region, 7);
 }
 
 TEST(NodeHolds, AReplacedVersionOpensThoughEtcdIsLateOnce) {

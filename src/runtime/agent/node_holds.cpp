@@ -95,42 +95,47 @@ void NodeHolds::release(TenantId tenant, RegionId region, const Owner& process, 
   if (is_frozen_ || hold == holds_.end()) return;
   const auto own = hold->second.find(process);
   if (own == hold->second.end() || own->second.handles == 0 || --own->second.handles != 0) return;
-  if (!may_return) {
-    file_.remove(own->second.slot);
-    hold->second.erase(own);
-    note_change(version);
-  }
-  if (may_return || hold->second.empty() || unattended_.contains(version)) review(version);
+  if (!may_return) leave(version, process);
+  if (may_return || unattended_.contains(version)) review(version);
 }
 
 void NodeHolds::note_return(TenantId tenant, const Owner& process) {
   const std::lock_guard lock(mutex_);
+  std::vector<std::pair<Version, Owner>> ended;
   for (const Version& version : unattended_) {
     if (version.second != tenant || process.link == 0) continue;
-    std::erase_if(holds_.at(version), [&](const auto& earlier) {
-      if (earlier.first.link != process.link || earlier.second.handles != 0) return false;
-      file_.remove(earlier.second.slot);
-      return true;
-    });
+    for (const auto& [earlier, its] : holds_.at(version)) {
+      if (earlier.link == process.link && its.handles == 0) ended.emplace_back(version, earlier);
+    }
   }
+  for (const auto& [version, earlier] : ended) leave(version, earlier);
 }
 
-void NodeHolds::review(const Version& version) {
+void NodeHolds::leave(const Version& version, const Owner& process) {
+  Processes& processes = holds_.at(version);
+  if (processes.size() == 1) return review(version, &process);
+  file_.remove(processes.extract(process).mapped().slot);
+  note_change(version);
+}
+
+// New holders go into the file before others leave it, since the agent may end at any moment.
+void NodeHolds::review(const Version& version, const Owner* leaver) {
   Processes& processes = holds_.at(version);
   std::set<Owner> absent;
   for (const auto& [process, its] : processes) {
     if (its.handles == 0) absent.insert(process);
   }
   const bool is_attended = absent.size() < processes.size();
+  if (leaver != nullptr) absent.erase(*leaver);
   const bool is_on_roll = roll_.is_held(version.second, version.first, absent);
   if (is_on_roll && !is_attended && absent.empty()) absent.emplace();  // Nothing says whose it is.
+  for (const Owner& process : absent) presence(version, process);
   std::erase_if(processes, [&](const auto& each) {
     if (each.second.handles != 0 || absent.contains(each.first)) return false;
     file_.remove(each.second.slot);
     note_change(version);
     return true;
   });
-  for (const Owner& process : absent) presence(version, process);
   unattended_.erase(version);
   if (!absent.empty()) unattended_.insert(version);
   if (!processes.empty()) return;

@@ -48,8 +48,10 @@ class NodeHolds {
 
   Processes& processes_of(const Version& version);
   Presence& presence(const Version& version, const Owner& process);
-  // Drops the hold if nobody needs it.
-  void review(const Version& version);
+  // For a process that has no handle of it. The last one leaves by a review.
+  void leave(const Version& version, const Owner& process);
+  // Drops the hold if nobody needs it. The `leaver` is known not to.
+  void review(const Version& version, const Owner* leaver = nullptr);
   void note_change(const Version& version) { has_changed_ |= replaced_.contains(version.first); }
   void note_replaced(const std::vector<RegionId>& regions);
   HoldRecord next_record();
