@@ -1,5 +1,6 @@
 """What each daemon's /metrics shows to a scraper with the token, and to anyone else."""
 
+import json
 import os
 import re
 import tomllib
@@ -57,3 +58,14 @@ def test_a_row_that_is_missed_counts_once(scrape):
         last_tenants = re.findall(rf"tenants_{count}_total{{.*}} (\d+)", page)[-1]
         assert int(last_tenants) <= stats.reads
         assert int(last_tenants) > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing erases a tenant's meters")
+@pytest.mark.parametrize("scrape", ["node"], indirect=True)
+def test_an_agent_forgets_a_removed_tenant(scrape):
+    with fairfetch.Job(credential=output(FAIRFETCH, "tenant", "add", "passing").strip()) as job:
+        job.store("rows", np.arange(5000))[:]
+    tenants = json.loads(output(FAIRFETCH, "tenant", "list", "--json"))
+    (number,) = [each["id"] for each in tenants if each["name"] == "passing"]
+    output(FAIRFETCH, "tenant", "remove", "passing", "--delete-regions")
+    assert f'tenant="{number}"' not in scrape(output(FAIRFETCH, "metrics-token").strip())
