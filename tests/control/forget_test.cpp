@@ -104,7 +104,9 @@ TEST_F(Forget, IsNotNeededToLoadANewRegionBesideTwoDeadServers) {
   ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 1 3`"));
 
   std::ignore = attach().create("a", {.size_bytes = kBlocks * kBlockBytes});
-  load(attach().open("a"), 100);
+  fairfetch::Job job({.directory = directory.c_str(), .cache_blocks = 256, .timeout_ms = 2000});
+  const fairfetch::Region opened = job.open("a");
+  load(opened, 100);
   expect_stored("a", 100);
 }
 
