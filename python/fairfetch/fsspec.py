@@ -149,6 +149,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         state.update(_transaction=None, _transacting_process=0)
         return object.__new__, (type(self),), state
 
+    def __copy__(self) -> "FileSystem":
+        """Unlike a pickle, it is within this one's transaction for as long as that lasts."""
+        make, arguments, state = self.__reduce__()
+        twin: FileSystem = make(*arguments)
+        twin.__setstate__(state)
+        twin._made_within = self.transaction if self._intrans else self._outer_transaction
+        return twin
+
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
         self.job: Job = state["job"]
@@ -645,7 +653,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
                 raise OSError(errno.EINVAL, f"'{source}' would be moved onto or into itself", new)
             if not recursive and self.isdir(source):
                 raise _refusal(errno.EISDIR, source)
+        if isinstance(old, list):  # `copy` would put the files of all their subfolders into one.
+            for source in sorted(self.expand_path(path1), reverse=True):  # So a folder's own wins.
+                moves.update(self._moves(source, f"{new}/", recursive, maxdepth))
+            return moves
         dry_run: Any = copy.copy(self)
         dry_run.cp_file = lambda *pair, **_: moves.update([self._strip_protocol([*pair])])
-        dry_run.copy(path1, path2, recursive=recursive, maxdepth=maxdepth)
+        dry_run.copy(stringify_path(path1), path2, recursive=recursive, maxdepth=maxdepth)
         return moves

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import copy
 import errno
 import gc
 import io
@@ -429,6 +430,18 @@ def test_so_is_a_pickled_filesystem(files):
         twin = pickle.loads(pickle.dumps(files))
     twin.pipe("later", b"new")
     assert files.cat("later") == b"new"
+
+
+def test_a_shallow_copy_is_within_the_transaction_while_that_lasts(files):
+    files.pipe("file", b"old")
+    with pytest.raises(KeyError), files.transaction:
+        copy.copy(copy.copy(files)).pipe("file", b"failed")
+        raise KeyError
+    with files.transaction:
+        (twin := copy.copy(files)).pipe("within", b"new")
+        assert not files.exists("within")
+    twin.pipe("later", b"new")
+    assert files.cat("*") == {"file": b"old", "within": b"new", "later": b"new"}
 
 
 @pytest.mark.parametrize("compression", [None, "gzip"])

@@ -72,3 +72,24 @@ def test_a_state_keeps_the_name_by_which_its_table_finds_it(files):
     files.mv("*", "archive/", recursive=True)
     assert files.find("") == [state, "archive/file", "archive/model/items"]
     assert not files.exists("archive/.state")
+
+
+@pytest.mark.parametrize("kind", [pathlib.PurePosixPath, lambda name: [pathlib.Path(name)]])
+@pytest.mark.parametrize("source", ["2026", "2026/in", "x"])
+def test_a_path_object_is_moved_as_its_string_is(files, kind, source):
+    def place(name, end):
+        files.pipe(TREE)
+        files.makedirs(end)
+        files.mv(name, [end] if isinstance(name, list) else f"{end}/", recursive=True)
+        return {each.removeprefix(end): files.cat(each) for each in files.find(end)}
+
+    assert place(kind(source), "first") == place(source, "second")
+
+
+@pytest.mark.parametrize("kind", [str, pathlib.Path])
+def test_so_is_a_list_of_folders(files, kind):
+    files.pipe({"2025/in/sales": b"5", "2026/in/sales": b"6"})
+    files.mv([kind("2025"), kind("2026")], "archive/", recursive=True)
+    assert files.cat(files.find("archive")) == {
+        "archive/2025/in/sales": b"5", "archive/2026/in/sales": b"6"
+    }
