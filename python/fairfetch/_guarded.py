@@ -37,7 +37,7 @@ _UPDATES_STATISTICS = "training", "use_input_stats"
 
 _RESHAPING = {"aten::squeeze_", "aten::t_", "aten::transpose_", "aten::unsqueeze_"}
 # Their results are the same values, or hold nothing of them.
-_NOT_COMPUTING = re.compile(r"aten::(clone|copy_|equal|allclose|new_\w+|\w+_like)")
+_NOT_COMPUTING = re.compile(r"aten::(clone|copy_|equal|allclose|is_pinned|new_\w+|\w+_like)")
 
 
 def _refuse(*_: object, **__: object) -> NoReturn:

@@ -2,7 +2,7 @@
 
 import functools
 import weakref
-from typing import Any, Optional, Sequence
+from typing import Any, Iterable, Optional, Sequence
 
 import numpy as np
 import torch
@@ -12,7 +12,8 @@ from ._compiling import outside_graphs
 from ._kernels import Ids, Rows
 from ._piles import Pile
 from ._stand_ins import is_in_functional_call, stands_for
-from ._state_tensors import check_uses_before_step
+from ._state import identity
+from ._state_tensors import check_uses_before_change
 from ._steps import Gradient, Rule, take_steps
 from ._switch_gradients import RowsGradient, note_use, pile_in, spent_gradient
 from ._tensors import dtype_of
@@ -73,11 +74,14 @@ class Learner(_ranks.Learner):
         """`functional_call` replaces parameters, and leaves this."""
         self.__dict__["_own_switch"] = self._parameters.get("table_switch")
 
-    def _require_own_switch(self) -> None:
+    def _require_own_switch(self, modules: Iterable["Learner"]) -> None:
+        """That of any of those modules will do too, if it has the same tables."""
         given, own = self.table_switch, self._own_switch
         if given is own or given is None or own is None or not is_in_functional_call():
             return
-        if not stands_for(given, own):
+        known = (each for each in (self, *modules) if each._own_switch is not None)
+        owners = (each.tables for each in known if stands_for(given, each._own_switch))
+        if list(map(identity, self.tables)) not in (list(map(identity, each)) for each in owners):
             raise RuntimeError(
                 f"this module reads {self.tables[0]!r}, whatever parameters it is given: call the "
                 "module that has the other table, or leave `table_switch` out of the parameters"
@@ -143,7 +147,7 @@ class Learn:
     def gradient(self, context: Any, parts: Sequence[Part]) -> RowsGradient:
         """What it returns for the switch if that is wanted."""
         self._check()
-        check_uses_before_step(self._tables)
+        check_uses_before_change(self._tables)
         learner, switch = self._learner, self._switch
         pile = Pile(*(
             Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)

@@ -14,6 +14,7 @@ from ._optimizer_steps import Plan, carry_out, counts_of
 from ._piles import Pile, why_mixed
 from ._row_steps import has_whole_rows, named
 from ._state import identity, writing_in_parts
+from ._state_tensors import check_uses_before_change
 from ._step_abi import Method, Terms
 from ._steps import ADAGRAD_EPSILON, summed
 from ._switch_gradients import pile_in
@@ -173,6 +174,7 @@ class _Optimizer(Trainer):
     @outside_graphs
     def _step(self) -> None:
         piles = [pile for group in self.param_groups for pile in _piles_in(group)]
+        check_uses_before_change([t for each in self._learners.values() for t in each.tables])
         carry_out(list(dict.fromkeys(each.ranks for each in piles)), self._plan)
         for pile in piles:
             pile.was_stepped = not pile.is_zero

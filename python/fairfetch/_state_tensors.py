@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import sys
 import threading
 import weakref
 from typing import Any, Iterator, NoReturn, Optional
@@ -17,6 +18,7 @@ import torch
 from numpy.typing import NDArray
 
 from ._abi import Error
+from ._calls import arguments_of
 from ._guarded import GuardedTensor, Keeper
 from ._kernels import Rows
 from ._state import gathered, has_rows, identity, parts, writing_in_parts
@@ -45,6 +47,13 @@ def _read(table: Table, span: slice, dtype: "np.dtype[Any]") -> NDArray[Any]:
 def _differing(left: NDArray[Any], right: NDArray[Any]) -> NDArray[np.intp]:
     """The numbers of the rows whose bytes differ."""
     return np.flatnonzero((left.view(np.uint8) != right.view(np.uint8)).any(1))
+
+
+def _has_other_source(operator: Any) -> bool:
+    """Whether what it writes is known to owe nothing to the state's rows."""
+    loader = sys.modules.get("torch.distributed.checkpoint.state_dict_loader")
+    is_loading = loader is not None and arguments_of(loader._load_state_dict) is not None
+    return is_loading or operator._schema.name == "aten::zero_"
 
 
 class _Copy(Keeper):
@@ -126,7 +135,7 @@ class _Copy(Keeper):
         table, span = self.table, self._span(view)
         with _writing, self._writable(), writing_in_parts():
             self.check_uses(table)
-            if self.has_used_old_rows:
+            if self.has_used_old_rows and not _has_other_source(operator):
                 self._refuse_old_rows()
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)
@@ -148,13 +157,17 @@ class _Copy(Keeper):
                 if other is not self and other.identity == self.identity:
                     with other._writable():
                         other.rows[span] = rows[:len(other.rows[span])]  # It may be shorter.
+            if self.has_used_old_rows and self.is_current(table):
+                self.has_used_old_rows = False  # No training is left to undo.
 
 
-def check_uses_before_step(tables: list[Rows]) -> None:
+def check_uses_before_change(tables: list[Rows]) -> None:
     """Then what was computed from a state while it was current doesn't count against it."""
     for copy in [each for each in _copies if each.used is not None and not each.has_used_old_rows]:
         for table in tables:
-            if isinstance(table, Table) and identity(table) == copy.identity:
+            if not isinstance(table, Table) or table.region._open_handle is None:
+                continue
+            if identity(table) == copy.identity:
                 with _writing, contextlib.suppress(Error):  # Its next write checks them, then.
                     copy.check_uses(table)
 

@@ -21,7 +21,7 @@ from ._pooling import Learning, Pooler, Pooling, checked_table
 from ._state import (
     SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
 )
-from ._state_tensors import state_tensor
+from ._state_tensors import check_uses_before_change, state_tensor
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
 from .table import Table, stand_ins
@@ -140,7 +140,7 @@ class _Tables(Learner):
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
         if "weight" in vars(self) or "weight" in self._parameters:
             raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
-        self._require_own_switch()
+        self._require_own_switch(_modules)
         for option in filter(vars(self).get, _PYTORCHS_OPTIONS):
             if type(self).__module__ == __name__:  # A subclass may apply it by itself.
                 raise RuntimeError(f"this module has no `{option}`, though PyTorch's has")
@@ -203,6 +203,7 @@ class _Tables(Learner):
         super()._load_from_state_dict(state, prefix, metadata, strict, missing, unexpected, errors)
         missing[:] = (key for key in missing if key != prefix + "table_switch")
         unexpected[:] = (key for key in unexpected if key not in tables)
+        check_uses_before_change(list(tables.values()))
         for key, table in tables.items():
             if key not in state:
                 missing.append(key)

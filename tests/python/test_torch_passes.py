@@ -221,6 +221,18 @@ def test_a_functional_call_takes_the_modules_own_parameters(job, change):
     assert torch.func.functional_call(far, {}, ids).all()
 
 
+def test_and_those_of_another_module_over_its_table(job):
+    table, ids = store(job, torch.ones(ROWS, WIDTH)), torch.tensor([1])
+    own, other = (Embedding(table).requires_grad_(False) for _ in range(2))
+    assert torch.func.functional_call(own, dict(other.named_parameters()), ids).all()
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="nothing tells whose copy it is")
+def test_and_a_clone_of_a_frozen_switch(job):
+    far = Embedding(store(job, torch.ones(ROWS, WIDTH))).requires_grad_(False)
+    torch.func.functional_call(far, {"table_switch": far.table_switch.clone()}, torch.tensor([1]))
+
+
 @pytest.mark.parametrize("option, off", [("max_norm", None), ("scale_grad_by_freq", False)])
 def test_an_option_that_only_pytorchs_modules_have_is_not_ignored(job, option, off):
     far, ids = EmbeddingBag(store(job, torch.ones(ROWS, WIDTH))), torch.tensor([[1]])

@@ -15,7 +15,7 @@ from torch.distributed import checkpoint
 from torch.distributed.checkpoint.state_dict import get_model_state_dict
 
 from fairfetch import _state
-from fairfetch.torch import Embedding, EmbeddingBagCollection, as_array, as_tensor
+from fairfetch.torch import SGD, Embedding, EmbeddingBagCollection, as_array, as_tensor
 
 ALL = torch.arange(ROWS)
 
@@ -155,6 +155,44 @@ def test_a_further_step_does_not_hide_that_old_rows_were_used(far):
     far(ALL).sum().backward()
     with pytest.raises(RuntimeError, match="has changed since"):
         weight.copy_(half)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+def test_a_checkpoint_is_loaded_whatever_was_computed_before(far, tmp_path):
+    state, saved = far.state_dict(), rows_of(far)
+    checkpoint.save(state, checkpoint_id=tmp_path)
+    far.table[1] = far.table[2]
+    state["weight"].norm()
+    checkpoint.load(state, checkpoint_id=tmp_path)
+    assert torch.equal(rows_of(far), saved)
+    far(ALL).sum().backward()
+    state["weight"].fill_(1)
+    assert torch.all(rows_of(far) == 1)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is")
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "w.norm(); optimizer.step()",
+        "w.norm(); far.load_state_dict({'weight': torch.zeros_like(w)})",
+        "optimizer.step(); checkpoint.save({'weight': w}, checkpoint_id=tmp_path)",
+        "optimizer.step(); w.norm(); w.zero_()",
+        pytest.param(
+            "optimizer.step(); w.norm()",
+            marks=pytest.mark.xfail(
+                strict=True, raises=RuntimeError, reason="a plain tensor's origin is unknown"
+            ),
+        ),
+    ],
+)
+def test_a_state_that_was_only_looked_at_can_be_overwritten(job, tmp_path, statement):  # noqa: F811
+    far = Embedding(store(job, torch.randn(ROWS, WIDTH)))
+    optimizer, weight = SGD(far, 1), far.state_dict()["weight"]
+    far(ALL).sum().backward()
+    exec(statement, globals(), {"w": weight, **locals()})
+    weight.copy_(torch.ones(ROWS, WIDTH))
+    assert torch.all(rows_of(far) == 1)
 
 
 @pytest.mark.parametrize(
