@@ -10,7 +10,7 @@
 
 **Cause.** Only a writer knows when its changes are complete, and these published whatever had been written.
 
-**Fix.** A renaming or a reader's `fsync` changes the bytes of a version only if the caller's process has the draft open to write. Both still publish appends and new files, which their writers go on to complete.
+**Fix.** A renaming or a reader's `fsync` changes the bytes of a version only if the caller's process has the draft open to write, or if the writer has it [replace a file](renaming-brings-back-cut-bytes.md). Both still publish appends and new files, which their writers go on to complete.
 
 **Tests.** `test_a_bystanders_fsync_publishes_no_part_of_a_rewrite`, `test_nor_does_a_bystanders_renaming`, `test_it_publishes_no_part_of_a_rewrite`, `test_unmounting_keeps_an_unfinished_file_apart_and_fails` and `test_it_keeps_every_open_files_bytes_when_it_unmounts_in_an_outage`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The catalog could rename only one region at a time. And the kernel lets programs work in a folder while it is renamed, so their requests used its old path.
 
-**Fix.** The catalog checks every new name, and commits [an intent](../many-names-at-one-moment.md) whose steps rename the regions. A receipt answers its repeats. If an outage leaves the call in doubt, the mount repeats it, and takes a refusal for success if the regions are in the new folder.
+**Fix.** The catalog checks every new name, and commits [an intent](../many-names-at-one-moment.md) whose steps rename the regions. A receipt answers its repeats. If an outage leaves the call in doubt, the mount [looks where the regions are](folder-renamed-twice-after-an-outage.md) before it repeats it.
 The mount's requests within the folder and its renaming wait for each other, and drafts go along unpublished.
 
 **Tests.** tests/python/test_mount_moved_folders.py, `CatalogFoldersTest`, `PublishAllTest.AFolderIsRenamedWholeThoughItsControllerIsKilledHalfWay`, and `Histories.SoDoesTheRenamingOfAFolder` with two planted bugs. spec/intents.pml and spec/receipts.pml are unchanged: they don't depend on what a step does.

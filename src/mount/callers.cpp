@@ -56,6 +56,11 @@ pid_t process_of(pid_t thread) {
   return static_cast<pid_t>(process.value_or(kUnknownCaller));
 }
 
+pid_t parent_of(pid_t thread) {
+  const auto parent = number_after("PPid:", folder_of(thread) / "status", 10);
+  return static_cast<pid_t>(parent.value_or(kUnknownCaller));
+}
+
 // It has given up its memory by the time that it closes its files.
 bool is_exiting(pid_t thread) {
   return number_after("", folder_of(thread) / "statm", 10) == std::uint64_t{0};

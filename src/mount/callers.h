@@ -21,6 +21,7 @@ std::optional<bool> is_told_to_end(pid_t thread);
 
 // kUnknownCaller if the thread can't be seen.
 pid_t process_of(pid_t thread);
+pid_t parent_of(pid_t thread);
 
 // These are false if the thread can't be seen.
 bool is_exiting(pid_t thread);

@@ -240,6 +240,7 @@ std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes by
   const std::size_t written =
       checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
   size_bytes_ = std::max(size_bytes(), offset + written);
+  has_changed_versions_bytes_ |= offset < size_of(version_);
   return written;
 }
 
@@ -283,6 +284,7 @@ void Draft::resize(const Author& author, std::uint64_t size_bytes) {
   extend_file(size_bytes);
   checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
   size_bytes_ = size_bytes;
+  has_changed_versions_bytes_ |= size_bytes < size_of(version_);
   note_change(author, /*is_append=*/false);
 }
 
@@ -352,7 +354,7 @@ void Draft::publish_remains() {
 
 bool Draft::publish_unless(const std::function<bool()>& is_bystander) {
   const std::scoped_lock lock(mutex_);
-  const bool rewrites = state_ == State::kChanged && !has_only_appends_ && size_of(version_) != 0;
+  const bool rewrites = state_ == State::kChanged && has_changed_versions_bytes_;
   if (rewrites && !path_.empty() && is_bystander()) return false;
   publish_locked(/*is_awaited=*/true);
   return true;
@@ -400,6 +402,7 @@ void Draft::note_publication() {
   const std::scoped_lock users(users_mutex_);
   authors_.clear();
   has_only_appends_ = true;
+  has_changed_versions_bytes_ = false;
   has_tried_to_publish_ = false;
   has_mapped_changes_ = false;
   has_lost_name_ = false;

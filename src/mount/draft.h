@@ -151,6 +151,7 @@ class Draft {
   std::exception_ptr cause_of_end_;
   // Since the last publication:
   bool has_only_appends_ = true;
+  bool has_changed_versions_bytes_ = false;
   bool has_lost_name_ = false;  // Since it was last published.
   std::atomic<bool> has_tried_to_publish_ = false;
   // While it is unknown whether the room has taken the name with these appends: from which version.

@@ -1,5 +1,7 @@
 #include "mount/patience.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <cstdio>
 #include <thread>
@@ -14,6 +16,7 @@ constexpr std::chrono::milliseconds kCheckingPeriod{100};
 std::atomic<std::uint64_t> pauses = 0;
 thread_local std::uint64_t pauses_before_request = 0;
 thread_local std::function<bool()> is_request_given_up;
+thread_local bool insists = false;
 
 }  // namespace
 
@@ -34,6 +37,14 @@ std::chrono::system_clock::time_point Patience::next_check() {
   if (is_request_given_up && is_request_given_up()) refuse(EINTR);
   return std::chrono::system_clock::now() + kCheckingPeriod;
 }
+
+void Patience::insist(const std::function<void()>& call) {
+  insists = true;
+  const absl::Cleanup relent = [] { insists = false; };
+  call();
+}
+
+bool Patience::is_insisting() { return insists; }
 
 bool Patience::has_met_outage() { return pauses != pauses_before_request; }
 

@@ -26,6 +26,9 @@ class Patience {
   // Gives the time at which a wait should ask again, or throws. ThreadSanitizer follows a timed
   // mutex only on the wall clock.
   static std::chrono::system_clock::time_point next_check();
+  // Makes a call that only the mount's end may cut short.
+  static void insist(const std::function<void()>& call);
+  static bool is_insisting();
   // Whether any request has had to wait for the cluster since this thread's began.
   static bool has_met_outage();
   static void note_outage();

@@ -48,6 +48,7 @@ bool is_unmounted(fuse_req_t request) { return fuse_session_exited(served(reques
 bool is_given_up(fuse_req_t request, Nanos began_at) {
   if (is_unmounted(request)) return true;
   if (!Patience::has_met_outage()) return false;
+  if (Patience::is_insisting() && !served(request).is_ending) return false;
   const pid_t thread = caller(request);
   const bool is_over = served(request).is_ending || Exits::has_waited_enough(thread, began_at) ||
                        is_told_to_end(thread).value_or(fuse_req_interrupted(request) != 0);

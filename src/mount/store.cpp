@@ -42,6 +42,11 @@ void check_replacement(ff_status status) {
   fairfetch::check(status);
 }
 
+[[noreturn]] void fail_in_doubt(const std::string& from) {
+  throw std::system_error(EIO, std::system_category(),
+                          "can't tell whether '" + from + "' was renamed in the outage");
+}
+
 void read_range(const fairfetch::Region& version, std::uint64_t offset,
                 std::span<std::byte> out) try {
   static TransferTurns turns;
@@ -221,8 +226,7 @@ void Store::rename(const std::string& from, const std::string& to, bool replaces
     if (is_at(from) && succeeds({FF_NOT_FOUND, FF_EXISTS}, try_once)) return;
     if (is_at(to)) return;
     if (is_at(from)) refuse(EEXIST);
-    throw std::system_error(EIO, std::system_category(),
-                            "can't tell whether '" + from + "' was renamed in the outage");
+    fail_in_doubt(from);
   });
   last_change_at_ = clock_now();
 }
@@ -239,10 +243,15 @@ void Store::rename_folder(const std::string& from, const std::string& to, bool r
   for (bool has_more = true, merges = false; has_more; merges = true) {
     int tries = 0;
     patiently([&] {
+      // Another folder may have taken the old name since.
+      if (++tries > 1 && !has_any(from)) {
+        if (!merges && !has_any(to)) fail_in_doubt(from);
+        has_more = false;
+        return;
+      }
       const ff_status status =
           ff::rename_folder(changes_.get(), from.c_str(), to.c_str(), replaces, merges, &has_more);
-      const bool may_have_met_itself =
-          ++tries > 1 && (status == FF_NOT_FOUND || status == FF_EXISTS);
+      const bool may_have_met_itself = tries > 1 && (status == FF_NOT_FOUND || status == FF_EXISTS);
       if (merges && status == FF_NOT_FOUND) {
         has_more = false;
       } else if (!merges && may_have_met_itself && has_any(to)) {

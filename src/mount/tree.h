@@ -124,7 +124,7 @@ class Tree {
   // Returns the id of the latest version, or 0.
   std::uint64_t refuse_to_end_open_region(const std::string& path);
   void refuse_unless_empty(const std::string& folder);
-  void publish_before_renaming(const std::string& path, pid_t caller);
+  void publish_before_renaming(const std::string& path, const std::string& to, pid_t caller);
   // `change` renames the region. Its drafts and its locks follow.
   std::set<InodeNumber> move_file(const std::string& from, const std::string& to,
                                   const std::function<void()>& change, std::uint64_t replaced_id);

@@ -45,13 +45,19 @@ bool Tree::is_writer(pid_t caller, const std::shared_ptr<Draft>& draft) {
 }
 
 // A program may give its file the final name before it closes it. An unknown caller may be that
-// one.
-void Tree::publish_before_renaming(const std::string& path, pid_t caller) {
+// one. Nor does a writer that has `mv` replace a file mean the bytes that it has cut away.
+void Tree::publish_before_renaming(const std::string& path, const std::string& to, pid_t caller) {
   const auto draft = draft_of(path);
   if (!draft || !draft->has_changes()) return;
   releases_.await([&](const OpenFile* file) { return file->draft == draft; });
   if (!draft->has_changes()) return;
-  draft->publish_unless([&] { return caller != kUnknownCaller && !is_writer(caller, draft); });
+  draft->publish_unless([&] {
+    if (caller == kUnknownCaller || is_writer(caller, draft)) return false;
+    for (pid_t each = parent_of(caller); each != kUnknownCaller; each = parent_of(each)) {
+      if (is_writer(each, draft)) return !store_.find(to);
+    }
+    return true;
+  });
 }
 
 void Tree::sync_for_reader(const OpenFile& file, pid_t caller) {

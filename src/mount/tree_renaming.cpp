@@ -29,6 +29,11 @@ std::string moved_path(const std::string& path, const std::string& from, const s
   return path.starts_with(from) ? to + path.substr(from.size()) : path;
 }
 
+// A renaming that was given up might take effect all the same, and leave these drafts behind.
+void rename_with(const std::vector<Draft::Move>& moves, const std::function<void()>& change) {
+  Draft::move(moves, [&] { moves.empty() ? change() : Patience::insist(change); });
+}
+
 }  // namespace
 
 std::set<InodeNumber> Tree::move_file(const std::string& from, const std::string& to,
@@ -38,7 +43,7 @@ std::set<InodeNumber> Tree::move_file(const std::string& from, const std::string
   std::vector<Draft::Move> moves;
   plan_moves(to, "", moves);
   plan_moves(from, to, moves);
-  Draft::move(moves, change);
+  rename_with(moves, change);
   const std::scoped_lock lock(mutex_);
   move_key(drafts_, from, to);
   move_key(earlier_drafts_, from, to);
@@ -100,7 +105,7 @@ void Tree::rename_folder(const std::string& from, const std::string& to, bool re
   for (const std::string& path : paths_of_drafts(from)) {
     if (!all_drafts_of(path).empty()) plan_moves(path, destination_of(path), moves);
   }
-  Draft::move(moves, [&] { store_.rename_folder(from, to, replaces, entries); });
+  rename_with(moves, [&] { store_.rename_folder(from, to, replaces, entries); });
   move_open_files(from, to);
   move_inodes(from, to);
   coming_writers_.follow(from, to);
@@ -114,7 +119,7 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
-  publish_before_renaming(from, caller);
+  publish_before_renaming(from, to, caller);
   const std::uint64_t id = store_.find(from).value_or(Found{}).id;
   const bool is_file = id != 0;
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;

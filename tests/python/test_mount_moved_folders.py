@@ -1,17 +1,20 @@
 """A folder that is moved on the mount keeps all that its files would if each were renamed."""
 
 import concurrent.futures
+import contextlib
 import errno
 import os
 import random
 import signal
+import subprocess
 import threading
 import time
+from pathlib import Path
 
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, first, local_cluster, output, wait_for
+from harness import FAIRFETCH, comes_true, first, local_cluster, output, wait_for
 from mounts import contents, error_of, mounted, start_agent
 
 
@@ -142,6 +145,48 @@ def test_it_outlasts_an_agent_that_is_killed_during_the_call(is_file):
         renamer.result()
         assert os.listdir(parent) == [str(len(moves))]
         assert is_file or sorted(os.listdir(parent / str(len(moves)))) == NAMES
+
+
+@contextlib.contextmanager
+def renaming_in_doubt(folder, new_name):
+    """Gives a `mv` whose agent has been killed, most often between the commit and its answer."""
+    def bytes_stored():
+        return int(Path(f"/proc/{etcd}/io").read_text().split()[3])
+
+    if not os.path.exists("/proc/self/io"):
+        pytest.skip("this kernel counts no bytes that a process writes")
+    fill(folder, [f"{number:04}" for number in range(2000)])
+    agent, etcd = first("agent"), first("etcd")
+    before = bytes_stored()
+    with subprocess.Popen(["mv", "-T", folder, folder.with_name(new_name)]) as program:
+        try:
+            wait_for(lambda: bytes_stored() > before + 30_000 or program.poll() is not None)
+            os.kill(agent, signal.SIGKILL)
+            yield program
+        finally:
+            start_agent(0)
+
+
+def test_its_repeat_takes_no_other_folder_of_that_name():
+    with local_cluster(), mounted(0) as (here, _), mounted(1) as (there, _):
+        mail = there / "mail"
+        with renaming_in_doubt(here / "mail/inbox", "batch"):
+            if is_renamed := comes_true((mail / "batch").exists, 10):
+                (mail / "batch").rename(mail / "archive")
+                (mail / "inbox").mkdir()
+        assert sorted(os.listdir(mail)) == (["archive", "inbox"] if is_renamed else ["batch"])
+
+
+def test_a_killed_caller_leaves_no_open_file_behind():
+    with local_cluster(), mounted() as (root, _):
+        (root / "runs/going").mkdir(parents=True)
+        (root / "runs/going/log").write_bytes(b"one")
+        with open(root / "runs/going/log", "ab", 0) as file:
+            file.write(b"two")
+            with renaming_in_doubt(root / "runs/going", "done") as program:
+                program.kill()
+                comes_true(lambda: program.poll() is not None, 2)
+        assert [log.read_bytes() for log in root.glob("runs/*/log")] == [b"onetwo"]
 
 
 def test_it_publishes_no_part_of_a_rewrite(here, there, old):

@@ -4,6 +4,7 @@ import contextlib
 import errno
 import mmap
 import os
+import subprocess
 import sys
 
 import pytest
@@ -44,6 +45,58 @@ def test_nor_does_a_bystanders_renaming(here, there):
         os.rename(here / "moved", here / "final")  # The writer's own.
         assert (there / "final").read_bytes() == b"half"
     assert os.listdir(there) == ["final"]
+
+
+def test_but_bytes_that_were_cut_away_replace_no_file(here, there):
+    (here / "file").write_bytes(b"old")
+    (here / "part").write_bytes(b"leftover")
+    with open(here / "part", "wb", 0) as writer:
+        writer.write(b"new")
+        output("mv", here / "part", here / "file")
+        assert (there / "file").read_bytes() == b"new"
+
+
+def test_a_stranger_to_the_writer_replaces_a_backup_with_the_whole_version(here, there):
+    (here / "backup").write_bytes(b"older")
+    (here / "file").write_bytes(b"whole")
+    script = "file = open('file', 'wb', 0); file.write(b'half'); print(flush=True); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", script], cwd=here, **pipes) as writer:
+        writer.stdout.readline()
+        output("mv", here / "file", here / "backup")
+        assert (there / "backup").read_bytes() == b"whole"
+        writer.communicate(b"\n")
+
+
+def test_a_bystanders_fsync_saves_all_that_is_added_at_the_end(here, there):
+    with open(here / "log", "wb", 0) as writer:
+        for lines in 1, 2, 3:
+            writer.write(b"line\n")
+            output("sync", here / "log")
+            assert (there / "log").read_bytes() == b"line\n" * lines
+        os.pwrite(writer.fileno(), b"!", 14)
+        assert attempt("sync", here / "log").returncode == 1
+        os.fsync(writer)
+        writer.write(b"line\n")
+        output("sync", here / "log")
+        assert (there / "log").read_bytes() == b"line\nline\nline!line\n"
+
+
+def test_a_log_that_is_rotated_and_packed_keeps_its_lines(here, there):
+    (here / "log").write_bytes(b"one\n")
+    with open(here / "log", "ab", 0) as writer:
+        writer.write(b"two\n")
+        output("sh", "-c", "mv log old && gzip old", cwd=here)
+    assert output("zcat", there / "old.gz") == "one\ntwo\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotated log must keep its lines")
+def test_a_bystanders_renaming_publishes_no_part_of_an_append(here, there):
+    (here / "file").write_bytes(b"whole")
+    with open(here / "file", "ab", 0) as writer:
+        writer.write(b"half")
+        output("mv", here / "file", here / "moved")
+        assert (there / "moved").read_bytes() == b"whole"
 
 
 def test_a_readers_fsync_follows_its_file_to_a_new_name(here, there):
