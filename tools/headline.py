@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Turns `fairfetch bench --compare` results into the tables and the chart of docs/performance.md.
+"""Turns `fairfetch bench --compare` results into tables and a chart.
 
 Each job's figure is the median over all runs of a policy in the given files.
 """

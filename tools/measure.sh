@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures single jobs for docs/performance.md: tools/measure.sh FOLDER [PART...]
+# Measures single jobs: tools/measure.sh FOLDER [PART...]
 # The parts are headline, local, helped, public and promises. It wants 32 idle cores.
 set -euo pipefail
 

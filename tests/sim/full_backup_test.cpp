@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -120,6 +121,24 @@ TEST_F(RefusedBlock, GathersNoWritesThatWouldFillItsTenantsRoomAtTheServer) {
     job_.await(job_.start_packed(PatchOp::kSet, blocks.front(), patches));
   }
   EXPECT_EQ(other_.write(0, {3}), FF_OK);
+}
+
+TEST(ShardWithoutRoom, ServesABlockWhoseWriteWasUnderWay) {
+  ScriptedCluster cluster({.servers = 2, .shards = 1});
+  const RegionInfo region = ScriptedJob::shared_region(cluster, 256);
+  ScriptedJob writer(cluster, 0, region);
+  ScriptedJob reader(cluster, 1, region);
+  for (std::uint32_t block = 0; block < 256; ++block) ASSERT_EQ(writer.write(block, {1}), FF_OK);
+  ServerHost& backup = cluster.servers[cluster.map().shards[0].backup];
+  backup.host().set_paused(true);
+  writer.start_write({0}, {2});
+  cluster.wait(kMillisecond);
+  backup.stop(false);
+  backup.set_capacity(64);
+  backup.start(nullptr);
+  cluster.wait(3 * kSecond);
+  ASSERT_EQ(reader.read(1), (Answer{FF_OK, {1}}));
+  expect_known_issue([&] { EXPECT_EQ(reader.read(0).status, FF_OK); });
 }
 
 }  // namespace

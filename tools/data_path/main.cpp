@@ -1,4 +1,4 @@
-// Measures the data path beside its peers, on this machine. docs/data-path.md has the figures.
+// Measures the data path beside its peers, on this machine.
 #include <CLI/CLI.hpp>
 
 #include "base/error.h"
