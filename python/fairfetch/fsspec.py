@@ -654,9 +654,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             if not recursive and self.isdir(source):
                 raise _refusal(errno.EISDIR, source)
         if isinstance(old, list):  # `copy` would put the files of all their subfolders into one.
-            for source in sorted(self.expand_path(path1), reverse=True):  # So a folder's own wins.
-                moves.update(self._moves(source, f"{new}/", recursive, maxdepth))
-            return moves
+            pairs: dict[str, tuple[str, str]] = {}
+            for source in sorted(self.expand_path(path1), key=unrooted):  # Folders come first.
+                for pair in self._moves(source, f"{new}/", recursive, maxdepth).items():
+                    pairs.setdefault(unrooted(pair[0]), pair)
+            return dict(pairs.values())
         dry_run: Any = copy.copy(self)
         dry_run.cp_file = lambda *pair, **_: moves.update([self._strip_protocol([*pair])])
         dry_run.copy(stringify_path(path1), path2, recursive=recursive, maxdepth=maxdepth)

@@ -93,3 +93,12 @@ def test_so_is_a_list_of_folders(files, kind):
     assert files.cat(files.find("archive")) == {
         "archive/2025/in/sales": b"5", "archive/2026/in/sales": b"6"
     }
+
+
+@pytest.mark.parametrize("root", ["", "/"])
+@pytest.mark.parametrize("folder", ["d", "runs/d"])
+def test_a_file_that_is_listed_beside_its_folder_goes_with_that(files, folder, root):
+    files.pipe({f"{folder}/{name}": content for name, content in TREE.items()})
+    files.mv([folder, *files.glob(f"{root}{folder}/**")], "new/", recursive=True)
+    assert files.cat(files.find("new")) == {f"new/d/{name}": each for name, each in TREE.items()}
+    assert not files.exists(folder)
