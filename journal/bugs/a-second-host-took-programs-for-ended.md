@@ -14,8 +14,10 @@ A start on another machine, without the last one's folder, also doubts every old
 | Only the roll itself proves a reboot | Each reboot would leak regions where the folder is in memory, or its device gets another number. |
 | The machine is part of each process's `Owner` | The file of holds has no room for it, and one process would have two identities. |
 
-**Test.** `Roll.AnotherBootShowsAnEndOnlyOnItsOwnMachine` and `CatalogTest.AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded`.
+**Test.** `Roll.AnotherBootShowsAnEndOnlyOnItsOwnMachine` and `MovedNode.AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded`.
 
 **Cost.** Eight bytes more in the record of each agent and hidden region. If a node moves because its host has died, its programs' private regions stay until `region delete --id`, as they did if it never started again. One generation of replaced versions then counts as used until its room is needed.
 
 **What remains.** Regions that an earlier release made name no machine. An exact image has the same name and id, and passes for a reboot.
+Independent testing of the fix also found that the second host's own reboot ends the doubt, so the first host's replaced versions go (`MovedNode.NorIsThatMachinesReboot`, an expected failure).
+The fix that is left to try keeps, in the agent's record, the machine that the doubt is for.

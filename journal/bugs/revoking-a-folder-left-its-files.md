@@ -12,3 +12,6 @@ Refusing every grant on a marker was dropped, since a script that grants each li
 **Test.** `CatalogTest.AFolderIsNotRevokedWhileItsFilesWouldStayReadable`.
 
 **Cost.** A script that revokes each listed name gets that error for a marker, unless the files come first and nothing is granted on `*`.
+
+**The other half.** Independent testing of the fix found that narrowing a folder from writing to reading still succeeded and left its files writable. The same rule now covers any narrowing (`AFolderIsNotNarrowedWhileItsFilesWouldStayWritable`).
+A grant that takes nothing from the marker is not refused, since it may only be meant to let the folder be listed.

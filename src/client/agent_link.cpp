@@ -103,7 +103,13 @@ class AgentLink::Turn {
   void finish_closes(Nanos deadline) const {
     AgentSocket& socket = link_.attachment_->socket();
     const bool is_behind = socket.is_owed_a_reply();
-    if (link_.send_closes() && socket.await_reply(is_behind ? 0 : deadline)) socket.take_reply();
+    if (!link_.send_closes() || !socket.await_reply(is_behind ? 0 : deadline)) return;
+    try {
+      socket.take_reply();
+    } catch (const Error& error) {
+      // The last may be another thread's, of a handle that this agent never had open.
+      if (error.status() != FF_INVALID) throw;
+    }
   }
 
   // From when the turn that is held now counts as slow, as one that waits for a controller is.

@@ -6,17 +6,16 @@
 namespace ff {
 namespace {
 
-// A folder's marker is a region of its own, whose revocation would pass for the whole folder's.
-void require_no_right_below(const std::string& folder, TenantId grantee,
-                            const TenantRecord& owner) {
+// A folder's marker is a region of its own, whose narrowing would pass for the whole folder's.
+void require_no_more_below(const RegionGrant& folder, const TenantRecord& owner) {
   for (const RegionGrant& old : owner.grants) {
-    const bool is_below = old.region.starts_with(folder) && !old.region.ends_with('/');
-    if (old.grantee == grantee && old.permission != Permission::kNone &&
+    const bool is_below = old.region.starts_with(folder.region) && !old.region.ends_with('/');
+    if (old.grantee == folder.grantee && old.permission > folder.permission &&
         (is_below || old.region == kEveryRegion)) {
       fail(FF_INVALID,
-           "nothing has changed: '{}' is a folder, and its files would stay readable by the grant "
-           "on '{}'. Revoke each file, or '*'",
-           folder, old.region);
+           "nothing has changed: '{}' is a folder, and its files would keep the right that the "
+           "grant on '{}' gives. Name each file in place of the folder, or '*'",
+           folder.region, old.region);
     }
   }
 }
@@ -133,13 +132,12 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
     if (revoking) fail(FF_INVALID, "tenant '{}' is the owner, and keeps every right", owner.name);
     return;
   }
-  if (revoking && grant.region.ends_with('/')) {
+  const Permission present = permission(grant.grantee, owner.id, grant.region);
+  if ((revoking || grant.permission < present) && grant.region.ends_with('/')) {
     const RegionRecord* marker = named(owner.id, grant.region);
-    if (marker == nullptr || marker->info.size_bytes == 0)
-      require_no_right_below(grant.region, grant.grantee, owner);
+    if (marker == nullptr || marker->info.size_bytes == 0) require_no_more_below(grant, owner);
   }
-  if (grant.permission > permission(grant.grantee, owner.id, grant.region))
-    require_in_sight(owner, grant.grantee);
+  if (grant.permission > present) require_in_sight(owner, grant.grantee);
   const auto find = [&](std::string_view name) {
     return std::ranges::find_if(owner.grants, [&](const RegionGrant& old) {
       return old.grantee == grant.grantee && old.region == name;

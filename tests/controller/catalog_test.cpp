@@ -92,12 +92,16 @@ TEST_F(CatalogTest, TheDeletionOfAStateIsAChangeToItsTablesName) {
   }));
 }
 
-TEST_F(CatalogTest, AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded) {
-  const auto start = [&](const char* boot, std::uint64_t machine) {
+class MovedNode : public CatalogTest {
+ protected:
+  void start(const char* boot, std::uint64_t machine) {
     const FolderHistory folder{.own_token = ++request, .boot = boot, .machine = machine};
     catalog.register_agent({0, catalog.incarnation(0) + 1, request, {}, folder}, map, edit);
     commit();
-  };
+  }
+};
+
+TEST_F(MovedNode, AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded) {
   start("first", 1);
   const RegionId version = new_version();
   stage({"", 1, RegionKind::kPrivate});
@@ -114,6 +118,26 @@ TEST_F(CatalogTest, AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded)
   start("after a reboot", 1);
   sweep();
   EXPECT_FALSE(exists(version));
+}
+
+TEST_F(MovedNode, NorIsThatMachinesReboot) {
+  start("first", 1);
+  const RegionId version = new_version();
+  start("second", 2);
+  new_version();
+  ASSERT_TRUE(exists(version));
+  start("after a reboot", 2);
+  sweep();
+  expect_known_issue([&] { EXPECT_TRUE(exists(version)); });
+}
+
+TEST_F(CatalogTest, AFolderIsNotNarrowedWhileItsFilesWouldStayWritable) {
+  for (const char* name : {"folder/", "folder/file"}) publish(stage({name}));
+  grant("folder/file", Permission::kWrite);
+  grant("folder/", Permission::kRead);  // That takes nothing away.
+  for (const char* name : {"folder/", "*"}) grant(name, Permission::kWrite);
+  grant("folder/file", Permission::kRead);
+  EXPECT_THAT([&] { grant("folder/", Permission::kRead); }, Fails(FF_INVALID, "is a folder"));
 }
 
 TEST_F(CatalogTest, AFolderIsNotRevokedWhileItsFilesWouldStayReadable) {

@@ -6,11 +6,13 @@ import multiprocessing
 import os
 import pickle
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, misses_in, wait_for
+from harness import FAIRFETCH, attempt, local_cluster, misses_in, output, wait_for
 from numpy.testing import assert_array_equal
 
 import fairfetch
@@ -145,3 +147,24 @@ def test_a_job_that_is_detaching_is_neither_inherited_nor_joined(
     job.close()
     assert children == [0] and id(joined[0]._handle) != identity
     assert joined[0].stats().reads == 0
+
+
+def test_an_unpin_does_not_fail_for_another_threads_close() -> None:
+    names = [f"deleted/{number}" for number in range(300)]
+    with local_cluster(), fairfetch.Job(timeout_ms=60_000) as job, fairfetch.Job() as other:
+        sound, deleted = job.create("sound", 4096), [job.create(name, 4096) for name in names]
+        other.delete_many(names)
+        for verb in ("stop", "start"):
+            output(FAIRFETCH, "cluster", verb, "agent", 0)
+        sound.pin()
+
+        def close_each():
+            for region in deleted:
+                region.close()
+                time.sleep(0.002)
+
+        with ThreadPoolExecutor() as pool:
+            closing = pool.submit(close_each)
+            while not closing.done():
+                sound.unpin()
+        closing.result()
