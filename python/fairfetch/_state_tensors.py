@@ -135,7 +135,8 @@ class _Copy(Keeper):
         table, span = self.table, self._span(view)
         with _writing, self._writable(), writing_in_parts():
             self.check_uses(table)
-            if self.has_used_old_rows and not _has_other_source(operator):
+            is_suspect = self.has_used_old_rows and not _has_other_source(operator)
+            if is_suspect and not self.is_current(table):
                 self._refuse_old_rows()
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)

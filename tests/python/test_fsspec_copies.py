@@ -3,6 +3,7 @@
 import io
 import pathlib
 
+import fsspec
 import numpy as np
 import pytest
 from test_fsspec_closing import files
@@ -102,3 +103,14 @@ def test_a_file_that_is_listed_beside_its_folder_goes_with_that(files, folder, r
     files.mv([folder, *files.glob(f"{root}{folder}/**")], "new/", recursive=True)
     assert files.cat(files.find("new")) == {f"new/d/{name}": each for name, each in TREE.items()}
     assert not files.exists(folder)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrapper knows of it")
+@pytest.mark.parametrize("kind", ["filecache", "dir"])
+def test_a_wrappers_failed_transaction_stores_nothing(files, kind):
+    wrapper = fsspec.filesystem(kind, fs=files, **({"path": "in"} if kind == "dir" else {}))
+    with pytest.raises(KeyError), wrapper.transaction:
+        with wrapper.open("new", "wb") as file:
+            file.write(b"new")
+        raise KeyError
+    assert files.find("") == ["file"]

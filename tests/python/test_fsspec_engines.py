@@ -3,6 +3,7 @@
 import concurrent.futures
 import os
 import signal
+import select
 import subprocess
 import sys
 import threading
@@ -109,6 +110,7 @@ def test_duckdbs_method_unites_files_by_name():
     command = sys.executable, "-c", UNION
     with local_cluster(), subprocess.Popen(command, stdout=subprocess.PIPE) as program:
         try:
+            assert select.select([program.stdout], [], [], 300)[0]
             assert program.stdout.readline() == b"helped\n"
             assert program.wait(15) == 0
         finally:

@@ -109,6 +109,11 @@ def test_an_append_only_rounds_to_the_tables_floats(job, dtype, kept, changed):
     assert table[:].tobytes() == np.array(kept, dtype).tobytes()
 
 
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="the check takes the 1 for 1.0")
+def test_mixed_numbers_can_be_appended_as_strings(job):
+    job.empty("log", (0,), "U3").append([1, 2.5])
+
+
 def test_a_worker_reads_no_row_early_while_its_parent_loads(job):
     region = job.create("loading", 8192, "sealed")
     parent, worker = multiprocessing.Pipe()

@@ -178,6 +178,7 @@ def test_a_checkpoint_is_loaded_whatever_was_computed_before(far, tmp_path):
         "w.norm(); far.load_state_dict({'weight': torch.zeros_like(w)})",
         "optimizer.step(); checkpoint.save({'weight': w}, checkpoint_id=tmp_path)",
         "optimizer.step(); w.norm(); w.zero_()",
+        "optimizer.step(); w.norm(); far.load_state_dict({'weight': w.clone()}); w.mul_(2)",
         pytest.param(
             "optimizer.step(); w.norm()",
             marks=pytest.mark.xfail(
