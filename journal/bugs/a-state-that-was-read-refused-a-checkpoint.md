@@ -13,3 +13,7 @@
 **Left.** A plain tensor doesn't tell what it was computed from, so `copy_` of unrelated values is still refused after a use of outdated rows. That case of the second test is expected to fail. The check stays, since without it training is silently undone.
 
 **Cost.** A write to a marked state reads the table up to twice more.
+
+**What was undone.** For a while a state took any write once it equalled its table, on the guess that no training was then left to undo. Independent testing showed that a tensor computed from old rows outlives that moment:
+`new = w * 0.5; w.zero_(); w.add_(new)` gave 5 where PyTorch gives 3. Now only a checkpoint's load clears the mark, and a write through one state first checks what was computed from the others (`test_nor_once_the_state_has_come_to_equal_its_table`).
+So writes after `zero_` or `load_state_dict` are refused again, which is better than a wrong answer.

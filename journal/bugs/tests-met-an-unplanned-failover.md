@@ -7,6 +7,9 @@
 **Cause.** A server that is silent for 300 ms is rightly replaced, and gets its shards back later. The tests took the map for the one that the cluster had started with.
 
 **Fix.** A test that has no failover in it, and needs the map to rest, has a cluster that waits 6 s for a server. One that injects a fault keeps its timing, and first waits until the cluster is healthy.
-`BrokenPath` waits for its victim to be down, since that is let in again while another server is late. No assertion about data has changed.
+No assertion about data has changed.
+
+**What was undone.** In `BrokenPath`, `IsNamedUntilItIsMended` and `ABackupThatIsTried…`, one look at the status became a wait of up to 60 s. An independent check found that a flapping server, or a passing disturbance, would then go unseen.
+They look once again, so a stall of over 300 ms at that moment can still fail them. That check also holds that the slower clusters, and the repeated calls for a status, are less strict about time. Those stay.
 
 **Cost.** None.

@@ -49,11 +49,9 @@ def _differing(left: NDArray[Any], right: NDArray[Any]) -> NDArray[np.intp]:
     return np.flatnonzero((left.view(np.uint8) != right.view(np.uint8)).any(1))
 
 
-def _has_other_source(operator: Any) -> bool:
-    """Whether what it writes is known to owe nothing to the state's rows."""
+def _is_loading_checkpoint() -> bool:
     loader = sys.modules.get("torch.distributed.checkpoint.state_dict_loader")
-    is_loading = loader is not None and arguments_of(loader._load_state_dict) is not None
-    return is_loading or operator._schema.name == "aten::zero_"
+    return loader is not None and arguments_of(loader._load_state_dict) is not None
 
 
 class _Copy(Keeper):
@@ -134,10 +132,15 @@ class _Copy(Keeper):
         """Stores only the rows that change, since other processes may be training the rest."""
         table, span = self.table, self._span(view)
         with _writing, self._writable(), writing_in_parts():
-            self.check_uses(table)
-            is_suspect = self.has_used_old_rows and not _has_other_source(operator)
-            if is_suspect and not self.is_current(table):
-                self._refuse_old_rows()
+            twins = [each for each in _copies if each.identity == self.identity]
+            for each in twins:
+                each.check_uses(table)
+            # What was computed from old rows may be written at any later time, even if the state
+            # has come to equal its table meanwhile.
+            is_reloading = self.has_used_old_rows and _is_loading_checkpoint()
+            if self.has_used_old_rows and not is_reloading:
+                if operator._schema.name != "aten::zero_":
+                    self._refuse_old_rows()
             rows = self.rows[span]
             before = _read(table, span, rows.dtype)
             pieces = list(parts(table, slice(0, len(rows))))
@@ -154,11 +157,11 @@ class _Copy(Keeper):
                 elif changed.size:
                     rows[:] = before
                     raise RuntimeError(f"{table!r} is sealed: change a clone() of its state")
-            for other in _copies:
-                if other is not self and other.identity == self.identity:
+            for other in twins:
+                if other is not self:
                     with other._writable():
                         other.rows[span] = rows[:len(other.rows[span])]  # It may be shorter.
-            if self.has_used_old_rows and self.is_current(table):
+            if is_reloading and self.is_current(table):
                 self.has_used_old_rows = False  # No training is left to undo.
 
 

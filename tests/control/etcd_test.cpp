@@ -202,7 +202,7 @@ TEST_F(FullEtcd, IsNamedUntilItIsMended) {
   set_full(true);
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "database space exceeded"));
   expect_stored("a", 100);
-  EXPECT_TRUE(has_problem(*cluster, "quota"));
+  EXPECT_THAT(status_of(*cluster)["problems"].dump(), testing::HasSubstr("quota"));
 
   set_full(false);
   EXPECT_TRUE(status_comes_to([](const Json& status) { return status["problems"].empty(); }));

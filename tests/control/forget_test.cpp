@@ -265,7 +265,7 @@ TEST_F(Forget, ABackupThatIsTriedWithoutOneServerLeavesTheLiveClusterAlone) {
 
   expect_stored("a", 5000);
   store("b", 200);
-  EXPECT_TRUE(heals());
+  EXPECT_THAT(status_of(*cluster)["problems"], testing::IsEmpty());
 }
 
 TEST_F(Forget, RefusesAllIfOneIsUpOrUnknown) {

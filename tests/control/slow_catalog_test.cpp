@@ -37,8 +37,11 @@ TEST_F(LaggingController, ReadsEtcdBeforeItGivesAStatus) {
     const NewRegion spec{"", 1, RegionKind::kPrivate};
     const RegionRecord draft{.spec = spec, .tenant = 1, .creator = {9}, .request = count};
     first.call("/region/create", {{"draft", pack(draft)}}, kPatience);
-    const Nanos asked_at = clock_now();
-    const Json status = ask(1, "/status", {});
+    Nanos asked_at = 0;
+    const Json status = answer_to([&] {
+      asked_at = clock_now();  // A try that gets no answer is no wait of the controller's.
+      return cluster->call(Role::kController, 1, "/status", {});
+    });
     const bool has_waited = clock_now() - asked_at >= call_timeout_ns(cluster->config().timing) / 2;
     EXPECT_TRUE(status["regions"] == count || has_waited || !status["problems"].empty());
   }

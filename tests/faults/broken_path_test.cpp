@@ -3,7 +3,6 @@
 
 #include "bench/drills/faults/relay.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
@@ -41,9 +40,7 @@ TEST(BrokenPath, CallsSucceedWhileAServerIsCutFromItsPeersOrTheAgents) {
     load(out, base += kBlocks);
     for (std::uint64_t block = 0; block < kBlocks; ++block)
       ASSERT_EQ(read(in, block), base + block);
-    // It is let in again while another server is late, since writes need two.
-    EXPECT_TRUE(wait_until(60 * kSecond,
-                           [&] { return cluster.status()["servers"][kVictim.id]["up"] == false; }));
+    EXPECT_EQ(cluster.status()["servers"][kVictim.id]["up"], false);
     relay.heal();
     cluster.wait_healthy();
   }

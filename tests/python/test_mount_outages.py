@@ -114,7 +114,8 @@ def test_the_mount_attends_to_any_number_of_programs_that_wait(outage):
         place = Path(f"/proc/{ask(outage[0] / str(number)).native_id}/wchan")
         wait_for(lambda: "request_wait_answer" in place.read_text())
     needs_no_cluster = ask(outage[0])
-    wait_for(lambda: not needs_no_cluster.is_alive())
+    needs_no_cluster.join(10)
+    assert not needs_no_cluster.is_alive()
 
 
 def test_a_handled_signal_fails_no_call_without_an_outage(here):

@@ -150,6 +150,21 @@ def test_its_old_rows_can_still_be_overwritten(far, statement, mode):
     assert torch.all(rows_of(far) == 1)
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "w.zero_()",
+        "far.load_state_dict({'weight': w.clone()})",
+        "far.state_dict()['weight'].clamp_(-99, 99)",
+    ],
+)
+def test_nor_once_the_state_has_come_to_equal_its_table(far, statement):
+    half = (weight := outdated_state(far)) / 2
+    exec(statement, {"w": weight, "far": far})
+    with pytest.raises(RuntimeError, match="has changed since"):
+        weight.copy_(half)
+
+
 def test_a_further_step_does_not_hide_that_old_rows_were_used(far):
     half = (weight := outdated_state(far)) / 2
     far(ALL).sum().backward()
@@ -177,13 +192,14 @@ def test_a_checkpoint_is_loaded_whatever_was_computed_before(far, tmp_path):
         "w.norm(); optimizer.step()",
         "w.norm(); far.load_state_dict({'weight': torch.zeros_like(w)})",
         "optimizer.step(); checkpoint.save({'weight': w}, checkpoint_id=tmp_path)",
-        "optimizer.step(); w.norm(); w.zero_()",
-        "optimizer.step(); w.norm(); far.load_state_dict({'weight': w.clone()}); w.mul_(2)",
-        pytest.param(
-            "optimizer.step(); w.norm()",
-            marks=pytest.mark.xfail(
-                strict=True, raises=RuntimeError, reason="a plain tensor's origin is unknown"
-            ),
+        *(
+            pytest.param(
+                f"optimizer.step(); w.norm(); {then}",
+                marks=pytest.mark.xfail(
+                    strict=True, raises=RuntimeError, reason="a plain tensor's origin is unknown"
+                ),
+            )
+            for then in ("pass", "w.zero_()", "far.load_state_dict({'weight': w.clone()})")
         ),
     ],
 )
