@@ -2,7 +2,7 @@
 
 **Open.**
 
-**Found by.** The simulator, at seed 3089 of a run of 100,000. edbd1d6d fails there too.
+**Found by.** The simulator, at seed 3089 of a run of 100,000. edbd1d6d fails there too. Seed 82993 gave the same message, and was not traced.
 
 **How it showed.** An audit read a row that had had 47 steps, and then its state, which had had 46. The last steps had ended with `FF_WRITE_UNKNOWN`.
 
