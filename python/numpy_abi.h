@@ -34,8 +34,7 @@ class Numpy {
   static constexpr std::size_t kMaxAxes = 64;
 
   // False, with an exception set, unless this is the _ARRAY_API of NumPy 1 or 2.
-  bool load(PyObject* capsule, PyObject* row_copy_type = nullptr) {
-    row_copy_type_ = row_copy_type;
+  bool load(PyObject* capsule) {
     table_ = static_cast<void**>(PyCapsule_GetPointer(capsule, nullptr));
     if (table_ == nullptr) return false;
     const unsigned version = entry<unsigned()>(kVersion)();
@@ -44,11 +43,9 @@ class Numpy {
     return false;
   }
 
-  // Null unless it is an ndarray, and of no subclass but RowCopy.
+  // Null unless it is an ndarray, and of no subclass.
   [[nodiscard]] const Array* as_array(PyObject* object) const {
-    const void* type = Py_TYPE(object);
-    const bool is_plain = type == table_[kArrayType] || type == row_copy_type_;
-    return is_plain ? reinterpret_cast<Array*>(object) : nullptr;
+    return Py_TYPE(object) == table_[kArrayType] ? reinterpret_cast<Array*>(object) : nullptr;
   }
   // Whether it is a scalar such as numpy.int32. NumPy counts a timedelta64 too, which has no index.
   [[nodiscard]] bool is_integer(PyObject* object) const {
@@ -56,7 +53,10 @@ class Numpy {
            PyIndex_Check(object) != 0;
   }
   [[nodiscard]] PyObject* empty(std::span<const Py_ssize_t> shape, PyObject* dtype) const {
-    return empty_of(table_[kArrayType], shape, dtype);
+    Py_IncRef(dtype);  // The array takes it.
+    return entry<PyObject*(void*, PyObject*, int, const Py_ssize_t*, void*, void*, int, void*)>(
+        kNewFromDescr)(table_[kArrayType], dtype, static_cast<int>(shape.size()), shape.data(),
+                       nullptr, nullptr, 0, nullptr);
   }
   [[nodiscard]] PyObject* empty_integers(Py_ssize_t count) const {
     PyObject* dtype = entry<PyObject*(int)>(kDescrFromType)(kLong);
@@ -64,10 +64,9 @@ class Numpy {
     Py_DecRef(dtype);
     return array;
   }
-  // A RowCopy, which Python can't write.
   [[nodiscard]] PyObject* empty_read_only(std::span<const Py_ssize_t> shape,
                                           PyObject* dtype) const {
-    PyObject* array = empty_of(row_copy_type_, shape, dtype);
+    PyObject* array = empty(shape, dtype);
     if (array != nullptr) reinterpret_cast<Array*>(array)->flags &= ~kWritable;
     return array;
   }
@@ -92,14 +91,6 @@ class Numpy {
   [[nodiscard]] Function* entry(Entry index) const {
     return reinterpret_cast<Function*>(table_[index]);
   }
-  [[nodiscard]] PyObject* empty_of(void* type, std::span<const Py_ssize_t> shape,
-                                   PyObject* dtype) const {
-    Py_IncRef(dtype);  // The array takes it.
-    return entry<PyObject*(void*, PyObject*, int, const Py_ssize_t*, void*, void*, int, void*)>(
-        kNewFromDescr)(type, dtype, static_cast<int>(shape.size()), shape.data(), nullptr, nullptr,
-                       0, nullptr);
-  }
 
   void** table_;
-  void* row_copy_type_;
 };

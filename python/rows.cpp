@@ -1,5 +1,4 @@
 // The module _rows, and the compiled base class of Table.
-#include "copies.h"
 #include "forks.h"
 #include "owner.h"
 #include "table.h"
@@ -19,13 +18,12 @@ int initialize(PyObject* self, PyObject* arguments, PyObject* /*keywords*/) {
     return -1;
   }
   PyObject* numpy = nullptr;
-  PyObject* row_copy_type = nullptr;
   PyObject* row_shape = nullptr;
   unsigned long long address = 0;
-  if (PyArg_ParseTuple(arguments, "OOOOO!OUKLLL", &numpy, &row_copy_type, &table.check,
-                       &table.dtype, &PyTuple_Type, &row_shape, &table.region, &table.handle_name,
-                       &address, &table.rows, &table.row_bytes, &table.offset) == 0 ||
-      !table.numpy.load(numpy, row_copy_type)) {
+  if (PyArg_ParseTuple(arguments, "OOOO!OUKLLL", &numpy, &table.check, &table.dtype, &PyTuple_Type,
+                       &row_shape, &table.region, &table.handle_name, &address, &table.rows,
+                       &table.row_bytes, &table.offset) == 0 ||
+      !table.numpy.load(numpy)) {
     return -1;
   }
   table.self = self;
@@ -98,7 +96,6 @@ bool add_type(PyObject* module, const char* name, PyType_Spec& spec) {
 }
 
 int fill(PyObject* module) {
-  if (PyModule_AddFunctions(module, copy_functions.data()) != 0) return -1;
   return add_type(module, "Rows", rows_type) && add_type(module, "Owner", owner_type) ? 0 : -1;
 }
 

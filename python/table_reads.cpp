@@ -1,7 +1,6 @@
 #include <deque>
 #include <vector>
 
-#include "copies.h"
 #include "table.h"
 
 namespace {
@@ -13,10 +12,7 @@ PyObject* new_rows(const Rows& table, Shape ids) {
   end = std::copy_n(table.row_shape.data(), table.row_axes, end);
   if (!ids.empty()) return table.numpy.empty({shape.data(), end}, table.dtype);
   // NumPy would give a view of one row, and a write to this copy would be lost.
-  PyObject* row = table.numpy.empty_read_only({shape.data(), end}, table.dtype);
-  if (row == nullptr || note_copy(row)) return row;
-  Py_DecRef(row);
-  return nullptr;
+  return table.numpy.empty_read_only({shape.data(), end}, table.dtype);
 }
 
 void* data_in(PyObject* array) { return reinterpret_cast<Numpy::Array*>(array)->data; }

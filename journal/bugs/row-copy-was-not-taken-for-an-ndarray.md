@@ -1,5 +1,7 @@
 # A row's copy was not taken for an ndarray
 
+The subclass has since been [deleted](write-that-ignores-the-flag-is-lost.md).
+
 **Found by.** Independent testing of [RowCopy](write-that-ignores-the-flag-is-lost.md), which caused it. It compared about 2,300 expressions on a table and on an array.
 
 **How it showed.** `table[:] * np.matrix(...)` multiplied element by element. A `DataLoader` with `batch_size=None` gave slices as arrays, and no longer as tensors.

@@ -1,4 +1,13 @@
-# A write that ignores the read-only flag changes only a copy (partly open)
+# A write that ignores the read-only flag changes only a copy
+
+**Outcome.** The fix below has been deleted, and a row's copy is a plain read-only `ndarray` again. The fix harmed programs that never used a table:
+
+- With a kernel in Python for `lift_fresh`, every new tensor already had a Python object, so `class Metres(torch.Tensor)` could not be made from a list in any process that had imported the package.
+- The subclass called itself `numpy.ndarray`, where pickle found another class, so joblib could not hash a slice, or any array that `astype` had made of one.
+
+It also never reached `torch.frombuffer` or `np.asarray`. Code that ignores the flag does the same to any read-only array, so the loss is not this package's to prevent.
+`test_a_write_to_a_row_ends_as_one_to_a_read_only_numpy_copy_does` makes ten writes through seven kinds of view, and requires the error, the warnings and the result that such an array gives.
+`test_torch_bystanders.py` and `test_what_numpy_would_give_as_a_view_is_a_plain_read_only_array` fail with the guard. The rest of this page describes the guard as it was.
 
 **Found by.** Independent testing of tables.
 

@@ -7,7 +7,7 @@
 fairfetch.torch, fairfetch.pyg and fairfetch.fsspec each need the library that they are named for.
 """
 
-from . import _imports, _row_tensors, _uncompiled
+from . import _imports, _uncompiled
 from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
 from .file import File
 from .graph import Graph, Sample
@@ -42,5 +42,4 @@ __all__ = [
     "set_stream",
 ]
 
-_imports.once_imported("torch", _row_tensors.guard_tensors_of_copies)
 _imports.once_imported("torch._dynamo.trace_rules", _uncompiled.keep_compiler_out)

@@ -173,15 +173,11 @@ if TYPE_CHECKING:
     def await_child() -> None: ...
     def answer_parent() -> None: ...
 
-    def note_copy(array: object) -> None: ...  # See copies.cpp.
-    def last_copy_up_to(address: int) -> Optional[tuple[Any, int]]: ...
-
 else:
     _rows = _load_rows()
     Rows, Owner = _rows.Rows, _rows.Owner
     prepare_fork, await_child = _rows.prepare_fork, _rows.await_child
     answer_parent = _rows.answer_parent
-    note_copy, last_copy_up_to = _rows.note_copy, _rows.last_copy_up_to
 
 _NUMPY_CORE = "numpy.core" if np.__version__.startswith("1.") else "numpy._core"
 NUMPY_API = importlib.import_module(f"{_NUMPY_CORE}._multiarray_umath")._ARRAY_API

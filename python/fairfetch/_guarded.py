@@ -53,7 +53,6 @@ def _alias(plain: torch.Tensor) -> torch.Tensor:
         if plain.numel() == 0:
             return plain.clone()
         memory = plain.new_empty(0).set_(plain.untyped_storage())
-        # from_numpy would guard it again.
         whole = torch.frombuffer(memory.view(torch.uint8).numpy(), dtype=plain.dtype)
         alias = whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
         torch._C._set_conj(alias, plain.is_conj())  # PyTorch applies these two marks lazily.

@@ -5,13 +5,18 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._row_copies import read_only
 from .region import STEP_BYTES
 
 if TYPE_CHECKING:
     from .table import Table
 
 Index = tuple[Any, ...]
+
+
+def read_only(rows: NDArray[Any]) -> NDArray[Any]:
+    """For a copy that stands where NumPy would give a view, since a write to it would be lost."""
+    rows.flags.writeable = False
+    return rows
 
 
 def _is_basic(part: Any) -> bool:
@@ -68,8 +73,8 @@ def index_as_numpy(table: "Table", index: Index) -> NDArray[Any]:
         # A single record is a view of these, whichever kind of integer chooses it.
         rows.flags.writeable = not all(map(_is_single, index))
         result = rows[(*before, places, *after)]
-    if isinstance(result, np.ndarray) and all(map(_is_basic, index)):
-        return read_only(result)  # NumPy would give a view.
+    if isinstance(result, np.ndarray) and all(map(_is_basic, index)):  # NumPy would give a view.
+        return read_only(result.copy()) if result.flags.writeable else result
     return result
 
 

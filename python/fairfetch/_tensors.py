@@ -27,8 +27,7 @@ def as_tensor(array: NDArray[Any]) -> torch.Tensor:
     """
     array = np.asarray(array)
     tensor = unguarded_tensor(array)
-    needs_guard = not array.flags.writeable and not isinstance(tensor, GuardedTensor)
-    return GuardedTensor(tensor) if needs_guard else tensor
+    return tensor if array.flags.writeable else GuardedTensor(tensor)
 
 
 def dtype_of(table: Rows) -> torch.dtype:
@@ -36,7 +35,6 @@ def dtype_of(table: Rows) -> torch.dtype:
 
 
 def unguarded_tensor(array: NDArray[Any]) -> torch.Tensor:
-    """Only a table's read-only copy is guarded even so."""
     if array.dtype == BFLOAT16:
         return unguarded_tensor(array.view(np.int16)).view(torch.bfloat16)
     if not array.flags.writeable:  # PyTorch has no such flag, and would warn of it.

@@ -10,9 +10,7 @@ from typing import Any, Iterator, Mapping, Sequence, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._row_copies import RowCopy
-
-_PLAIN_ARRAYS = (np.ndarray, np.memmap, np.recarray, RowCopy)
+_PLAIN_ARRAYS = (np.ndarray, np.memmap, np.recarray)
 _NUMBERS = {bool, int, float, complex}
 _SEQUENCES = (list, tuple, range, collections.deque)
 _INTEGERS = re.compile(r"(?<!indices=)\bu?int\d", re.IGNORECASE)  # In any library's name of a type.

@@ -14,9 +14,8 @@ from ._appends import Appends
 from ._elements import as_new_rows, as_rows, element_of
 from ._in_place import without_operators_in_place
 from ._layout import Layout, Shape, find_layout
-from ._numpy_index import index_as_numpy, whole_rows
+from ._numpy_index import index_as_numpy, read_only, whole_rows
 from ._numpy_take import take_as_numpy
-from ._row_copies import RowCopy, protected, read_only
 from ._spare_room import despite_lost_room, set_lost_end
 from ._values import is_comparable
 from .region import Region, as_integers
@@ -101,7 +100,7 @@ class Table(Rows):
         sizes = (self._rows, self._row_bytes, self._offset)
         handle = (region, "_open_handle", region._handle.address)
         row_shape = tuple(self._row_shape)
-        super().__init__(NUMPY_API, RowCopy, check, self.dtype, row_shape, *handle, *sizes)
+        super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes)
         self._appends: Optional[Appends] = None
         if layout.grows and layout.row_bytes > 0 and Appends.have_room(region, layout):
             self._appends = Appends(region, layout)
@@ -195,7 +194,7 @@ class Table(Rows):
         if copy is False:
             raise ValueError("a table's rows must be copied: use map_sealed for a view")
         rows = self._read_range(range(len(self)))
-        return np.asarray(rows if copy else protected(rows), dtype)
+        return np.asarray(rows if copy else read_only(rows), dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
         region = next(filter(None, (each(self) for each in stand_ins)), self.region)
@@ -227,7 +226,7 @@ class Table(Rows):
             return index_as_numpy(self, (ids,))
         if not isinstance(ids, slice):
             return self[self._converted(ids)]
-        return read_only(self._read_range(self._range(ids), RowCopy))
+        return read_only(self._read_range(self._range(ids)))
 
     def take(
         self, ids: Union[ArrayLike, slice], out: Optional[NDArray[Any]] = None, **as_numpy: Any
@@ -336,11 +335,11 @@ class Table(Rows):
         is_settled = ids.indices(known) == ids.indices(1 << 62)  # Whatever has been appended.
         return range(*ids.indices(known if is_settled else len(self)))
 
-    def _read_range(self, rows: range, kind: Any = np.ndarray) -> NDArray[Any]:
+    def _read_range(self, rows: range) -> NDArray[Any]:
         """If it can, as one range of bytes, with no array of row numbers."""
         if rows.step != 1:
             return self[np.arange(rows.start, rows.stop, rows.step)]
-        out: NDArray[Any] = kind((len(rows), *self._row_shape), self.dtype)
+        out: NDArray[Any] = np.empty((len(rows), *self._row_shape), self.dtype)
         if out.nbytes > 0:
             start = np.array(rows.start * self._row_bytes + self._offset)
             self.region._gather_into(start, out.nbytes, out)
@@ -398,10 +397,7 @@ def gather(
     if ends:
         ends.clear()
     rows = gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading, ends)
-    return [
-        protected(each).view(RowCopy) if _is_slice(ids) else each
-        for each, (_, ids) in zip(rows, pairs)
-    ]
+    return [read_only(each) if _is_slice(ids) else each for each, (_, ids) in zip(rows, pairs)]
 
 
 def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) -> "Future[Any]":

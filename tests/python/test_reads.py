@@ -6,7 +6,6 @@ import gc
 import time
 
 import fairfetch
-from fairfetch._row_copies import RowCopy
 import numpy as np
 import pytest
 
@@ -34,9 +33,7 @@ def stored(job, request):
 
 
 def assert_same(got, expected):
-    is_guarded = isinstance(got, np.ndarray) and not got.flags.writeable
-    kind = RowCopy if is_guarded and type(expected) is np.ndarray else type(expected)
-    assert (type(got), got.dtype, got.shape) == (kind, expected.dtype, expected.shape)
+    assert (type(got), got.dtype, got.shape) == (type(expected), expected.dtype, expected.shape)
     np.testing.assert_array_equal(got, expected)
 
 

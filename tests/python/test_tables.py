@@ -1,7 +1,6 @@
 """Tables are made empty or from chunks, grow, take NumPy's indexes, and travel between nodes."""
 
 import ast
-import contextlib
 import copy
 import gc
 import operator
@@ -277,12 +276,10 @@ def test_a_header_is_read_though_something_else_parses_meanwhile(job):
     "row",
     ["t[3]", "t[2:][1]", "t[3, :2]", "t[3:, 0]", "list(t)[3]", "job.gather([(t, 3)])[0]"],
 )
-def test_a_write_that_ignores_the_flag_is_stored_or_refused(job, row):
-    table = job.empty("rows", (8, 4), "f4")
-    copy = eval(row, {"t": table, "job": job})
-    with contextlib.suppress(TypeError, ValueError):
-        np.add.at(copy, [0], 1)
-        assert table[3, 0] == 1
+def test_what_numpy_would_give_as_a_view_is_a_plain_read_only_array(job, row):
+    copy = eval(row, {"t": job.empty("rows", (8, 4), "f4"), "job": job})
+    assert type(copy) is np.ndarray and not copy.flags.writeable
+    assert pickle.loads(pickle.dumps(type(copy.astype("f8")))) is np.ndarray  # As joblib hashes it.
 
 
 def test_a_read_only_row_is_an_ndarray_in_all_else(job):

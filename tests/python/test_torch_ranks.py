@@ -20,7 +20,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 import fairfetch
-from fairfetch.torch import Embedding
+from fairfetch.torch import Embedding, as_tensor
 
 RANKS = 3
 names = map("table{}".format, itertools.count())
@@ -363,10 +363,10 @@ def refuse_a_hook_that_may_give_no_mean(rank):
 
 def wrap_a_model_that_was_made_of_rows(rank):
     table = shared(torch.arange(1.0 * ROWS).view(-1, 1))
-    frozen = torch.nn.Embedding.from_pretrained(torch.from_numpy(table[:]))
+    frozen = torch.nn.Embedding.from_pretrained(as_tensor(table[:]))
     DistributedDataParallel(Model(frozen))
     with pytest.raises(RuntimeError, match="read-only") if rank else contextlib.nullcontext():
-        distributed.broadcast(torch.from_numpy(table[rank]), 0)
+        distributed.broadcast(as_tensor(table[rank]), 0)
 
 
 @pytest.mark.parametrize(
