@@ -3,7 +3,8 @@
 It is a merge sort. Sorted runs of edges go to private regions, and are then merged into one sealed
 region. Nobody sees either kind before the seal, and both go with their process, so a build that
 fails or is killed leaves nothing. An edge is a record of one word, its source times 2^32 plus its
-target, and of its weight's bits if it has one.
+target, and of its weight's bits if it has one. For PyG the two ends change places, and the second
+word is the edge's id.
 """
 
 import contextlib
@@ -32,6 +33,8 @@ _BLOCK_WORDS = BLOCK_SIZE // 8
 _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after every edge.
 _HALF = np.uint64(32)
 _RETRIES = 2
+_EDGES_AT_ONCE = 1 << 18  # Of an edge_index.
+_MIXERS = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)  # SplitMix64's.
 
 _Result = TypeVar("_Result")
 
@@ -53,16 +56,57 @@ def _may_be_edges(chunk: Sequence[Any]) -> bool:
     return len(next(iter(chunk))) in (2, 3) and not is_spelled_as_columns
 
 
+def _checksum(keys: Records, weights: Optional[Records]) -> int:
+    """Of a set of edges, in any order."""
+    mixed = keys.copy()
+    for mixer in _MIXERS:
+        mixed *= mixer
+        mixed ^= mixed >> _HALF
+        if weights is not None:
+            mixed += weights
+    return int(mixed.sum())
+
+
+def chunks_of(edge_index: Any) -> Iterator[tuple[ArrayLike, ArrayLike]]:
+    """A part at a time, since its rows may be tables or mapped files."""
+    shape = getattr(edge_index, "shape", None)
+    rows = [edge_index[0], edge_index[1]] if _length(edge_index) == 2 else []
+    if not rows or None in map(_length, rows) or len(rows[0]) != len(rows[1]):
+        found = type(edge_index).__name__ + ("" if shape is None else str(list(shape)))
+        raise ValueError(f"edge_index must be two rows of one length, not this {found}")
+    starts = range(0, len(rows[0]), _EDGES_AT_ONCE)
+    return ((rows[0][at:at + _EDGES_AT_ONCE], rows[1][at:at + _EDGES_AT_ONCE]) for at in starts)
+
+
+def _length(given: Any) -> Optional[int]:
+    """None for a number, also if it is an array or a tensor."""
+    return len(given) if hasattr(given, "__len__") and getattr(given, "ndim", 1) > 0 else None
+
+
 class _EdgeList:
     """Checks the chunks and turns them into records, and learns the graph's sizes on the way."""
 
-    def __init__(self, vertex_count: Optional[int]) -> None:
+    def __init__(self, vertex_count: Optional[int], by_destination: bool) -> None:
         if vertex_count is not None:
             vertex_count = unsigned("vertex_count", vertex_count, 32)
         self._end = _MOST_VERTICES if vertex_count is None else vertex_count
         self.vertices, self.edges, self.weight_bytes = vertex_count or 0, 0, 0
         self._words = 0  # In a record, once the first chunk has told.
         self.is_sorted, self._last = True, np.empty((0, 2), np.uint64)
+        self._by_destination = by_destination
+        self._asymmetry = 0  # The edges' checksum, less that of their reverses.
+
+    def header(self) -> _stored_graph.Header:
+        target_bytes, id_bytes = (4 if n <= 1 << 31 else 8 for n in (self.vertices, self.edges))
+        return _stored_graph.Header(
+            target_bytes,
+            self.weight_bytes,
+            self.vertices,
+            self.edges,
+            has_given_order=self.is_sorted,
+            is_undirected=self._asymmetry % (1 << 64) == 0,
+            id_bytes=id_bytes if self._by_destination else 0,
+        )
 
     def runs(self, chunks: Iterable[Sequence[ArrayLike]]) -> Iterator[Records]:
         """All but the last are full. Each is valid until the next is asked for."""
@@ -79,6 +123,7 @@ class _EdgeList:
                 self._check(part, number, row)
                 self._pack(part, run[used:used + count])
                 self._note_order(run[used:used + count])
+                self._note_reverses(run[used:used + count])
                 row, used = row + count, (used + count) % len(run)
                 if used == 0:
                     yield run
@@ -91,8 +136,13 @@ class _EdgeList:
             yield run[:used]
 
     def _columns(self, chunk: Sequence[ArrayLike], number: int) -> list[NDArray[Any]]:
-        if not hasattr(chunk, "__len__") or len(chunk) not in (2, 3):
-            raise ValueError(f"chunk {number} is not (sources, targets), or those and weights")
+        length, is_frame = _length(chunk), hasattr(chunk, "columns")
+        if is_frame or length not in (2, 3) or _length(next(iter(chunk))) is None:
+            found = type(chunk).__name__ + ("" if length is None else f" of length {length}")
+            raise ValueError(
+                f"chunk {number} is not (sources, targets), or those and weights, but a {found}: "
+                "give a list of such tuples of columns, as in [(sources, targets)]"
+            )
         columns = [plain_array(column) for column in chunk]
         for name, column in zip(("sources", "targets", "weights"), columns):
             kinds, what = ("fiub", "real numbers") if name == "weights" else ("iu", "integers")
@@ -103,8 +153,9 @@ class _EdgeList:
                 counts = f"{len(columns[0])} sources and {len(column)} {name}"
                 raise ValueError(f"chunk {number} has {counts}")
         if number == 0:
-            self._words, self.weight_bytes = (2, 4) if len(columns) == 3 else (1, 0)
-        elif len(columns) != self._words + 1:
+            self.weight_bytes = 4 if len(columns) == 3 else 0
+            self._words = 2 if self.weight_bytes > 0 or self._by_destination else 1
+        elif (len(columns) == 3) != (self.weight_bytes > 0):
             raise ValueError(f"of chunks 0 and {number}, only one has weights")
         return columns
 
@@ -125,7 +176,15 @@ class _EdgeList:
             rises, repeats = records[1:, 0] > records[:-1, 0], (records[1:] == records[:-1]).all(1)
             self.is_sorted, self._last = bool((rises | repeats).all()), records[-1:].copy()
 
+    def _note_reverses(self, records: Records) -> None:
+        keys, weights = records[:, 0], records[:, 1] if self.weight_bytes > 0 else None
+        reverses = keys << _HALF | keys >> _HALF
+        self._asymmetry += _checksum(keys, weights) - _checksum(reverses, weights)
+
     def _pack(self, part: list[NDArray[Any]], records: Records) -> None:
+        if self._by_destination:
+            part = part[::-1]
+            records[:, 1] = np.arange(self.edges, self.edges + len(records))
         keys = part[0].astype(np.uint64)
         keys <<= _HALF
         np.bitwise_or(keys, part[1], out=records[:, 0], dtype=np.uint64, casting="unsafe")
@@ -212,6 +271,8 @@ def _write_lists(tables: dict[str, Table], runs: _Runs, report: Progress) -> Non
         fill(tables["indices"], edges, records[:, 0].astype(np.uint32))
         if "weights" in tables:
             fill(tables["weights"], edges, records[:, 1].view(np.float64))
+        if "edge_ids" in tables:
+            fill(tables["edge_ids"], edges, records[:, 1])
         edges, vertices = edges + len(records), int(sources[-1]) + 1
         report("merging", edges, len(tables["indices"]))
     begin_lists(len(tables["indptr"]), np.empty(0, np.int64))
@@ -227,11 +288,10 @@ def _write_marks(tables: dict[str, Table], report: Progress) -> None:
 def _merge(
     job: Job, name: str, replace: bool, edge_list: _EdgeList, runs: _Runs, report: Progress
 ) -> Region:
-    target_bytes = 4 if edge_list.vertices <= 1 << 31 else 8
-    header = target_bytes, edge_list.weight_bytes, edge_list.vertices, edge_list.edges
+    header = edge_list.header()
     region = job.create(name, _stored_graph.size_bytes(header), "sealed", replace=replace)
     with _closing_on_error(region):
-        _stored_graph.write_header(region, header, edge_list.is_sorted)
+        _stored_graph.write_header(region, header)
         tables = _stored_graph.tables(region, header)
         _write_lists(tables, runs, report)
         if "weights" in tables:
@@ -247,9 +307,11 @@ def build(
     vertex_count: Optional[int],
     replace: bool,
     progress: Union[bool, Progress],
+    by_destination: bool = False,
 ) -> Region:
-    """As Graph.from_edges describes. Gives the sealed region."""
-    edge_list, display = _EdgeList(vertex_count), Display(name, "edges", is_shown=bool(progress))
+    """As Graph.from_edges and Graph.from_edge_index describe. Gives the sealed region."""
+    edge_list = _EdgeList(vertex_count, by_destination)
+    display = Display(name, "edges", is_shown=bool(progress))
     report: Progress = progress if callable(progress) else display.show
     # Refuses a name that is bad or taken before a chunk is spent.
     job.create(name, 1, "sealed", replace=replace).close()

@@ -43,6 +43,19 @@ def as_numpy(values: Any) -> Any:
     return as_array(values) if isinstance(values, torch.Tensor) else values
 
 
+def is_writable_table(rows: Any) -> bool:
+    return isinstance(rows, Table) and not rows.region._is_frozen
+
+
+def refuse_in_worker(what: str, remedy: str) -> None:
+    """A loader's workers run ahead of its loop, and no call reaches a store in a batch's turn."""
+    if torch.utils.data.get_worker_info() is not None:
+        raise ValueError(
+            f"a loader's worker would read {what} ahead of the loop, so a batch could be stale: "
+            f"give the loader {remedy}, use a loader of fairfetch.pyg, or use sealed tables"
+        )
+
+
 def _index(attr: data.TensorAttr) -> Any:
     return slice(None) if attr.index is None else as_numpy(attr.index)
 
@@ -122,6 +135,9 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
                 found[place] = values
         return [each if isinstance(each, torch.Tensor) else as_tensor(each) for each in found]
 
+    def _has_writable_tables(self) -> bool:
+        return any(map(is_writable_table, self._features.values()))
+
     def _count(self, key: Key) -> int:
         return len(self._features[key])
 
@@ -140,9 +156,11 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
         return [_Listed(*key) for key in self._features]
 
     def _multi_get_tensor(self, attrs: list[data.TensorAttr]) -> list[torch.Tensor]:
-        """Refuses PyG's loaders a feature whose rows aren't those of the nodes that they name."""
+        """Refuses PyG's loaders rows that could be stale, or aren't those of the nodes named."""
         firsts: dict[int, Key] = {}
         for attr in attrs:
+            if isinstance(attr, _Listed) and is_writable_table(self._features.get(_key(attr))):
+                refuse_in_worker(f"the writable {label(_key(attr))}", "filter_per_worker=False")
             if isinstance(attr, _Listed) and isinstance(attr.index, torch.Tensor):
                 key = _key(attr)
                 first = firsts.setdefault(id(attr.index), key)

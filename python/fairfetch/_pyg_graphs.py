@@ -3,6 +3,7 @@
 import contextvars
 import copy
 import functools
+import warnings
 from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Sequence, Union
 
 import numpy as np
@@ -13,7 +14,7 @@ from torch_geometric.sampler.neighbor_sampler import edge_sample, node_sample
 
 from ._calls import arguments_of
 from ._kernels import Ids, Rows, checked_ids, number_ids
-from ._pyg_features import FeatureStore, as_numpy
+from ._pyg_features import FeatureStore, as_numpy, is_writable_table, refuse_in_worker
 from ._summaries import Summaries
 from ._tensors import unguarded_tensor
 from ._values import bytes_of
@@ -35,14 +36,24 @@ def generator() -> np.random.Generator:
     return np.random.default_rng(int(torch.randint(1 << 62, ())))
 
 
+def _warn_of_direction(name: str) -> None:
+    """Nothing tells columns that were swapped for PyG, as they must be, from ones that weren't."""
+    warnings.warn(
+        f"PyG gets each edge of '{name}' reversed, from its target in Graph.from_edges to its "
+        "source. Build the graph with Graph.from_edge_index. If you have swapped the columns for "
+        "this, give PyG Graph(graph.indptr, graph.indices, graph.weights)"
+    )
+
+
 def require_given_order(graph: Graph, what: str) -> None:
     if graph._has_lost_order:
         raise ValueError(
             f"Graph.from_edges has sorted the edges, so {what} can't be matched to them: build the "
-            "graph from edges that are sorted by source and then target, or give them to "
-            "put_edge_index. If the feature has the order of graph.indices, use "
+            "graph with Graph.from_edge_index. If the feature has the order of graph.indices, use "
             "Graph(graph.indptr, graph.indices, graph.weights)"
         )
+    if graph._name_by_source is not None:  # An edge and its reverse may differ in that.
+        _warn_of_direction(graph._name_by_source)
 
 
 class _Relation(NamedTuple):
@@ -50,10 +61,11 @@ class _Relation(NamedTuple):
 
     graph: Graph
     originals: tuple[Rows, ...] = ()  # If the graph is a copy, what it was made from.
-    edge_ids: Optional[Ids] = None  # If they were given in another order.
+    edge_ids: Optional[Rows] = None  # If they were given in another order.
 
     def with_weights(self, weights: Rows) -> "_Relation":
-        graph = self.graph._weighted(weights if self.edge_ids is None else weights[self.edge_ids])
+        ordered = weights if self.edge_ids is None else weights[self.edge_ids[:]]
+        graph = self.graph._weighted(ordered)
         return _Relation(graph, self.originals and (*self.originals, weights), self.edge_ids)
 
     def with_nodes(self, count: int) -> "_Relation":
@@ -64,11 +76,19 @@ class _Relation(NamedTuple):
         return self._replace(graph=Graph(starts, graph.indices, threads=graph.threads))
 
     def copies_a_writable_table(self) -> bool:
-        tables = [rows for rows in self.originals if isinstance(rows, Table)]
-        return not all(table.region._is_frozen for table in tables)
+        return any(map(is_writable_table, self.originals))
 
     def ids_of(self, edges: Ids) -> Ids:
-        return edges if self.edge_ids is None else self.edge_ids[edges]
+        return edges if self.edge_ids is None else np.array(self.edge_ids[edges], np.int64)
+
+    def edge_index(self) -> torch.Tensor:
+        """All the edges, in the order of their ids."""
+        degrees = np.diff(self.graph.indptr[:].astype(np.int64))
+        found = np.empty((2, self.graph.edge_count), np.int64)
+        places = slice(None) if self.edge_ids is None else self.edge_ids[:]
+        found[0, places] = self.graph.indices[:]
+        found[1, places] = np.repeat(np.arange(len(degrees)), degrees)
+        return torch.from_numpy(found)
 
 
 def _end(ids: Rows) -> int:
@@ -108,6 +128,11 @@ def _described(col: Rows, attr: data.EdgeAttr) -> data.EdgeAttr:
     if attr.size is None and attr.layout == EdgeLayout.CSC and is_square:
         attr.size = (len(col) - 1,) * 2
     return attr
+
+
+def stores_of(any_loader: Any) -> Any:
+    """Our loaders keep their features from the base class, and so from its `data`."""
+    return getattr(any_loader, "_stores", any_loader.data)
 
 
 def _nodes_with_features(stores: Any, node_type: Optional[str]) -> int:
@@ -151,7 +176,9 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
             if not isinstance(graph, Graph):
                 raise TypeError(f"{edge_type} must be a Graph, not a {type(graph).__name__}")
             self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc")
-            self._relations[edge_type] = _Relation(graph)
+            self._relations[edge_type] = _Relation(graph, edge_ids=graph._edge_ids)
+            if graph._name_by_source is not None and not graph._is_undirected:
+                _warn_of_direction(graph._name_by_source)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         if "_summaries" not in state:  # As release 0.3.0 pickled it. Only weights aren't in _edges.
@@ -165,7 +192,18 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
 
     def csc(self, *arguments: Any, **keywords: Any) -> Any:
         row, starts, order = super().csc(*arguments, **keywords)
+        if isinstance(order, dict):
+            order = {each: self._edge_order(each, found) for each, found in order.items()}
+        else:
+            order = self._edge_order(None, order)
         return row, _for_all_nodes(starts, -1), order
+
+    def _edge_order(self, edge_type: EdgeType, found: Any) -> Any:
+        """PyG's sampler takes `e_id` from it. Only `from_edge_index` stores one."""
+        relation = self._relations.get(edge_type)
+        if relation is None or relation.graph._edge_ids is None:
+            return found
+        return torch.from_numpy(np.array(relation.graph._edge_ids[:], np.int64))
 
     def csr(self, *arguments: Any, **keywords: Any) -> Any:
         starts, col, order = super().csr(*arguments, **keywords)
@@ -206,15 +244,16 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
     def _relation(self, edge_type: EdgeType, nodes: int = 0) -> _Relation:
         """A copy is made again if its originals have changed, which takes a pass over them.
 
-        Edges with no types and no size, as "coo", say nothing of the last nodes without any. Their
-        graph has at least so many `nodes`.
+        Edges with no types and no size, as "coo" or an `edge_index`, say nothing of the last nodes
+        without any. Their graph has at least so many `nodes`.
         """
         relation, (*ends, attr) = self._relations.get(edge_type), self._first_put(edge_type)
         if relation is None or relation.originals:
             make = functools.partial(_relation, ends[0], ends[1], attr, self._threads)
             relation = self._summaries.get(repr(edge_type), ends, make, self._threads)
             self._relations[edge_type] = relation
-        is_unsized = edge_type is None and not attr.size and attr.layout == EdgeLayout.COO
+        is_edge_list = attr.layout == EdgeLayout.COO or relation.graph._edge_ids is not None
+        is_unsized = edge_type is None and not attr.size and is_edge_list
         return relation.with_nodes(nodes) if is_unsized else relation
 
     def _all_relations(self, nodes: int = 0) -> dict[EdgeType, _Relation]:
@@ -275,12 +314,18 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
                 relation = self._summaries.get(repr(edge_type), (*lists, weights), make, owner=form)
             self.relations[edge_type] = relation
 
-    def _on_local_change(self, act: Callable[[], None], features: Mapping[Any, Any]) -> None:
-        """Acts if copies of this sampler and these features from the last call's time are stale."""
+    def _edges_and_weights(self) -> list[Any]:
         given: list[Any] = [each for edges in self.store._edges.values() for each in edges[:2]]
         given += map(as_numpy, self._weights.values())
         given += (each.graph.weights for each in self.store._relations.values())
-        given += map(as_numpy, features.values())
+        return given
+
+    def _has_writable_tables(self) -> bool:
+        return any(map(is_writable_table, self._edges_and_weights()))
+
+    def _on_local_change(self, act: Callable[[], None], features: Mapping[Any, Any]) -> None:
+        """Acts if copies of this sampler and these features from the last call's time are stale."""
+        given = [*self._edges_and_weights(), *map(as_numpy, features.values())]
         arrays = [np.asarray(each) for each in given if isinstance(each, np.ndarray)]
         shapes = tuple((each.dtype, each.shape) for each in arrays)
         tables = tuple(each if isinstance(each, Table) else None for each in given)
@@ -325,7 +370,7 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
     def _candidates(self, node_type: Optional[str]) -> int:
         """The nodes that negative samples are drawn from. A sampler is not given the features."""
         count, call = self.node_count(node_type), arguments_of(loader.LinkLoader.collate_fn)
-        featured = _nodes_with_features(call["self"].data, node_type) if call else 0
+        featured = _nodes_with_features(stores_of(call["self"]), node_type) if call else 0
         if featured > count and not self.is_typed:
             raise ValueError(
                 f"'x' has {featured} rows, but the graph has {count} nodes: give the graph that "
@@ -343,6 +388,8 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         if seed_time is not None:
             raise ValueError("this sampler knows no times")
         self._check_seeds(are_typed=isinstance(seeds, dict))
+        if self._has_writable_tables():
+            refuse_in_worker("writable edges or weights", "num_workers=0")
         relations = self.relations.items()
         self._refresh([each for each, relation in relations if relation.copies_a_writable_table()])
         rng = self._generator()

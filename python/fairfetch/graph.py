@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 from . import _stored_graph
 from ._abi import unsigned
 from ._csr import Csr, windows
-from ._graph_build import Progress, build
+from ._graph_build import Progress, build, chunks_of
 from ._kernels import Ids, Rows, checked_ids, number_ids
 from ._layout import Layout
 from ._summaries import Summaries
@@ -87,6 +87,9 @@ class Graph:
     _checked_counts: Optional[tuple[int, int]] = None
     _least_targets = 0  # For edges that lead to nodes of another type.
     _has_lost_order = False  # Whether `from_edges` moved edges from where they were given.
+    _name_by_source: Optional[str] = None  # Its name, if `from_edges` built it.
+    _edge_ids: Optional[Rows] = None  # Each edge's column, if `from_edge_index` built it.
+    _is_undirected = False  # Whether its build found each edge both ways.
 
     def __init__(
         self,
@@ -137,20 +140,48 @@ class Graph:
         It goes through them once, and they may be larger than local memory. Each list is sorted by
         target, and repeated edges are kept. The name changes hands last. Progress is shown on
         standard error, or given to `progress(stage, edges done, edges in all or None)`.
+
+        For PyG, which takes a vertex's list for those that send to it, use `from_edge_index`.
         """
         unsigned("threads", threads, 10, 1)
         return cls._stored(build(job, name, chunks, vertex_count, replace, progress), threads)
 
     @classmethod
+    def from_edge_index(
+        cls,
+        job: Job,
+        name: str,
+        edge_index: Any,
+        *,
+        vertex_count: Optional[int] = None,
+        replace: bool = False,
+        progress: Union[bool, Progress] = True,
+        threads: int = 1,
+    ) -> "Graph":
+        """Builds a sealed graph whose batches have the edges, and the `e_id`, that PyG would give.
+
+        `edge_index` has a row of sources and one of destinations, which may be tables or mapped
+        files. A vertex's neighbours are the sources of the edges that lead to it. The keywords are
+        those of `from_edges`.
+        """
+        unsigned("threads", threads, 10, 1)
+        chunks = chunks_of(edge_index)
+        region = build(job, name, chunks, vertex_count, replace, progress, by_destination=True)
+        return cls._stored(region, threads)
+
+    @classmethod
     def open(cls, job: Job, name: str, *, threads: int = 1) -> "Graph":
-        """Opens what `from_edges` built."""
+        """Opens what `from_edges` or `from_edge_index` built."""
         return cls._stored(job.open(name), threads)
 
     @classmethod
     def _stored(cls, region: Region, threads: int) -> "Graph":
-        tables = _stored_graph.tables(region, _stored_graph.read_header(region))
+        header = _stored_graph.read_header(region)
+        tables = _stored_graph.tables(region, header)
         graph = cls(tables["indptr"], tables["indices"], threads=threads)
-        graph._has_lost_order = not _stored_graph.has_given_order(region)
+        graph._edge_ids, graph._is_undirected = tables.get("edge_ids"), header.is_undirected
+        if graph._edge_ids is None:
+            graph._name_by_source, graph._has_lost_order = region.name, not header.has_given_order
         graph._summary("is sorted", graph.indices, lambda: True)
         if (marks := tables.get("marks")) is not None:
             # A local copy saves each draw a read, but must stay in proportion to the vertices.
@@ -202,6 +233,11 @@ class Graph:
         As in node2vec, an edge's weight is divided by p if it leads back to the previous vertex,
         and by q if it leads to one that the previous vertex has no edge to.
         """
+        if self._edge_ids is not None and not self._is_undirected:
+            raise ValueError(
+                "from_edge_index has stored these directed edges by destination, so a walk would "
+                "follow them backwards: build the graph with from_edges"
+            )
         vertices, steps = self._vertices(starts), unsigned("steps", steps, 31)
         p, q, seed = _bias("p", p), _bias("q", q), _seed(np.random.default_rng(rng))
         folds = p * _LEAST_FOLDED_BIAS < min(1, q)

@@ -59,7 +59,8 @@ class Lookahead(Generic[Batch]):
     is a DataLoader whose dataset, sampler and collator run none of the program's code. One with
     workers is read ahead. Anything else gets a plain loop and a warning, unless the caller vouches
     that its batches don't depend on what the loop does: with `reuses_memory=False` if it never
-    changes a batch that it has given, or else with `copy=True`, which gives deep copies.
+    changes a batch that it has given, or else with `copy=True`, which gives deep copies. A loader
+    of PyG's that reads writable tables always gets a plain loop.
     """
 
     def __init__(
@@ -107,6 +108,8 @@ class Lookahead(Generic[Batch]):
     def __iter__(self) -> Iterator[Batch]:
         if self._peeks:
             return self._peek_into(self.batches)
+        if (pyg := sys.modules.get("fairfetch.pyg")) and pyg.reads_writable_tables(self.batches):
+            return self._copied(self.batches)
         kind = _container_type(self.batches)
         if kind is None:
             return self._read_ahead(self._copied(self.batches))

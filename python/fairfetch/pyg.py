@@ -1,4 +1,4 @@
-"""Stores of features and of edges, and a neighbour loader, for PyTorch Geometric."""
+"""Stores of features and of edges, and neighbour loaders, for PyTorch Geometric."""
 
 import collections
 import contextvars
@@ -7,24 +7,39 @@ import functools
 from typing import Any, Callable, Iterator, Optional, Union
 
 import torch
+from torch.utils.data import DataLoader
 from torch_geometric import data, loader
 from torch_geometric.data.storage import N_KEYS
 
 from ._pyg_features import FeatureStore, Key, Started, label, names_edges, names_nodes
 from ._pyg_graphs import (
-    EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng, require_given_order
+    EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng, require_given_order,
+    stores_of,
 )
 from ._staging import in_background
 from .graph import Graph
 
-__all__ = ["FeatureStore", "GraphStore", "NeighborLoader", "NeighborSampler"]
+__all__ = ["FeatureStore", "GraphStore", "LinkNeighborLoader", "NeighborLoader", "NeighborSampler"]
+
+Transform = Callable[[data.Data], Any]
 
 _BATCHES_AHEAD = 1  # Whose features are on their way, besides the one that is being sampled.
+_SAMPLER_DEFAULTS = {
+    "directed": True,
+    "disjoint": False,
+    "neighbor_sampler": None,
+    "subgraph_type": "directional",
+    "time_attr": None,
+}
 
 
 def _changed(original: Any, **attributes: Any) -> Any:
     vars(twin := copy.copy(original)).update(attributes)
     return twin
+
+
+def _is_edge_type(given: Any) -> bool:
+    return isinstance(given, (tuple, list)) and bool(given) and isinstance(given[0], str)
 
 
 class _GraphFeatures:
@@ -119,13 +134,143 @@ class _GraphFeatures:
             (batch[group] if self.is_typed else batch)[name] = rows
 
 
-class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
+def _without_defaults(keywords: dict[str, Any]) -> dict[str, Any]:
+    """Takes out those that are meant for PyG's sampler, and refuses any that would change it."""
+    for name, default in _SAMPLER_DEFAULTS.items():
+        given = keywords.get(name, default)
+        if getattr(given, "value", given) != default:
+            raise TypeError(
+                f"fairfetch.pyg's loaders don't support {name}={given!r}. PyG's own do, and take a "
+                "FeatureStore and a GraphStore, but read all the edges into local memory"
+            )
+    hints = "is_sorted", "temporal_strategy"  # Of no effect on a graph, or without times.
+    return {name: keywords[name] for name in keywords.keys() - {*_SAMPLER_DEFAULTS, *hints}}
+
+
+def reads_writable_tables(batches: Any) -> bool:
+    """Whether it is a loader whose batches depend on tables that its loop may write."""
+    if not isinstance(batches, (loader.NodeLoader, loader.LinkLoader)):
+        return False
+    stores = stores_of(batches)
+    sampler = getattr(batches, "node_sampler", None) or batches.link_sampler
+    parts = stores[0] if isinstance(stores, tuple) else None, sampler
+    ours = FeatureStore, NeighborSampler
+    return any(isinstance(each, ours) and each._has_writable_tables() for each in parts)
+
+
+class _ReadingAhead:
+    """What the two loaders add to PyG's. Only what no write can change is read ahead."""
+
+    num_workers: int
+    persistent_workers: bool
+    transform_sampler_output: Any
+
+    @property
+    def _sampler(self) -> NeighborSampler:
+        raise NotImplementedError
+
+    @property
+    def _stores(self) -> tuple[FeatureStore, GraphStore]:
+        return self._features.store, self._sampler.store
+
+    @property
+    def filter_per_worker(self) -> bool:
+        could_be_stale = self.num_workers > 0 and self._features.store._has_writable_tables()
+        return bool(vars(self)["filter_per_worker"]) and not could_be_stale
+
+    @filter_per_worker.setter
+    def filter_per_worker(self, is_asked_for: bool) -> None:
+        vars(self)["filter_per_worker"] = is_asked_for
+
+    def _take_stores(
+        self,
+        features: FeatureStore,
+        graph: Union[Graph, GraphStore],
+        weight_attr: Optional[str],
+        transform: Optional[Transform],
+    ) -> GraphStore:
+        if not isinstance(features, FeatureStore) or not isinstance(graph, (Graph, GraphStore)):
+            raise TypeError(
+                "the first two arguments must be fairfetch's FeatureStore and its Graph or "
+                f"GraphStore, not {type(features).__name__} and {type(graph).__name__}"
+            )
+        edges = graph if isinstance(graph, GraphStore) else GraphStore({None: graph})
+        self._features, self._transform = _GraphFeatures(features, edges), transform
+        self._weight_attr = weight_attr
+        return edges
+
+    def _follow_stores(self) -> None:
+        sampler, features = self._sampler, self._features
+        sampler._least_nodes = features.store._node_count(None) or 0
+        if self._weight_attr is not None:  # Which feature that is depends on the graph's counts.
+            features.follow(sampler.store._all_relations(sampler._least_nodes))
+            sampler._weights = features.weights(self._weight_attr)
+        sampler._take_new_types()
+        sampler._refresh(list(sampler.relations))
+        features.follow(sampler.relations)
+
+    def _dismiss_workers(self) -> None:
+        self._iterator = None
+
+    def _batch_of(self, out: Any, started: Started) -> Any:
+        batch = super().filter_fn(out)  # type: ignore[misc]
+        self._features.fill(batch, started)
+        return batch
+
+    def filter_fn(self, out: Any, started: Optional[Started] = None) -> Any:
+        batch = self._batch_of(out, started or {})
+        return batch if self._transform is None else self._transform(batch)
+
+    def _may_sample_ahead(self) -> bool:
+        return not self._sampler._has_writable_tables()
+
+    def _begin_pass(self) -> None:
+        self._sampler.rng = None
+        self._follow_stores()
+
+    def __iter__(self) -> Iterator[data.Data]:
+        if "_weight_attr" not in vars(self):
+            raise RuntimeError("an earlier release pickled this loader: make a new one")
+        self._begin_pass()
+        if not self._may_sample_ahead():
+            twin = _changed(self, num_workers=0, timeout=0)
+            twin.collate_fn = functools.partial(type(twin).collate_fn, twin)
+            return iter(DataLoader.__iter__(twin))
+        if self.persistent_workers:
+            read_there = self._features.store._features if self.filter_per_worker else {}
+            self._sampler._on_local_change(self._dismiss_workers, read_there)
+        batches: Iterator[data.Data] = super().__iter__()  # type: ignore[misc]
+        return batches if self.filter_per_worker else self._with_features(batches)
+
+    def _start(self, sample: Any) -> tuple[Any, Started]:
+        if self.transform_sampler_output is not None:  # It may choose other nodes.
+            return sample, {}
+        return sample, self._features.store._start(self._features.ids(sample.node, sample.edge))
+
+    def _with_features(self, batches: Any) -> Iterator[data.Data]:
+        """Holds on to `batches`, whose end would stop the workers."""
+        samples: Iterator[Any] = map(self._start, batches.iterator)
+        if self.num_workers == 0:
+            context = contextvars.copy_context()
+            context.run(pass_rng.set, generator())  # The thread must not race for the model's.
+            samples = in_background(iter(functools.partial(context.run, next, samples), None))
+        coming: collections.deque[tuple[Any, Started]] = collections.deque()
+        for sample in samples:
+            coming.append(sample)
+            if len(coming) > _BATCHES_AHEAD:
+                yield self.filter_fn(*coming.popleft())
+        while coming:
+            yield self.filter_fn(*coming.popleft())
+
+
+class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
     """Like PyG's, for a Graph or a GraphStore. The other keywords are NodeLoader's.
 
     A feature has a row for each node, or for each edge in the order in which those were given.
     `weight_attr` names the edges' feature to draw them by. Workers, or else a thread, sample ahead,
     and each coming batch's features are read in one call. With `filter_per_worker` the workers read
-    those too. torch.manual_seed fixes the samples.
+    those too. But writable tables, be they features, edges or weights, are read by the loop's own
+    thread in the batch's turn. torch.manual_seed fixes the samples.
     """
 
     _has_all_nodes = False
@@ -140,12 +285,10 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         replace: bool = False,
         weight_attr: Optional[str] = None,
         filter_per_worker: bool = False,
-        transform: Optional[Callable[[data.Data], Any]] = None,
+        transform: Optional[Transform] = None,
         **keywords: Any,
     ) -> None:
-        edges = graph if isinstance(graph, GraphStore) else GraphStore({None: graph})
-        self._features, self._transform = _GraphFeatures(features, edges), transform
-        self._weight_attr = weight_attr
+        edges = self._take_stores(features, graph, weight_attr, transform)
         self.node_sampler = NeighborSampler(edges, num_neighbors, replace)
         self._follow_stores()
         super().__init__(
@@ -153,18 +296,17 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
             self.node_sampler,
             self._seeds(input_nodes),
             filter_per_worker=filter_per_worker,
-            **keywords,
+            **_without_defaults(keywords),
         )
 
-    def _follow_stores(self) -> None:
-        sampler, features = self.node_sampler, self._features
-        sampler._least_nodes = features.store._node_count(None) or 0
-        if self._weight_attr is not None:  # Which feature that is depends on the graph's counts.
-            features.follow(sampler.store._all_relations(sampler._least_nodes))
-            sampler._weights = features.weights(self._weight_attr)
-        sampler._take_new_types()
-        sampler._refresh(list(sampler.relations))
-        features.follow(sampler.relations)
+    @property
+    def _sampler(self) -> NeighborSampler:
+        return self.node_sampler
+
+    def _begin_pass(self) -> None:
+        super()._begin_pass()
+        if self._has_all_nodes:
+            self._take_nodes(self._count_all(self.input_data.input_type))
 
     def _seeds(self, given: Any) -> Any:
         given = (given, None) if isinstance(given, str) else given
@@ -196,9 +338,6 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
         self.__dict__.update(parts, input_data=_changed(self.input_data, node=torch.arange(count)))
         self._dismiss_workers()
 
-    def _dismiss_workers(self) -> None:
-        self._iterator = None
-
     def __len__(self) -> int:
         coming = copy.copy(self)
         if self._has_all_nodes:  # Loops ask this for each batch, so it reads no edges.
@@ -206,40 +345,73 @@ class NeighborLoader(loader.NodeLoader):  # type: ignore[misc]
             coming._take_nodes(self.node_sampler.node_count(node_type) if count is None else count)
         return int(loader.NodeLoader.__len__(coming))
 
-    def filter_fn(self, out: Any, started: Optional[Started] = None) -> Any:
-        batch = super().filter_fn(out)
-        self._features.fill(batch, started or {})
-        return batch if self._transform is None else self._transform(batch)
 
-    def __iter__(self) -> Iterator[data.Data]:
-        if "_weight_attr" not in vars(self):
-            raise RuntimeError("an earlier release pickled this loader: make a new one")
-        self.node_sampler.rng = None
+class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc]
+    """Like PyG's, and otherwise like NeighborLoader. The other keywords are LinkLoader's.
+
+    `edge_label_index` has the links to sample around, and None means all the edges that the graph
+    has now. In a graph with types it is an edge type, or a pair of one and its links.
+    """
+
+    def __init__(
+        self,
+        features: FeatureStore,
+        graph: Union[Graph, GraphStore],
+        num_neighbors: Fanouts,
+        edge_label_index: Any = None,
+        edge_label: Any = None,
+        *,
+        replace: bool = False,
+        weight_attr: Optional[str] = None,
+        filter_per_worker: bool = False,
+        transform: Optional[Transform] = None,
+        **keywords: Any,
+    ) -> None:
+        edges = self._take_stores(features, graph, weight_attr, transform)
+        self.link_sampler = NeighborSampler(edges, num_neighbors, replace)
         self._follow_stores()
-        if self._has_all_nodes:
-            self._take_nodes(self._count_all(self.input_data.input_type))
-        if self.persistent_workers:
-            read_there = self._features.store._features if self.filter_per_worker else {}
-            self.node_sampler._on_local_change(self._dismiss_workers, read_there)
-        batches: Iterator[data.Data] = super().__iter__()
-        return batches if self.filter_per_worker else self._with_features(batches)
+        edge_type, links = self._links(edge_label_index)
+        labels = None if edge_label is None else torch.as_tensor(edge_label)
+        if labels is not None and len(labels) != links.shape[1]:
+            raise ValueError(f"got {len(labels)} labels for {links.shape[1]} links")
+        super().__init__(
+            (FeatureStore(), edges),
+            self.link_sampler,
+            (edge_type, links),
+            labels,
+            filter_per_worker=filter_per_worker,
+            **_without_defaults(keywords),
+        )
 
-    def _start(self, sample: Any) -> tuple[Any, Started]:
-        if self.transform_sampler_output is not None:  # It may choose other nodes.
-            return sample, {}
-        return sample, self._features.store._start(self._features.ids(sample.node, sample.edge))
+    @property
+    def _sampler(self) -> NeighborSampler:
+        return self.link_sampler
 
-    def _with_features(self, batches: Any) -> Iterator[data.Data]:
-        """Holds on to `batches`, whose end would stop the workers."""
-        samples: Iterator[Any] = map(self._start, batches.iterator)
-        if self.num_workers == 0:
-            context = contextvars.copy_context()
-            context.run(pass_rng.set, generator())  # The thread must not race for the model's.
-            samples = in_background(iter(functools.partial(context.run, next, samples), None))
-        coming: collections.deque[tuple[Any, Started]] = collections.deque()
-        for sample in samples:
-            coming.append(sample)
-            if len(coming) > _BATCHES_AHEAD:
-                yield self.filter_fn(*coming.popleft())
-        while coming:
-            yield self.filter_fn(*coming.popleft())
+    def _may_sample_ahead(self) -> bool:
+        """PyG draws negative links from the model's generator, for which no thread may race."""
+        has_own_generator = self.neg_sampling is None or self.num_workers > 0
+        return has_own_generator and super()._may_sample_ahead()
+
+    def _links(self, given: Any) -> tuple[EdgeType, torch.Tensor]:
+        if _is_edge_type(given):
+            given = given, None
+        is_pair = isinstance(given, (tuple, list)) and len(given) == 2
+        names_type = is_pair and (given[0] is None or _is_edge_type(given[0]))
+        edge_type, links = given if names_type else (None, given)
+        edge_type, relations = edge_type and tuple(edge_type), self.link_sampler.relations
+        self.link_sampler._check_seeds(are_typed=edge_type is not None)
+        if links is None and edge_type not in relations:
+            raise ValueError(f"the graph has no edges {edge_type}, only {list(relations)}")
+        links = relations[edge_type].edge_index() if links is None else torch.as_tensor(links)
+        if links.ndim != 2 or len(links) != 2 or links.is_floating_point():
+            found = f"{links.dtype}{list(links.shape)}"
+            raise TypeError(f"edge_label_index must be two rows of integers, not {found}")
+        return edge_type, links.long()
+
+    def _batch_of(self, out: Any, started: Started) -> Any:
+        """As in PyG, the links' labels take the place of any features of those names."""
+        batch, edge_type = super()._batch_of(out, started), self.input_data.input_type
+        if self.neg_sampling is None or self.neg_sampling.is_binary():
+            links = batch if edge_type is None else batch[edge_type]
+            links.edge_label_index, links.edge_label, links.edge_label_time = out.metadata[1:4]
+        return batch

@@ -175,6 +175,21 @@ def format_1():
     return b"".join(part.ljust(4096, b"\0") for part in parts) + struct.pack("<2d", 0, 0.8)
 
 
+def format_2():
+    parts = [
+        b"\x93FFGRAPH" + struct.pack("<IHHQQ??", 2, 4, 4, 2, 2, False, True),
+        struct.pack("<3q", 0, 1, 2),
+        struct.pack("<2i", 1, 0),
+    ]
+    return b"".join(part.ljust(4096, b"\0") for part in parts) + struct.pack("<2i", 1, 0)
+
+
+@pytest.mark.parametrize("chunks", [([0, 1], [1, 0]), np.ones((2, 9), int), [(0, 1), (1, 2)]])
+def test_columns_that_are_given_in_place_of_chunks_are_refused_with_the_remedy(job, chunks):
+    with pytest.raises(ValueError, match=r"as in \[\(sources, targets\)\]"):
+        Graph.from_edges(job, "columns", chunks)
+
+
 def test_the_stored_format(job, tmp_path):
     def opened(content):
         (tmp_path / "file").write_bytes(content)
@@ -185,10 +200,14 @@ def test_the_stored_format(job, tmp_path):
     Graph.from_edges(job, "graph", [([1, 1] + [0] * 40, [1, 0] + [1] * 40, [0, 5] + [1] * 40)])
     output(FAIRFETCH, "get", "graph", tmp_path / "built")
     assert (tmp_path / "built").read_bytes() == format_1()
+    assert opened(format_2()).neighbors([0, 1])[0].tolist() == [1, 0]
+    Graph.from_edge_index(job, "by destination", [[0, 1], [1, 0]])
+    output(FAIRFETCH, "get", "by destination", tmp_path / "built")
+    assert (tmp_path / "built").read_bytes() == format_2()
     for content, message in [
         (b"short", "is not a graph"),
         (format_1()[:-8], "cut short"),
-        (format_1().replace(b"GRAPH\1", b"GRAPH\2"), "format 2, which needs a later release"),
+        (format_1().replace(b"GRAPH\1", b"GRAPH\3"), "format 3, which needs a later release"),
     ]:
         with pytest.raises(ValueError, match=message):
             opened(content)
