@@ -13,6 +13,8 @@ The rule asks nothing about the caller, and clears one bit. The price is that `t
 
 ## States
 
+The choice in this section has been reversed: [a state is now a view](states-are-views.md).
+
 A state's tensor is a subclass whose `__torch_dispatch__` reads from each operator's schema which arguments it writes. A result that shares its memory is of the subclass too. Aliasing is found by comparing storages, because the schemas
 of `reshape` and `to` say only that they may give a view.
 

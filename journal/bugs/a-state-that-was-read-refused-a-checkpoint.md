@@ -1,4 +1,6 @@
-# A kept `state_dict` that had been read refused a checkpoint's load (partly open)
+# A kept `state_dict` that had been read refused a checkpoint's load
+
+These checks have been deleted, and their refusals with them: [a state is now a view](../states-are-views.md).
 
 **Found by.** Independent testing of the fix for states that undid training.
 

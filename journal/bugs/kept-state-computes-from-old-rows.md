@@ -1,5 +1,7 @@
 # A kept `state_dict` undid training with values that were computed from it
 
+This fix has been deleted, and what it left open has ended: [a state is now a view](../states-are-views.md).
+
 **Found by.** Independent testing of the clients.
 
 **How it showed.** After a step, `w.copy_(w.clamp(-9, 9))` put the old rows back, and `w[3] += w[1]` added the old row 1.

@@ -5,7 +5,7 @@ PyTorch has no read-only tensors, but each operator's schema says which argument
 
 import contextlib
 import re
-from typing import Any, Callable, ContextManager, Iterable, NoReturn, Optional
+from typing import Any, Callable, ContextManager, NoReturn, Optional
 
 import torch
 from numpy.typing import NDArray
@@ -16,16 +16,20 @@ from ._calls import arguments_of
 from ._compiling import outside_graphs
 
 # Encloses an operator's write to a plain tensor. It stores the result, or refuses by raising.
-Writer = Callable[[Any, torch.Tensor], ContextManager[None]]
+Writer = Callable[[torch.Tensor], ContextManager[None]]
 
 
 class Keeper:
-    """A Writer that also hears what is computed from the memory."""
+    """A Writer that also brings the memory up to date before it is read."""
 
-    def __call__(self, operator: Any, view: torch.Tensor) -> ContextManager[None]:
+    def __call__(self, view: torch.Tensor) -> ContextManager[None]:
         raise NotImplementedError
 
-    def note_use(self, view: torch.Tensor) -> None:
+    def refresh(self, view: torch.Tensor) -> None:
+        raise NotImplementedError
+
+    def detached(self, array: NDArray[Any]) -> NDArray[Any]:
+        """A copy of a part of the memory, which no later refresh changes."""
         raise NotImplementedError
 
 
@@ -36,8 +40,7 @@ _forbid_pointers = getattr(torch._C, "_set_throw_on_mutable_data_ptr", lambda te
 _UPDATES_STATISTICS = "training", "use_input_stats"
 
 _RESHAPING = {"aten::squeeze_", "aten::t_", "aten::transpose_", "aten::unsqueeze_"}
-# Their results are the same values, or hold nothing of them.
-_NOT_COMPUTING = re.compile(r"aten::(clone|copy_|equal|allclose|is_pinned|new_\w+|\w+_like)")
+_NOT_READING = re.compile(r"aten::(is_pinned|is_same_size|new_\w+|\w+_like)")
 
 
 def _refuse(*_: object, **__: object) -> NoReturn:
@@ -47,17 +50,33 @@ def _refuse(*_: object, **__: object) -> NoReturn:
     )
 
 
+def _laid_out_as(plain: torch.Tensor, whole: torch.Tensor) -> torch.Tensor:
+    view = whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
+    torch._C._set_conj(view, plain.is_conj())  # PyTorch applies these two marks lazily.
+    torch._C._set_neg(view, plain.is_neg())
+    return view
+
+
+def _whole_of(plain: torch.Tensor) -> torch.Tensor:
+    return plain.new_empty(0).set_(plain.untyped_storage())
+
+
 def _alias(plain: torch.Tensor) -> torch.Tensor:
     """The same memory under another storage, which a queue may move without moving this one."""
     with torch.inference_mode(False):
         if plain.numel() == 0:
             return plain.clone()
-        memory = plain.new_empty(0).set_(plain.untyped_storage())
-        whole = torch.frombuffer(memory.view(torch.uint8).numpy(), dtype=plain.dtype)
-        alias = whole.as_strided(plain.shape, plain.stride(), plain.storage_offset())
-        torch._C._set_conj(alias, plain.is_conj())  # PyTorch applies these two marks lazily.
-        torch._C._set_neg(alias, plain.is_neg())
-        return alias
+        whole = torch.frombuffer(_whole_of(plain).view(torch.uint8).numpy(), dtype=plain.dtype)
+        return _laid_out_as(plain, whole)
+
+
+def _without_memory(plain: torch.Tensor) -> torch.Tensor:
+    """`other.data = state` passes through no operator, so it would take memory that nothing
+    refreshes. PyTorch refuses it for a tensor of another backend, such as this one.
+    """
+    size = plain.untyped_storage().nbytes() // plain.element_size()
+    whole = torch.empty(size, dtype=plain.dtype, device="meta")
+    return _laid_out_as(plain, whole)
 
 
 def _guarded_in(values: Any) -> list["GuardedTensor"]:
@@ -76,12 +95,6 @@ def _written(operator: Any, arguments: Any, keywords: dict[str, Any]) -> list["G
     if torch.Tag.inplace_view in operator.tags or (written and any(x.is_out for x in targets)):
         _refuse()  # These may change its shape, or give its memory to a plain tensor, as set_ does.
     return written
-
-
-def _note_uses(sources: Iterable["GuardedTensor"]) -> None:
-    for each in sources:
-        if isinstance(each._writer, Keeper):
-            each._writer.note_use(each._plain)
 
 
 def _makes_ranks_equal(name: str) -> bool:
@@ -108,6 +121,29 @@ def _if_nothing_changes(operator: Any, arguments: Any, keywords: dict[str, Any])
     return result if is_same else _refuse()
 
 
+def _run(
+    operator: Any,
+    call: Callable[[], Any],
+    guarded: list["GuardedTensor"],
+    written: list["GuardedTensor"],
+) -> Any:
+    """Reads only what the operator needs, and has the writers enclose it."""
+    name = operator._schema.name
+    if name == "aten::_has_compatible_shallow_copy_type":  # Only inference mode asks us.
+        return call() and not any(isinstance(each._writer, Keeper) for each in guarded)
+    if operator.is_view:  # Some of these copy instead, as `reshape` may.
+        found = tree_flatten(result := call())[0]
+        if all(any(torch._C._is_alias_of(x, each._plain) for each in guarded) for x in found):
+            return result
+    for each in () if _NOT_READING.fullmatch(name) else guarded:
+        if not any(each is target for target in written):
+            each._present(with_storage="as_strided" in name)
+    with contextlib.ExitStack() as stack:
+        for each in written:
+            stack.enter_context((each._writer or _refuse)(each._plain))
+        return call()
+
+
 class _Fields(torch.Tensor):  # type: ignore[misc]
     """Out of sight of torch.distributed.checkpoint, which copies a tensor's own attributes."""
 
@@ -128,7 +164,13 @@ class GuardedTensor(_Fields):
         cls: Any, plain: torch.Tensor, writer: Writer = _refuse, storages: Any = None
     ) -> Any:
         with torch.inference_mode(False):
-            self = torch.Tensor._make_subclass(cls, _alias(plain))
+            # PyTorch would apply a lazy mark by the other backend's kernels, which do nothing.
+            if isinstance(writer, Keeper) and not (plain.is_conj() or plain.is_neg()):
+                self = torch.Tensor._make_subclass(
+                    cls, _without_memory(plain), dispatch_device=True
+                )
+            else:
+                self = torch.Tensor._make_subclass(cls, _alias(plain))
         _forbid_pointers(self)
         self._plain, self._writer = plain, writer
         self._storages = {} if storages is None else storages
@@ -139,6 +181,8 @@ class GuardedTensor(_Fields):
     def __torch_dispatch__(
         cls, operator: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
     ) -> Any:
+        if operator is torch.ops.prim.device.default:
+            return torch.device("cpu")
         given = arguments, keywords or {}
         if operator._schema.name in _RESHAPING and arguments[0]._writer in (_refuse, None):
             return arguments[0]._reshape(lambda each: operator(each, *arguments[1:]))
@@ -148,11 +192,7 @@ class GuardedTensor(_Fields):
                 return _if_nothing_changes(operator, *given)
         guarded, written = _guarded_in(given), _written(operator, *given)
         arguments, keywords = tree_map(lambda x: x._plain if isinstance(x, cls) else x, given)
-        _note_uses(x for x in guarded if written and not any(x is each for each in written))
-        with contextlib.ExitStack() as stack:
-            for each in written:
-                stack.enter_context((each._writer or _refuse)(operator, each._plain))
-            result = operator(*arguments, **keywords)
+        result = _run(operator, lambda: operator(*arguments, **keywords), guarded, written)
 
         def guard(value: Any) -> Any:
             if isinstance(value, torch.Tensor) and "sparse" in str(value.layout):
@@ -162,10 +202,13 @@ class GuardedTensor(_Fields):
                     return each if value is each._plain else each._view(value)
             return value
 
-        result = tree_map(guard, result)
-        if not (written or _guarded_in(result) or _NOT_COMPUTING.fullmatch(operator._schema.name)):
-            _note_uses(guarded)
-        return result
+        return tree_map(guard, result)
+
+    def _present(self, with_storage: bool = False) -> torch.Tensor:
+        """Its plain tensor, brought up to date."""
+        if isinstance(self._writer, Keeper):
+            self._writer.refresh(_whole_of(self._plain) if with_storage else self._plain)
+        return self._plain
 
     def _view(self, plain: torch.Tensor) -> torch.Tensor:
         return GuardedTensor(plain, self._writer or _refuse, self._storages)
@@ -188,23 +231,31 @@ class GuardedTensor(_Fields):
     # What follows would reach the memory without passing through an operator.
     data = property(torch.Tensor.detach, _set_data)
     apply_ = map_ = map2_ = __dlpack__ = _refuse
+    # These two would make their tensors for its backend, which may not be the CPU.
+    new = property(lambda self: self._plain.new)
+    new_tensor = property(lambda self: self._plain.new_tensor)
 
     def numpy(self, *, force: bool = False) -> NDArray[Any]:
-        array: NDArray[Any] = self._plain.numpy(force=force)
+        array: NDArray[Any] = self._present().numpy(force=force)
+        if isinstance(self._writer, Keeper):
+            array = self._writer.detached(array)
         if self._writer:
             array.flags.writeable = False
         return array
 
     def tolist(self) -> Any:
-        return self._plain.tolist()
+        return self._present().tolist()
 
     def data_ptr(self) -> int:
-        return int(self._plain.data_ptr())
+        return int(self._present().data_ptr())
+
+    const_data_ptr = data_ptr
 
     def untyped_storage(self) -> Any:
         """It lives as long as the tensor, as PyTorch's own does, for callers go by its id."""
         if self._writer is None:
             return self._plain.untyped_storage()
+        self._present(with_storage=True)
         storage = self._storages.get("shown")
         if storage is None or storage.is_shared():  # Sharing moves it away.
             alias = _alias(self._plain)
@@ -215,7 +266,7 @@ class GuardedTensor(_Fields):
         return storage
 
     def __reduce_ex__(self, protocol: Any) -> Any:
-        alias = _alias(self._plain) if self._writer else self._plain.detach()
+        alias = _alias(self._present()) if self._writer else self._plain.detach()
         if self._writer and alias.numel() and arguments_of(torch.save) is not None:
             storage = self._storages.setdefault("saved", alias.untyped_storage())  # Only once.
             alias.set_(storage, alias.storage_offset(), alias.shape, alias.stride())
@@ -225,12 +276,12 @@ class GuardedTensor(_Fields):
         return self.detach()
 
     def __deepcopy__(self, memo: dict[int, Any]) -> torch.Tensor:
-        copy = self._plain.clone().requires_grad_(self.requires_grad)
+        copy = self._present().clone().requires_grad_(self.requires_grad)
         is_parameter = isinstance(self, torch.nn.Parameter)
         return torch.nn.Parameter(copy, self.requires_grad) if is_parameter else copy
 
     def __repr__(self) -> str:
-        return repr(self._plain)
+        return repr(self._present())
 
     def __format__(self, form: str) -> str:
-        return format(self._plain, form)
+        return format(self._present(), form)

@@ -13,7 +13,6 @@ from ._kernels import Ids, Rows
 from ._piles import Pile
 from ._stand_ins import is_in_functional_call, stands_for
 from ._state import identity
-from ._state_tensors import check_uses_before_change
 from ._steps import Gradient, Rule, take_steps
 from ._switch_gradients import RowsGradient, note_use, pile_in, spent_gradient
 from ._tensors import dtype_of
@@ -147,7 +146,6 @@ class Learn:
     def gradient(self, context: Any, parts: Sequence[Part]) -> RowsGradient:
         """What it returns for the switch if that is wanted."""
         self._check()
-        check_uses_before_change(self._tables)
         learner, switch = self._learner, self._switch
         pile = Pile(*(
             Gradient(Rule(self._tables[place], self._adagrad, learner.lr), ids, values)

@@ -6,6 +6,7 @@ import mmap
 from typing import Any, SupportsIndex
 
 import numpy as np
+import torch
 from numpy.typing import NDArray
 
 from ._abi import BLOCK_SIZE, Error, Status, check, lib
@@ -13,8 +14,9 @@ from ._kernels import Rows
 from ._layout import Layout
 from ._lost_blocks import lost_spans
 from ._state import parts, saved_rows
+from ._state_tensors import Source, is_state_of, state_tensor
 from ._step_abi import CStep, Method, Terms, open_state, real_of
-from ._tensors import as_tensor
+from ._tensors import as_array, as_tensor
 from .table import Table, stand_ins
 
 _COUNT = Layout(np.dtype(np.int64), (1,), 0)
@@ -93,6 +95,27 @@ class State:
         if not isinstance(self.rows, Table):
             return int(self.count[0]), self.rows.copy()
         return int(self.count[0]), saved_rows(self._caught_up(self.rows), self.shape[1])
+
+    def _sources(self, rows: Table) -> dict[str, Source]:
+        assert isinstance(self.table, Table)
+        stored, regions = self._caught_up(rows), (rows.region, self.table.region)
+        count = Table._laid_out(rows.region, _COUNT._replace(shape=(1, 1)))
+        shape = stored.shape[0], self.shape[1]
+        return {"step": Source.of(count), "rows": Source(stored, shape, self._set, regions)}
+
+    def views(self) -> dict[str, torch.Tensor]:
+        """The count and the rows, for a state_dict."""
+        if not isinstance(self.rows, Table):
+            return {"step": as_tensor(self.count[:])[0], "rows": as_tensor(self.rows)}
+        step, rows = map(state_tensor, self._sources(self.rows).values())
+        return {"step": step[0, 0], "rows": rows}
+
+    def load_views(self, saved: dict[str, Any]) -> None:
+        """Takes what `views` gave, or copies of that."""
+        if isinstance(self.rows, Table):
+            if all(is_state_of(x, saved[key]) for key, x in self._sources(self.rows).items()):
+                return
+        self.load(int(saved["step"]), as_array(saved["rows"]))
 
     def load(self, count: int, rows: NDArray[Any]) -> None:
         if not isinstance(self.rows, Table):

@@ -14,11 +14,9 @@ from ._optimizer_steps import Plan, carry_out, counts_of
 from ._piles import Pile, why_mixed
 from ._row_steps import has_whole_rows, named
 from ._state import identity, writing_in_parts
-from ._state_tensors import check_uses_before_change
 from ._step_abi import Method, Terms
 from ._steps import ADAGRAD_EPSILON, summed
 from ._switch_gradients import pile_in
-from ._tensors import as_array, as_tensor
 from ._trainers import Trainer
 from .table import Table
 
@@ -174,7 +172,6 @@ class _Optimizer(Trainer):
     @outside_graphs
     def _step(self) -> None:
         piles = [pile for group in self.param_groups for pile in _piles_in(group)]
-        check_uses_before_change([t for each in self._learners.values() for t in each.tables])
         carry_out(list(dict.fromkeys(each.ranks for each in piles)), self._plan)
         for pile in piles:
             pile.was_stepped = not pile.is_zero
@@ -227,11 +224,10 @@ class _Optimizer(Trainer):
         return self.__dict__.setdefault("_lock", threading.RLock())
 
     def state_dict(self) -> dict[str, Any]:
-        """It has copies of the states, which a large table's has in a temporary file."""
+        """It has views of the tables' states, as PyTorch's has the states themselves."""
         def add_tables(_: object, saved: dict[str, Any]) -> dict[str, Any]:
             for place, learner in enumerate(self._members()):
-                if copies := [state.saved() for state in self._states_in(learner)]:
-                    tables = [{"step": torch.tensor(n), "rows": as_tensor(x)} for n, x in copies]
+                if tables := [state.views() for state in self._states_in(learner)]:
                     saved["state"][place] = {"tables": tables}
             return saved
 
@@ -257,7 +253,7 @@ class _Optimizer(Trainer):
         @writing_in_parts()
         def load_tables(_: object) -> None:
             for state, saved in loads:
-                state.load(int(saved["step"]), as_array(saved["rows"]))
+                state.load_views(saved)
 
         if not _HAS_HOOKS:
             super().load_state_dict(take_tables(self, state_dict))

@@ -20,7 +20,7 @@ from .table import Table
 
 RowsOf = Callable[[slice], NDArray[Any]]
 
-_MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)  # Python names it since 3.13.
+MAP_NORESERVE = getattr(mmap, "MAP_NORESERVE", 0x4000)  # Python names it since 3.13.
 
 
 def parts(table: Rows, span: slice = slice(None)) -> Iterator[slice]:
@@ -63,6 +63,10 @@ def has_rows(table: Rows, rows_of: RowsOf) -> bool:
     return all(table[part].tobytes() == rows_of(part).tobytes() for part in parts(table))
 
 
+def fits_in_memory(size_bytes: int) -> bool:
+    return size_bytes <= STEP_BYTES
+
+
 def gathered(
     pieces: Iterable[NDArray[Any]], dtype: "np.dtype[Any]", shape: tuple[int, ...]
 ) -> NDArray[Any]:
@@ -70,7 +74,7 @@ def gathered(
     not fit in local memory. Either is private, as any array is after a fork.
     """
     size = math.prod(shape) * dtype.itemsize
-    if size <= STEP_BYTES:
+    if fits_in_memory(size):
         rows: NDArray[Any] = np.ndarray(shape, dtype, mmap.mmap(-1, size or 1, mmap.MAP_PRIVATE))
         return np.concatenate([rows[:0], *pieces], out=rows)
     with tempfile.TemporaryFile(prefix="fairfetch-state-") as file:
@@ -78,7 +82,7 @@ def gathered(
             file.write(np.ascontiguousarray(piece).view(np.uint8).data)
         file.flush()
         # Only the pages that are changed take memory.
-        mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE | _MAP_NORESERVE)
+        mapping = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE | MAP_NORESERVE)
     return np.ndarray(shape, dtype, mapping)
 
 

@@ -1,47 +1,54 @@
-"""The tensors that stand for tables in a state_dict.
+"""The tensors that stand for a table, or for an optimizer's state, in a state_dict.
 
-Each is a copy. In PyTorch it would be the weights themselves, so a write to one goes to the table,
-and to every other copy of that table.
+Each is a view, as in PyTorch. An operator first reads the rows that it touches, and afterwards
+stores those that it has changed. The tensor's own memory is only the place where that happens.
 """
 
 import contextlib
-import ctypes
-import mmap
 import os
-import sys
 import threading
 import weakref
-from typing import Any, Iterator, NoReturn, Optional
+from typing import Any, Callable, Hashable, Iterator, NamedTuple, Optional
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
 
 from ._abi import Error
-from ._calls import arguments_of
 from ._guarded import GuardedTensor, Keeper
-from ._kernels import Rows
-from ._state import gathered, has_rows, identity, parts, writing_in_parts
+from ._kernels import Ids
+from ._protected_rows import ProtectedRows, protected_copy
+from ._state import gathered, identity, parts, present_shape, writing_in_parts
 from ._tensors import unguarded_tensor
 from ._weak import WeakSet
+from .region import Region
 from .table import Table
 
-# Their result doesn't depend on what they overwrite.
-_OVERWRITING = {"aten::copy_", "aten::fill_", "aten::zero_"}
 
-_mprotect = ctypes.CDLL(None, use_errno=True).mprotect
-_mprotect.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+class Source(NamedTuple):
+    """Rows in far memory, as one handle reaches them."""
 
-_copies: "WeakSet[_Copy]" = WeakSet()
-_writing = threading.RLock()
+    table: Table
+    shape: tuple[int, int]  # It may leave out the table's last columns.
+    store: Callable[[Ids, NDArray[Any]], None]
+    regions: tuple[Region, ...]  # All that must be open for that.
+
+    @classmethod
+    def of(cls, table: Table) -> "Source":
+        rows, columns = present_shape(table)
+        return cls(table, (rows, columns), table.__setitem__, (table.region,))
+
+    @property
+    def key(self) -> Hashable:
+        """The same for all of a job's handles on these rows."""
+        return id(self.table.region._job), identity(self.table), self.shape
+
+
+_views: "WeakSet[_View]" = WeakSet()
+_lock = threading.RLock()  # So that no read replaces what an operator has yet to store.
 os.register_at_fork(
-    before=_writing.acquire, after_in_parent=_writing.release, after_in_child=_writing.release
+    before=_lock.acquire, after_in_parent=_lock.release, after_in_child=_lock.release
 )
-
-
-def _read(table: Table, span: slice, dtype: "np.dtype[Any]") -> NDArray[Any]:
-    pieces = (np.asarray(table[part], dtype) for part in parts(table, span))
-    return gathered(pieces, dtype, (span.stop - span.start, *table.shape[1:]))
 
 
 def _differing(left: NDArray[Any], right: NDArray[Any]) -> NDArray[np.intp]:
@@ -49,140 +56,101 @@ def _differing(left: NDArray[Any], right: NDArray[Any]) -> NDArray[np.intp]:
     return np.flatnonzero((left.view(np.uint8) != right.view(np.uint8)).any(1))
 
 
-def _is_loading_checkpoint() -> bool:
-    loader = sys.modules.get("torch.distributed.checkpoint.state_dict_loader")
-    return loader is not None and arguments_of(loader._load_state_dict) is not None
+class _View(Keeper):
+    def __init__(self, source: Source) -> None:
+        self.key: Optional[Hashable] = source.key  # None once all its handles are closed.
+        self._sources = [source]  # The last one is used.
+        self._memory = ProtectedRows(source.table.dtype.newbyteorder("="), source.shape)
+        self._is_final = False  # The memory has all the rows, and they can change no more.
+        self._tensor: Callable[[], Optional[torch.Tensor]] = lambda: None
+        _views.add(self)
 
-
-class _Copy(Keeper):
-    """Its memory is read-only between writes, so that no pointer can change it unnoticed."""
-
-    def __init__(self, table: Table) -> None:
-        self.table, self.identity = table, identity(table)
-        native = table.dtype.newbyteorder("=")
-        self.rows = _read(table, slice(0, len(table)), native)
-        # The rows that something has been computed from, and that have yet to be checked.
-        self.used: Optional[NDArray[np.bool_]] = None
-        self.has_used_old_rows = False
-        self._given: Optional[weakref.ref[torch.Tensor]] = None
-        self._open_writes = 0
-        self._protect()
-        _copies.add(self)
-
-    def tensor(self) -> torch.Tensor:
-        tensor = None if self._given is None else self._given()
-        if tensor is None:
+    def tensor(self, source: Source) -> torch.Tensor:
+        self._sources = [*(x for x in self._sources if x.regions != source.regions), source]
+        for region in source.regions:
+            region._tell_before_closing(self)
+        if (tensor := self._tensor()) is None:
             with torch.inference_mode(False):
-                tensor = GuardedTensor(unguarded_tensor(self.rows), self)
-            self._given = weakref.ref(tensor)
+                tensor = GuardedTensor(unguarded_tensor(self._memory.rows), self)
+            self._tensor = weakref.ref(tensor)
         return tensor
 
-    def is_current(self, table: Table) -> bool:
-        return has_rows(table, lambda part: np.asarray(self.rows[part], table.dtype))
-
-    def _protect(self) -> None:
-        access = mmap.PROT_READ | (mmap.PROT_WRITE if self._open_writes else 0)
-        if self.rows.size and _mprotect(self.rows.ctypes.data, self.rows.nbytes, access) != 0:
-            raise OSError(ctypes.get_errno(), "can't change the protection of a table's copy")
-
-    @contextlib.contextmanager
-    def _writable(self) -> Iterator[None]:
-        self._open_writes += 1
-        try:
-            self._protect()
-            yield
-        finally:
-            self._open_writes -= 1
-            self._protect()
+    def note_closing(self, region: Region) -> None:
+        """A state outlasts its last handle, with the rows of that moment."""
+        with _lock:
+            others = [each for each in self._sources if region not in each.regions]
+            if others:
+                self._sources = others
+            elif self.key is not None:
+                self.key = None
+                with contextlib.suppress(Error, OSError, ValueError):  # Its next use raises.
+                    self._read(slice(0, len(self._memory.rows)))
+                    self._is_final = True
 
     def _span(self, view: torch.Tensor) -> slice:
         """The rows from the first to the last that it touches."""
         if view.numel() == 0:
             return slice(0, 0)
-        first = view.data_ptr() - self.rows.ctypes.data
+        rows = self._memory.rows
+        first = view.data_ptr() - rows.ctypes.data
         reach = sum((size - 1) * stride for size, stride in zip(view.shape, view.stride()))
-        last, row_bytes = first + (reach + 1) * view.element_size() - 1, self.rows[0].nbytes
+        last, row_bytes = first + (reach + 1) * view.element_size() - 1, rows[0].nbytes
         return slice(first // row_bytes, last // row_bytes + 1)
 
-    def note_use(self, view: torch.Tensor) -> None:
-        with _writing:
-            if self.used is None:
-                self.used = np.zeros(len(self.rows), bool)
-            self.used[self._span(view)] = True
+    def is_whole_in(self, view: torch.Tensor) -> bool:
+        whole = unguarded_tensor(self._memory.rows)
+        is_marked = view.is_conj() or view.is_neg()
+        is_alike = (view.dtype, view.numel()) == (whole.dtype, whole.numel())
+        return bool(is_alike and view.is_contiguous() and not is_marked)
 
-    def _refuse_old_rows(self) -> NoReturn:
-        raise RuntimeError(
-            f"{self.table!r} has changed since this state was taken: change a new state_dict(), "
-            "or a clone() of this one"
-        )
-
-    def check_uses(self, table: Table) -> None:
-        """What is written later may come from the used rows, and would undo their training."""
-        if self.used is None:
+    def _read(self, span: slice) -> None:
+        if self._is_final:
             return
-        for part in parts(table, slice(len(self.used))):
-            ids = np.flatnonzero(self.used[part]) + part.start
-            if ids.size and not self.has_used_old_rows:
-                present = np.asarray(table[ids], self.rows.dtype)
-                self.has_used_old_rows = _differing(self.rows[ids], present).size > 0
-        self.used = None
+        table, rows = self._sources[-1].table, self._memory.rows
+        for part in parts(rows, span):
+            # This raises if a restore from a backup has left the table with fewer rows.
+            self._memory.fill(part, table[part][:, :rows.shape[1]].reshape(rows[part].shape))
+        self._is_final = table.region._is_frozen and span == slice(0, len(rows))
+
+    def refresh(self, view: torch.Tensor) -> None:
+        with _lock:
+            self._read(self._span(view))
+
+    def detached(self, array: NDArray[Any]) -> NDArray[Any]:
+        return protected_copy(array)
 
     @contextlib.contextmanager
-    def __call__(self, operator: Any, view: torch.Tensor) -> Iterator[None]:
+    def __call__(self, view: torch.Tensor) -> Iterator[None]:
         """Stores only the rows that change, since other processes may be training the rest."""
-        table, span = self.table, self._span(view)
-        with _writing, self._writable(), writing_in_parts():
-            twins = [each for each in _copies if each.identity == self.identity]
-            for each in twins:
-                each.check_uses(table)
-            # What was computed from old rows may be written at any later time, even if the state
-            # has come to equal its table meanwhile.
-            is_reloading = self.has_used_old_rows and _is_loading_checkpoint()
-            if self.has_used_old_rows and not is_reloading:
-                if operator._schema.name != "aten::zero_":
-                    self._refuse_old_rows()
-            rows = self.rows[span]
-            before = _read(table, span, rows.dtype)
-            pieces = list(parts(table, slice(0, len(rows))))
-            for part in pieces:
-                outdated = _differing(rows[part], before[part])
-                if outdated.size and operator._schema.name not in _OVERWRITING:
-                    self._refuse_old_rows()
-                rows[part][outdated] = before[part][outdated]
-            yield
-            for part in pieces:
-                changed = _differing(rows[part], before[part])
-                if table.region.kind != "sealed":
-                    table[changed + span.start + part.start] = rows[part][changed]
-                elif changed.size:
-                    rows[:] = before
-                    raise RuntimeError(f"{table!r} is sealed: change a clone() of its state")
-            for other in twins:
-                if other is not self:
-                    with other._writable():
-                        other.rows[span] = rows[:len(other.rows[span])]  # It may be shorter.
-            if is_reloading and self.is_current(table):
-                self.has_used_old_rows = False  # No training is left to undo.
+        with _lock:
+            source, span = self._sources[-1], self._span(view)
+            if self.key is None:
+                raise RuntimeError(f"{source.table!r} is closed: change a clone() of its state")
+            self._is_final = False
+            self._read(span)
+            self._is_final, rows = False, self._memory.rows[span]
+            before = gathered([rows], rows.dtype, rows.shape)
+            with self._memory.writable(span):
+                yield
+            with writing_in_parts():
+                for part in parts(rows):
+                    changed = _differing(rows[part], before[part])
+                    if changed.size and source.table.region.kind == "sealed":
+                        raise RuntimeError(
+                            f"{source.table!r} is sealed: change a clone() of its state"
+                        )
+                    if changed.size:
+                        source.store(changed + span.start + part.start, rows[part][changed])
 
 
-def check_uses_before_change(tables: list[Rows]) -> None:
-    """Then what was computed from a state while it was current doesn't count against it."""
-    for copy in [each for each in _copies if each.used is not None and not each.has_used_old_rows]:
-        for table in tables:
-            if not isinstance(table, Table) or table.region._open_handle is None:
-                continue
-            if identity(table) == copy.identity:
-                with _writing, contextlib.suppress(Error):  # Its next write checks them, then.
-                    copy.check_uses(table)
+def state_tensor(source: Source) -> torch.Tensor:
+    """It reads nothing yet. All states of the same writable rows are one, as tied weights are."""
+    with _lock:
+        key, known = source.key, [] if source.table.region._is_frozen else list(_views)
+        return (next((x for x in known if x.key == key), None) or _View(source)).tensor(source)
 
 
-def state_tensor(table: Table) -> torch.Tensor:
-    """While a writable table stays as it is, all its states are one tensor, as tied weights are."""
-    known = [] if table.region._is_frozen else list(_copies)
-    same = (each for each in known if each.identity == identity(table) and each.is_current(table))
-    if (copy := next(same, None)) is None:
-        return _Copy(table).tensor()
-    copy.table = table  # The earlier one may have been closed.
-    with _writing:
-        copy.used, copy.has_used_old_rows = None, False
-    return copy.tensor()
+def is_state_of(source: Source, value: torch.Tensor) -> bool:
+    """To load such a state changes nothing, but copying it would undo other trainers' steps."""
+    view = value._writer if isinstance(value, GuardedTensor) else None
+    return isinstance(view, _View) and view.key == source.key and view.is_whole_in(value._plain)

@@ -3,7 +3,7 @@
 import ctypes
 import math
 import operator
-from typing import Any, Iterator, Literal, Optional, Union, get_args
+from typing import Any, Iterable, Iterator, Literal, Optional, Union, get_args
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -11,6 +11,7 @@ from numpy.typing import ArrayLike, NDArray
 from ._abi import BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned
 from ._membership import Membership
 from ._values import bytes_of, pieces
+from ._weak import WeakSet
 
 Kind = Literal["shared", "sealed", "private"]
 Data = Union[NDArray[Any], bytes, bytearray, memoryview]
@@ -96,6 +97,8 @@ def blank_copy(job: Membership, name: str, size_bytes: int, row_bytes: int) -> "
 
 class Region:
     """An open region, from Job.create or Job.open. Thread-safe."""
+
+    _last_readers: Iterable[Any] = ()
 
     def __init__(self, name: str, handle: Handle, is_published: bool = False) -> None:
         self._open_handle: Optional[Handle] = handle
@@ -272,8 +275,16 @@ class Region:
         """Lets others open a shared region that was created with `replace`."""
         check(lib.ff_publish(self._handle))
 
+    def _tell_before_closing(self, reader: Any) -> None:
+        """For as long as it lives, `close` first calls its `note_closing`."""
+        vars(self).setdefault("_last_readers", WeakSet()).add(reader)
+
     def close(self) -> None:
-        self._open_handle = None
+        try:
+            for reader in self._last_readers:
+                reader.note_closing(self)
+        finally:
+            self._open_handle = None
 
     def __enter__(self) -> "Region":
         return self

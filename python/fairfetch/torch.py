@@ -21,7 +21,7 @@ from ._pooling import Learning, Pooler, Pooling, checked_table
 from ._state import (
     SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
 )
-from ._state_tensors import check_uses_before_change, state_tensor
+from ._state_tensors import Source, is_state_of, state_tensor
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
 from .table import Table, stand_ins
@@ -54,6 +54,8 @@ def _checked_mode(mode: str) -> str:
 def _restore(table: Rows, saved: torch.Tensor) -> None:
     if tuple(saved.shape) != present_shape(table):
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")
+    if isinstance(table, Table) and is_state_of(Source.of(table), saved):
+        return
     dtype = dtype_of(table)
     restore_rows(table, len(saved), lambda part: as_array(saved[part].to(dtype)))
 
@@ -186,7 +188,9 @@ class _Tables(Learner):
         super()._save_to_state_dict(destination, prefix, *rest)
         destination.pop(prefix + "table_switch", None)
         for key, table in self._tables(prefix).items():
-            destination[key] = state_tensor(table) if isinstance(table, Table) else as_tensor(table)
+            destination[key] = (
+                state_tensor(Source.of(table)) if isinstance(table, Table) else as_tensor(table)
+            )
 
     def _load_from_state_dict(
         self,
@@ -203,7 +207,6 @@ class _Tables(Learner):
         super()._load_from_state_dict(state, prefix, metadata, strict, missing, unexpected, errors)
         missing[:] = (key for key in missing if key != prefix + "table_switch")
         unexpected[:] = (key for key in unexpected if key not in tables)
-        check_uses_before_change(list(tables.values()))
         for key, table in tables.items():
             if key not in state:
                 missing.append(key)
@@ -288,7 +291,8 @@ class Embedding(_OneTable):
     A writable table has a parameter, `table_switch`, whose value means nothing. The table learns
     only while that requires a gradient. If it does and there is no `lr`, a backward pass raises.
 
-    state_dict and torch.save take copies of both tables, unless `persistent` is false.
+    state_dict has views of both tables and torch.save takes their rows, unless
+    `persistent` is false.
     """
 
     def __init__(

@@ -115,9 +115,9 @@ def test_a_checkpoint_brings_the_weights_back(job, monkeypatch, dtype, step_byte
     sums = store(job, torch.zeros(ROWS, 1), "sums")
     model = torch.nn.Sequential(EmbeddingBag(table, lr=0.1, adagrad=sums))
     train(model)
-    before, state, file = (table[:].tobytes(), sums[:].tobytes()), model.state_dict(), io.BytesIO()
+    before = table[:].tobytes(), sums[:].tobytes()
+    torch.save(model.state_dict(), file := io.BytesIO())
     train(model)
-    torch.save(state, file)
     assert table[:].tobytes() != before[0]
     model.load_state_dict(torch.load(io.BytesIO(file.getvalue())))
     assert (table[:].tobytes(), sums[:].tobytes()) == before

@@ -70,106 +70,12 @@ def test_a_conjugate_is_read_and_written_as_one(job):  # noqa: F811
         assert torch.equal(rows_of(module), plain)
 
 
-def test_a_forked_worker_has_a_state_of_its_own(far):
-    state, before = far.state_dict()["weight"], rows_of(far)
-    if (worker := os.fork()) == 0:
-        try:
-            state.zero_()
-        finally:
-            os._exit(0)
-    os.waitpid(worker, 0)
-    assert torch.equal(state, before) and not rows_of(far).any()
-
-
 def test_a_state_may_be_changed_again_after_it_is_loaded(far):
     state = far.state_dict()
     state["weight"].fill_(1)
     far.load_state_dict(state)
     state["weight"] += 1
     assert torch.all(rows_of(far) == 2)
-
-
-def test_an_old_state_may_overwrite_the_table_but_not_be_added_to(far):
-    far.table[:] = as_array(torch.zeros_like(rows_of(far)))
-    weight = far.state_dict()["weight"]
-    far(torch.tensor([1, 2])).sum().backward()
-    with pytest.raises(RuntimeError, match="has changed since"):
-        weight += 1
-    weight[3] += 1
-    weight[2, 0] = 7
-    assert rows_of(far)[:4, :2].tolist() == [[0, 0], [-1, -1], [7, -1], [1, 1]]
-    weight.data.zero_()
-    assert not rows_of(far).any()
-
-
-def outdated_state(module):
-    """Its row 1 has been trained since."""
-    weight = module.state_dict()["weight"]
-    weight.sum()  # It is still current.
-    module(torch.tensor([1])).sum().backward()
-    return weight
-
-
-@pytest.mark.parametrize("mode", [torch.no_grad, torch.inference_mode])
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "w.copy_(w.clamp(-9, 9))",
-        "w[:] = w * 0.5",
-        "w[3] += w[1]",
-        "w[3] = w[1]",
-        "w[3].fill_(w[1, 0].item())",
-        pytest.param(
-            "w.copy_(w.clone().mul_(2))",
-            marks=pytest.mark.xfail(strict=True, reason="a clone may be meant as a way back"),
-        ),
-    ],
-)
-def test_nothing_that_is_computed_from_its_old_rows_is_stored(far, statement, mode):
-    weight, trained = outdated_state(far), rows_of(far)
-    with pytest.raises(RuntimeError, match="has changed since"), mode():
-        exec(statement, {"w": weight})
-    assert torch.equal(rows_of(far), trained)
-
-
-@pytest.mark.parametrize("mode", [torch.no_grad, torch.inference_mode])
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "w.copy_(torch.ones_like(w))",
-        "w.copy_(w.new_ones(w.shape))",
-        "w.clone(); torch.empty(w.shape).copy_(w); w.equal(w); w.view(-1).fill_(1)",
-        "w[:] = w[2] * 0 + 1",
-        "w.zero_(); w.copy_(w + 1)",
-    ],
-)
-def test_its_old_rows_can_still_be_overwritten(far, statement, mode):
-    weight = outdated_state(far)
-    with mode():
-        exec(statement, globals() | {"w": weight})
-    assert torch.all(rows_of(far) == 1)
-
-
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "w.zero_()",
-        "far.load_state_dict({'weight': w.clone()})",
-        "far.state_dict()['weight'].clamp_(-99, 99)",
-    ],
-)
-def test_nor_once_the_state_has_come_to_equal_its_table(far, statement):
-    half = (weight := outdated_state(far)) / 2
-    exec(statement, {"w": weight, "far": far})
-    with pytest.raises(RuntimeError, match="has changed since"):
-        weight.copy_(half)
-
-
-def test_a_further_step_does_not_hide_that_old_rows_were_used(far):
-    half = (weight := outdated_state(far)) / 2
-    far(ALL).sum().backward()
-    with pytest.raises(RuntimeError, match="has changed since"):
-        weight.copy_(half)
 
 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")
@@ -192,15 +98,9 @@ def test_a_checkpoint_is_loaded_whatever_was_computed_before(far, tmp_path):
         "w.norm(); optimizer.step()",
         "w.norm(); far.load_state_dict({'weight': torch.zeros_like(w)})",
         "optimizer.step(); checkpoint.save({'weight': w}, checkpoint_id=tmp_path)",
-        *(
-            pytest.param(
-                f"optimizer.step(); w.norm(); {then}",
-                marks=pytest.mark.xfail(
-                    strict=True, raises=RuntimeError, reason="a plain tensor's origin is unknown"
-                ),
-            )
-            for then in ("pass", "w.zero_()", "far.load_state_dict({'weight': w.clone()})")
-        ),
+        "optimizer.step(); w.norm()",
+        "optimizer.step(); w.norm(); w.zero_()",
+        "optimizer.step(); w.norm(); far.load_state_dict({'weight': w.clone()})",
     ],
 )
 def test_a_state_that_was_only_looked_at_can_be_overwritten(job, tmp_path, statement):  # noqa: F811

@@ -43,13 +43,13 @@ def test_the_other_module_may_load_it(model):
     assert torch.all(model[0](IDS) == 5)
 
 
-def test_a_later_call_gives_the_rows_of_its_time(model):
+def test_an_earlier_state_and_a_later_one_both_have_a_step(model):
     state = model.state_dict()
     kept = state["1.0.weight"]
     model[0](IDS).sum().backward()
     model.state_dict(destination=state, prefix="later.")
     model.state_dict(destination=state)
-    assert len(state) == 4 and all(each[1].all() for each in state.values()) and not kept.any()
+    assert len(state) == 4 and all(each[1].all() for each in state.values()) and kept[1].all()
 
 
 def test_a_module_whose_table_is_closed_is_no_obstacle(model, job):  # noqa: F811
@@ -83,7 +83,7 @@ def test_or_the_states_are_of_different_times(pair):
     assert pair[0].table[:2][:, 0].tolist() == [5, 4]
 
 
-def test_but_the_second_state_has_what_was_learnt_since_the_first(pair):
-    first = pair[0].state_dict()
+def test_the_state_of_each_module_has_what_the_other_learns(pair):
+    first = pair[1].state_dict()
     pair[0](IDS).sum().backward()
-    assert pair[1].state_dict()["weight"][1].all() and not first["weight"].any()
+    assert first["weight"][1].all()
