@@ -1,7 +1,6 @@
 #include "mount/callers.h"
 
 #include <fcntl.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,9 +9,6 @@
 #include <filesystem>
 #include <fstream>
 #include <sstream>
-#include <thread>
-
-#include "base/clock.h"
 
 namespace ff::mount {
 namespace {
@@ -21,9 +17,6 @@ namespace fs = std::filesystem;
 
 // The kernel adds SIGKILL to any other signal that is going to kill.
 constexpr std::array kEndingSignals{SIGKILL, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGABRT};
-constexpr std::array kSplicingCalls{SYS_sendfile, SYS_splice, SYS_copy_file_range};
-// For a thread that has sent a request to fall asleep.
-constexpr Nanos kMostSettlingNs = kSecond;
 
 fs::path folder_of(pid_t thread) { return fs::path("/proc") / std::to_string(thread); }
 
@@ -54,11 +47,6 @@ bool was_killed(pid_t thread) {
 pid_t process_of(pid_t thread) {
   const auto process = number_after("Tgid:", folder_of(thread) / "status", 10);
   return static_cast<pid_t>(process.value_or(kUnknownCaller));
-}
-
-pid_t parent_of(pid_t thread) {
-  const auto parent = number_after("PPid:", folder_of(thread) / "status", 10);
-  return static_cast<pid_t>(parent.value_or(kUnknownCaller));
 }
 
 // It has given up its memory by the time that it closes its files.
@@ -92,19 +80,6 @@ bool has_open(pid_t thread, std::uint64_t inode, int mode) {
 
 bool are_of_one_process(pid_t thread, pid_t other) {
   return access((folder_of(thread) / "task" / std::to_string(other)).c_str(), F_OK) == 0;
-}
-
-bool is_splicing(pid_t thread) {
-  for (const Nanos end = clock_now() + kMostSettlingNs; clock_now() < end;) {
-    std::string call;
-    std::ifstream(folder_of(thread) / "syscall") >> call;
-    if (call != "running") {
-      return std::ranges::any_of(kSplicingCalls,
-                                 [&](int each) { return call == std::to_string(each); });
-    }
-    std::this_thread::yield();
-  }
-  return false;
 }
 
 }  // namespace ff::mount

@@ -21,14 +21,10 @@ std::optional<bool> is_told_to_end(pid_t thread);
 
 // kUnknownCaller if the thread can't be seen.
 pid_t process_of(pid_t thread);
-pid_t parent_of(pid_t thread);
 
 // These are false if the thread can't be seen.
 bool is_exiting(pid_t thread);
 bool has_open(pid_t thread, std::uint64_t inode, int mode);
 bool are_of_one_process(pid_t thread, pid_t other);
-// Whether it is in sendfile(2), splice(2) or copy_file_range(2). It must be waiting for the mount's
-// reply.
-bool is_splicing(pid_t thread);
 
 }  // namespace ff::mount

@@ -59,16 +59,19 @@ void append_range(const ByteSource& source, std::uint64_t begin, std::uint64_t e
 std::uint64_t size_of(const Version& version) { return version ? version->info().size_bytes : 0; }
 std::uint64_t id_of(const Version& version) { return version ? version->id() : 0; }
 
-std::exception_ptr loss_of_name() {
+std::exception_ptr loss_of_name(const std::string& path) {
   return std::make_exception_ptr(std::system_error(
-      ESTALE, std::system_category(), "a file that is being written has lost its name elsewhere"));
+      ESTALE, std::system_category(),
+      "'" + path + "' has been changed, renamed or removed elsewhere since it was opened"));
 }
 
 }  // namespace
 
-Draft::Draft(Store& store, std::string path, Version base)
+Draft::Draft(Store& store, const Outcomes& outcomes, std::string path, Version base)
     : store_(store),
+      outcomes_(outcomes),
       size_bytes_(size_of(base)),
+      version_id_(id_of(base)),
       path_(std::move(path)),
       version_(std::move(base)) {}
 
@@ -76,21 +79,28 @@ void Draft::check_alive() const {
   if (cause_of_end_) std::rethrow_exception(cause_of_end_);
 }
 
-void Draft::end(std::exception_ptr cause) {
+void Draft::end(std::exception_ptr cause, Remains remains) {
+  if (remains == Remains::kSetAside) set_aside();
   state_ = State::kEnded;
   cause_of_end_ = std::move(cause);
   room_ = {};
 }
 
-void Draft::or_end(const std::function<void()>& step) {
+void Draft::take_version(Version version) {
+  version_id_ = id_of(version);
+  version_ = std::move(version);
+  is_emptied_ = false;
+}
+
+void Draft::or_end(const std::function<void()>& step, Remains remains) {
   check_alive();
   try {
     step();
   } catch (const std::system_error& error) {
-    if (error.code() != std::errc::interrupted) end(std::current_exception());
+    if (error.code() != std::errc::interrupted) end(std::current_exception(), remains);
     throw;
   } catch (const std::exception&) {
-    end(std::current_exception());
+    end(std::current_exception(), remains);
     throw;
   }
 }
@@ -104,7 +114,7 @@ void Draft::displace() {
 // Appends go to whatever file has the name when they are published.
 void Draft::lose_name() {
   if (state_ == State::kCreated) note_publication();
-  if (!has_only_appends_ || !is_open_only_to_append()) end(loss_of_name());
+  if (!has_only_appends_ || !is_open_only_to_append()) end(loss_of_name(path_));
   has_lost_name_ = true;
 }
 
@@ -118,13 +128,16 @@ SharedMode Draft::open(int mode) {
 PagesHome Draft::keep_pages_in(std::uint64_t inode) {
   const std::scoped_lock lock(users_mutex_);
   PagesHome home = pages_home_.lock();
-  if (!home) pages_home_ = home = std::make_shared<std::uint64_t>(inode);
+  if (!home) {
+    pages_home_ = home = std::make_shared<std::uint64_t>(inode);
+    pages_ = Pages::kNone;
+  }
   return *home == inode ? home : nullptr;
 }
 
-bool Draft::may_be_mapped() {
+PagesHome::weak_type Draft::pages_home() {
   const std::scoped_lock lock(users_mutex_);
-  return !pages_home_.expired();
+  return pages_home_;
 }
 
 bool Draft::is_open_only_to_append() {
@@ -144,9 +157,11 @@ Draft::Share Draft::share_of(const Author& author) {
 
 bool Draft::catch_up() {
   const std::scoped_lock lock(mutex_);
-  if (state_ == State::kEnded || !has_only_appends_) return has_changes();
-  settle_append();
+  if (state_ == State::kEnded) return false;
+  if (is_emptied_ && !has_only_appends_) return true;
+  settle();
   Version latest = store_.open(path_);
+  if (!has_only_appends_) return !misses(id_of(latest));
   if (latest && latest->id() != id_of(version_) && !is_open_only_to_append()) return false;
   if (state_ == State::kChanged) {
     if (is_sealed(latest)) append_to(latest);
@@ -158,7 +173,7 @@ bool Draft::catch_up() {
     return false;
   }
   if (latest->id() != id_of(version_)) {
-    version_ = std::move(latest);
+    take_version(std::move(latest));
     size_bytes_ = size_of(version_);
     file_ = {};
     state_ = State::kPublished;
@@ -167,23 +182,34 @@ bool Draft::catch_up() {
 }
 
 // A refusal drops its author's unfinished changes, but must not take those of others with them.
-void Draft::reserve(const Author& author, std::uint64_t size_bytes) {
+void Draft::reserve(const Author& author, std::uint64_t size_bytes, Remains remains) {
   check_alive();
   if (path_.empty()) return;
-  settle_append();
+  settle();
   const auto take_room = [&] { store_.reserve(room_, path_, size_bytes); };
-  authors_.size() == 1 && authors_.contains(author.handle) ? or_end(take_room) : take_room();
+  authors_.size() == 1 && authors_.contains(author.handle) ? or_end(take_room, remains)
+                                                           : take_room();
+}
+
+void Draft::refuse_if_outdated() {
+  check_alive();
+  if (path_.empty()) return;
+  settle();
+  if (is_emptied_) return;
+  if (!version_ && state_ == State::kChanged) return;  // Each write would ask a controller.
+  if (misses(store_.find(path_).value_or(Found{}).id)) std::rethrow_exception(loss_of_name(path_));
 }
 
 void Draft::reserve_behind_latest(const Author& author, std::uint64_t more_bytes) {
   check_alive();
   if (path_.empty() || !has_only_appends_) return;
-  settle_append();
+  settle();
   if (!version_ && state_ == State::kChanged) return;  // Each write would ask a controller.
   const auto latest = store_.find(path_);
   if (!latest || latest->id == id_of(version_)) return;
-  if (!latest->is_sealed) std::rethrow_exception(loss_of_name());
-  reserve(author, latest->size_bytes + (size_bytes() - size_of(version_)) + more_bytes);
+  if (!latest->is_sealed) std::rethrow_exception(loss_of_name(path_));
+  reserve(author, latest->size_bytes + (size_bytes() - size_of(version_)) + more_bytes,
+          Remains::kSetAside);
 }
 
 void Draft::take_base(std::uint64_t kept_bytes) {
@@ -211,7 +237,7 @@ void Draft::note_author(const Author& author) {
 
 void Draft::note_change(const Author& author, bool is_append) {
   has_only_appends_ = has_only_appends_ && is_append;
-  has_borrowed_bytes_ = has_only_appends_ && size_of(version_) != 0;
+  needs_base_ = has_only_appends_ ? size_of(version_) != 0 : version_ && !is_emptied_;
   state_ = State::kChanged;
   note_author(author);
 }
@@ -246,7 +272,7 @@ std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes by
 
 std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
-  if (!offset) reserve_behind_latest(author, bytes.size());
+  offset ? refuse_if_outdated() : reserve_behind_latest(author, bytes.size());
   const std::size_t written = write_at(author, offset.value_or(size_bytes()), bytes);
   note_change(author, !offset);
   return written;
@@ -256,12 +282,13 @@ void Draft::prepare_for_mapping() {
   const std::scoped_lock lock(mutex_);
   reserve({}, size_bytes());
   take_base(size_bytes());
+  if (pages_ == Pages::kNone) pages_ = Pages::kCurrent;
 }
 
 // The kernel takes a short write of mapped pages for a whole one.
 void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
-  settle_append();
+  settle();
   or_end([&] {
     note_change(author, /*is_append=*/false);
     has_mapped_changes_ = true;
@@ -273,8 +300,20 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
 
 void Draft::resize(const Author& author, std::uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
+  refuse_if_outdated();
+  resize_locked(author, size_bytes);
+}
+
+void Draft::empty(const Author& author) {
+  const std::scoped_lock lock(mutex_);
+  resize_locked(author, 0);
+  is_emptied_ = true;
+  needs_base_ = false;
+}
+
+void Draft::resize_locked(const Author& author, std::uint64_t size_bytes) {
   // It would cut the file that has the name now.
-  if (has_lost_name_ && is_open_only_to_append()) std::rethrow_exception(loss_of_name());
+  if (has_lost_name_ && is_open_only_to_append()) std::rethrow_exception(loss_of_name(path_));
   if (state_ == State::kCreated && size_bytes == 0) {
     note_author(author);
     return;
@@ -290,9 +329,9 @@ void Draft::resize(const Author& author, std::uint64_t size_bytes) {
 
 // Nobody who appends means to replace what another node has put under the name meanwhile, or to
 // bring back what it has taken away.
-std::uint64_t Draft::append_to(Version latest) {
-  if (id_of(latest) == id_of(version_)) return id_of(latest);
-  if (latest && !is_sealed(latest)) std::rethrow_exception(loss_of_name());
+void Draft::append_to(Version latest) {
+  if (id_of(latest) == id_of(version_)) return;
+  if (latest && !is_sealed(latest)) std::rethrow_exception(loss_of_name(path_));
   file_ = patiently([&] {
     FileDescriptor joined = nameless_file();
     append_range(bytes_of(latest), 0, size_of(latest), joined);
@@ -300,21 +339,20 @@ std::uint64_t Draft::append_to(Version latest) {
     return joined;
   });
   size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
-  version_ = std::move(latest);
-  has_borrowed_bytes_ = size_of(version_) != 0;
-  return id_of(version_);
+  take_version(std::move(latest));
+  needs_base_ = size_of(version_) != 0;
+  if (pages_ == Pages::kCurrent) pages_ = Pages::kOld;
 }
 
 Sealing Draft::seal_room(const Predecessor& predecessor) {
-  if (has_only_appends_) doubted_predecessor_ = predecessor();
+  is_in_doubt_ = true;
   const Sealing outcome = store_.seal(room_.region, predecessor);
-  const auto expected = std::exchange(doubted_predecessor_, {});
-  // The appends may have been published and replaced, while this node was long away.
-  if (outcome == Sealing::kDeleted && expected && *expected != id_of(store_.open(path_))) {
-    std::rethrow_exception(loss_of_name());
-  }
+  // It may have been published and replaced, while this node was long away.
+  const bool is_gone = outcome == Sealing::kDeleted && id_of(store_.open(path_)) != version_id_;
+  is_in_doubt_ = false;
+  if (is_gone) std::rethrow_exception(loss_of_name(path_));
   if (outcome == Sealing::kDone) {
-    version_ = room_.region;
+    take_version(room_.region);
     note_publication();
   }
   return outcome;
@@ -329,15 +367,15 @@ bool Draft::replace(const Predecessor& predecessor) {
   }
 }
 
-// An interrupted publication may have taken effect, and its bytes must not be appended twice.
-void Draft::settle_append() {
-  if (doubted_predecessor_) or_end([&] { seal_room([id = doubted_predecessor_] { return id; }); });
+// A second publication would append its bytes twice, or erase what has been done to the first.
+void Draft::settle() {
+  if (is_in_doubt_) or_end([&] { seal_room([&] { return version_id(); }); });
 }
 
 void Draft::publish_appends() {
-  settle_append();
-  while (state_ == State::kChanged) {
-    if (replace([id = append_to(store_.open(path_))] { return id; })) return;
+  while (true) {
+    append_to(store_.open(path_));
+    if (replace([&] { return version_id(); })) return;
     Patience::next_check();
   }
 }
@@ -352,10 +390,12 @@ void Draft::publish_remains() {
   publish_locked(/*is_awaited=*/false);
 }
 
-bool Draft::publish_unless(const std::function<bool()>& is_bystander) {
+bool Draft::publish_unless(const std::function<bool(Change)>& must_wait) {
   const std::scoped_lock lock(mutex_);
-  const bool rewrites = state_ == State::kChanged && has_changed_versions_bytes_;
-  if (rewrites && !path_.empty() && is_bystander()) return false;
+  Change change = Change::kAddsToEnd;
+  if (!has_only_appends_ && size_of(version_) == 0) change = Change::kWritesFirstBytes;
+  if (has_changed_versions_bytes_) change = Change::kOverwrites;
+  if (state_ == State::kChanged && !path_.empty() && must_wait(change)) return false;
   publish_locked(/*is_awaited=*/true);
   return true;
 }
@@ -370,34 +410,50 @@ void Draft::publish_locked(bool is_awaited) {
   // Another's close may have published it just before it ended.
   if (state_ == State::kEnded && authors_.empty()) return;
   const bool was_interrupted = has_tried_to_publish_.exchange(true);
+  settle();
+  if (state_ == State::kPublished) return;
   const auto predecessor = [&] {
     const bool is_late = was_interrupted || Patience::has_met_outage();
     const bool yields = !is_awaited && authors_.size() <= 1 && is_late;
-    return yields ? std::optional(id_of(version_)) : std::nullopt;
+    return yields || !is_emptied_ ? std::optional(version_id()) : std::nullopt;
   };
   or_end([&] {
     if (state_ == State::kCreated) {
-      if (!version_) version_ = store_.claim(path_, std::move(room_));
+      if (!version_) take_version(store_.claim(path_, std::move(room_)));
       note_publication();
     } else if (has_only_appends_) {
       publish_appends();
-    } else if (!replace(predecessor)) {
-      std::rethrow_exception(loss_of_name());
+    } else if ((has_mapped_changes_ && pages_ == Pages::kOld) || !replace(predecessor)) {
+      std::rethrow_exception(loss_of_name(path_));
     }
   });
 }
 
-std::optional<std::filesystem::path> Draft::set_aside() {
+void Draft::abandon() {
   const std::scoped_lock lock(mutex_);
-  if (state_ != State::kChanged || path_.empty()) return std::nullopt;
-  std::filesystem::path place = std::filesystem::temp_directory_path() /
-                                fmt::format("fairfetch-unfinished-{:08x}", std::random_device()());
-  const std::string link = fmt::format("/proc/self/fd/{}", file_.get());
-  checked(linkat(AT_FDCWD, link.c_str(), AT_FDCWD, place.c_str(), AT_SYMLINK_FOLLOW));
-  return place;
+  set_aside();
+}
+
+void Draft::set_aside() {
+  const bool has_writer = authors_.size() > authors_.count(nullptr);
+  if (state_ != State::kChanged || path_.empty() || !has_writer) return;
+  std::string outcome;
+  try {
+    const auto place = std::filesystem::temp_directory_path() /
+                       fmt::format("fairfetch-unfinished-{:08x}", std::random_device()());
+    const std::string link = fmt::format("/proc/self/fd/{}", file_.get());
+    checked(linkat(AT_FDCWD, link.c_str(), AT_FDCWD, place.c_str(), AT_SYMLINK_FOLLOW));
+    outcome = "what it has so far is in " + place.string();
+  } catch (const std::exception& error) {
+    outcome = error.what();
+  }
+  report(fmt::format("'{}' has changes that are not published: {}", path_, outcome));
+  outcomes_.on_set_aside();
 }
 
 void Draft::note_publication() {
+  if (version_) outcomes_.on_published(path_, version_id_);
+  is_emptied_ = false;
   room_ = {};
   const std::scoped_lock users(users_mutex_);
   authors_.clear();
@@ -432,7 +488,7 @@ void Draft::move(const std::vector<Move>& moves, const std::function<void()>& ch
   for (const auto& [draft, path] : moves) {
     locks.emplace_back(draft->mutex_);
     // The room that is in doubt has the old name.
-    if (!path.empty() && draft->state_ != State::kEnded) draft->settle_append();
+    if (!path.empty() && draft->state_ != State::kEnded) draft->settle();
   }
   change();
   for (const auto& [draft, path] : moves) draft->take_path(path);
@@ -443,7 +499,7 @@ void Draft::take_path(std::string path) {
   if (!path_.empty()) return;
   is_unlinked_ = true;
   room_ = {};
-  doubted_predecessor_.reset();
+  is_in_doubt_ = false;
 }
 
 }  // namespace ff::mount

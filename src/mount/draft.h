@@ -5,6 +5,10 @@
 // each change first takes its room, in the cluster and in $TMPDIR. A draft ends for good if the
 // cluster refuses it or a mapped page is lost: it is never published, and later calls get that
 // error.
+//
+// A publication replaces only the version that the draft has started from, since it would erase
+// the changes of any other. There are two exceptions. Appends move behind the latest version, and
+// the first publication after O_TRUNC is meant to replace whatever there is.
 #pragma once
 
 #include <atomic>
@@ -31,11 +35,20 @@ using SharedMode = std::shared_ptr<const int>;
 // The inode of all who have a draft open to read and write, since their mappings must share pages.
 using PagesHome = std::shared_ptr<const std::uint64_t>;
 
+// What becomes of drafts. They call these while they are locked.
+struct Outcomes {
+  std::function<void(const std::string& path, std::uint64_t version_id)> on_published;
+  std::function<void()> on_set_aside;
+};
+
 // Thread-safe.
 class Draft {
  public:
   // What a handle has done since the last publication, as one process sees it.
   enum class Share : std::uint8_t { kNothing, kOwnWrites, kOthersWrites, kUnsignedChanges };
+
+  // What its unpublished changes do to the version before.
+  enum class Change : std::uint8_t { kAddsToEnd, kWritesFirstBytes, kOverwrites };
 
   struct Move {
     std::shared_ptr<Draft> draft;
@@ -43,9 +56,11 @@ class Draft {
   };
 
   // It starts with the bytes of `base`, which is null if the name has no file.
-  Draft(Store& store, std::string path, Version base);
+  Draft(Store& store, const Outcomes& outcomes, std::string path, Version base);
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+  // Of the base or the last publication, or 0.
+  [[nodiscard]] std::uint64_t version_id() const { return version_id_; }
   [[nodiscard]] bool has_changes() const {
     const State state = state_;
     return state == State::kCreated || state == State::kChanged;
@@ -54,7 +69,7 @@ class Draft {
   // Whether its publication would make the file, if the name had none, with these very bytes.
   [[nodiscard]] bool makes_file() const {
     const State state = state_;
-    if (state == State::kChanged) return !has_borrowed_bytes_;
+    if (state == State::kChanged) return !needs_base_;
     return state == State::kCreated && claim_id_ == 0;
   }
   // Whether that is the empty version which holds the name for O_EXCL until the first publication.
@@ -65,12 +80,17 @@ class Draft {
   SharedMode open(int mode);
   // Null if they are in another.
   PagesHome keep_pages_in(std::uint64_t inode);
-  bool may_be_mapped();
+  // It has expired unless the draft may be mapped.
+  PagesHome::weak_type pages_home();
   Share share_of(const Author& author);
   [[nodiscard]] bool has_mapped_changes() const { return has_mapped_changes_; }
-  // Whether a new writer can join it. With no changes but appends, it must have its name's latest
+  // Whether a new writer can join it. Unless it has been emptied, it must have its name's latest
   // version, and takes that only if all who have it open merely append.
   bool catch_up();
+  // Whether its bytes may lack changes that are in the version with this id.
+  [[nodiscard]] bool misses(std::uint64_t version_id) const {
+    return state_ == State::kEnded || (!is_emptied_ && version_id != version_id_);
+  }
 
   // Makes it a new, empty file, which replaces nothing unless it is changed.
   void create(const Author& author);
@@ -82,18 +102,19 @@ class Draft {
   void prepare_for_mapping();
   void write_mapped(const Author& author, std::uint64_t offset, Bytes bytes);
   void resize(const Author& author, std::uint64_t size_bytes);
+  // For a caller that has named the file just now, and wants none of its bytes.
+  void empty(const Author& author);
   // Does nothing if it is published or has no name.
   void publish();
   // The same for a writer that has gone. After an outage, it leaves another's later version alone.
   void publish_remains();
-  // Does nothing and returns false if it would change bytes of the version before, and
-  // `is_bystander` says that the caller can't know whether those changes are complete.
-  bool publish_unless(const std::function<bool()>& is_bystander);
+  // Does nothing and returns false if `must_wait` says so.
+  bool publish_unless(const std::function<bool(Change)>& must_wait);
   // Does nothing if it has any other change.
   void publish_if_appended();
   // For writers that can never finish. Even a part of an append can spoil a file, so its bytes get
-  // a name in $TMPDIR instead. Empty if it has nothing to publish.
-  std::optional<std::filesystem::path> set_aside();
+  // a name in $TMPDIR instead, if it has any to publish.
+  void abandon();
   // Leaves it to `publish_remains`, as if an outage had interrupted a publication.
   void put_off() { has_tried_to_publish_ = true; }
   // Publishes it, and returns once it is on the servers' disks.
@@ -107,14 +128,21 @@ class Draft {
 
  private:
   enum class State : std::uint8_t { kPublished, kCreated, kChanged, kEnded };
+  // What becomes of an ended draft's changes. Only a writer whose `write` fails is sure to know.
+  enum class Remains : std::uint8_t { kSetAside, kDropped };
 
   void check_alive() const;
-  void end(std::exception_ptr cause);
+  void end(std::exception_ptr cause, Remains remains = Remains::kSetAside);
+  void set_aside();
+  void take_version(Version version);
   void lose_name();
   void take_path(std::string path);
   // Ends the draft if `step` fails, unless it was merely interrupted.
-  void or_end(const std::function<void()>& step);
-  void reserve(const Author& author, std::uint64_t size_bytes);
+  void or_end(const std::function<void()>& step, Remains remains = Remains::kSetAside);
+  void reserve(const Author& author, std::uint64_t size_bytes, Remains remains = Remains::kDropped);
+  // So that a change which could never be published fails at once, and not only at its close.
+  void refuse_if_outdated();
+  void resize_locked(const Author& author, std::uint64_t size_bytes);
   // Appends will be published behind the latest version, which may be larger than the base.
   void reserve_behind_latest(const Author& author, std::uint64_t more_bytes);
   // Copies so much of the version to the file. A draft that is never changed needs no file.
@@ -122,12 +150,13 @@ class Draft {
   void extend_file(std::uint64_t size_bytes);
   std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes);
   void note_change(const Author& author, bool is_append);
-  // Moves the appends behind that version, which may be null. Returns its id, or 0.
-  std::uint64_t append_to(Version latest);
+  // Moves the appends behind that version, which may be null.
+  void append_to(Version latest);
   // False if the name has another version than the predecessor.
   bool replace(const Predecessor& predecessor);
   Sealing seal_room(const Predecessor& predecessor);
-  void settle_append();
+  // Finds out whether an interrupted publication has taken effect.
+  void settle();
   void publish_appends();
   void note_publication();
   void publish_locked(bool is_awaited);
@@ -135,13 +164,19 @@ class Draft {
   bool is_open_only_to_append();
 
   Store& store_;
+  const Outcomes& outcomes_;
   std::atomic<std::uint64_t> size_bytes_;
+  std::atomic<std::uint64_t> version_id_;
   std::atomic<State> state_ = State::kPublished;
   std::atomic<std::uint64_t> claim_id_ = 0;
   std::atomic<bool> has_mapped_changes_ = false;
-  // It has only appended to its base's bytes, which go wherever another node moves the base.
-  std::atomic<bool> has_borrowed_bytes_ = false;
+  // Its bytes can be published under this name only while the base is there.
+  std::atomic<bool> needs_base_ = false;
   std::atomic<bool> is_unlinked_ = false;
+  std::atomic<bool> is_emptied_ = false;  // Since the last publication.
+  // The kernel's pages are old once appends have moved behind another version.
+  enum class Pages : std::uint8_t { kNone, kCurrent, kOld };
+  std::atomic<Pages> pages_ = Pages::kNone;
 
   PatientMutex mutex_;
   std::string path_;
@@ -154,8 +189,7 @@ class Draft {
   bool has_changed_versions_bytes_ = false;
   bool has_lost_name_ = false;  // Since it was last published.
   std::atomic<bool> has_tried_to_publish_ = false;
-  // While it is unknown whether the room has taken the name with these appends: from which version.
-  std::optional<std::uint64_t> doubted_predecessor_;
+  bool is_in_doubt_ = false;  // The room may have taken the name.
 
   std::mutex users_mutex_;
   std::map<int, SharedMode::weak_type> modes_;

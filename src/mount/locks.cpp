@@ -43,7 +43,7 @@ void Locks::apply(const Lock& change) {
     if (held.first < change.first) kept.emplace_back(held).last = change.first - 1;
     if (held.last > change.last) kept.emplace_back(held).first = change.last + 1;
   }
-  if (change.type != F_UNLCK) kept.push_back(change);
+  if (change.type != F_UNLCK) kept.emplace_back(change).grant = ++grants_;
   held_.erase(change.file);
   if (!kept.empty()) held_.emplace(change.file, std::move(kept));
 }
@@ -92,6 +92,17 @@ std::optional<Lock> Locks::obstacle_to(const Lock& wanted) {
   const std::scoped_lock guard(mutex_);
   const Lock* obstacle = find_obstacle(wanted);
   return obstacle == nullptr ? std::nullopt : std::optional(*obstacle);
+}
+
+std::uint64_t Locks::latest_grant(const void* file, const void* handle, std::uint64_t owner) {
+  const std::scoped_lock guard(mutex_);
+  const auto found = held_.find(file);
+  if (found == held_.end()) return 0;
+  std::uint64_t latest = 0;
+  for (const Lock& held : found->second) {
+    if (held.handle == handle || held.owner == owner) latest = std::max(latest, held.grant);
+  }
+  return latest;
 }
 
 void Locks::drop(const void* file, const std::function<bool(const Lock&)>& has_ended) {

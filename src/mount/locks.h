@@ -26,6 +26,7 @@ struct Lock {
   off_t first = 0;
   off_t last = kNoEnd;
   pid_t process = 0;
+  std::uint64_t grant = 0;  // Later ones have higher numbers.
 };
 
 // Thread-safe. A request that waits takes no thread.
@@ -43,6 +44,8 @@ class Locks {
   // Answers EINTR, if that request is waiting.
   void interrupt(const void* id);
   std::optional<Lock> obstacle_to(const Lock& wanted);
+  // The number of the latest lock that this handle or this owner holds on the file, or 0.
+  std::uint64_t latest_grant(const void* file, const void* handle, std::uint64_t owner);
   void drop(const void* file, const std::function<bool(const Lock&)>& has_ended);
 
  private:
@@ -54,6 +57,7 @@ class Locks {
   std::mutex mutex_;
   std::map<const void*, std::vector<Lock>> held_;  // By file.
   std::list<Request> waiting_;
+  std::uint64_t grants_ = 0;
 };
 
 }  // namespace ff::mount

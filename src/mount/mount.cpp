@@ -15,6 +15,7 @@
 #include "base/error.h"
 #include "mount/listeners.h"
 #include "mount/requests.h"
+#include "mount/unmappable.h"
 #include "runtime/stop_signal.h"
 
 namespace ff::mount {
@@ -84,6 +85,7 @@ ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
     auto& reply = *static_cast<fuse_init_out*>(parts[1].iov_base);
     reply.flags |= FUSE_INIT_EXT | FUSE_PARALLEL_DIROPS;
     reply.flags2 |= 1U << (36 - 32);
+    allow_backing_files(reply);
   });
   return writev(device, parts, count);
 }

@@ -13,10 +13,15 @@ struct Content {
   std::shared_ptr<Draft> draft;
 };
 
+// Its address stands for a file in the table of locks. Openings share it if they have one name or
+// one version, so it follows other nodes' replacements and their renamings.
+struct Lockable {};
+
 // What has been opened of one file. The tree's mutex guards it.
 struct Opened {
   std::set<std::uint64_t> inodes;  // Of its versions.
   std::set<std::weak_ptr<Draft>, std::owner_less<>> drafts;
+  std::shared_ptr<const Lockable> lockable;  // That of the last opening.
 };
 
 // Its address stands for a file, through all its versions and this mount's renamings.
@@ -24,12 +29,15 @@ using FileIdentity = std::shared_ptr<Opened>;
 
 struct OpenFile : Content {
   FileIdentity identity;
+  std::shared_ptr<const Lockable> lockable;
   FileIdentity unsealed_region;  // If it has one. That keeps it through any node's renamings.
   SharedMode mode;               // If it has a draft.
   PagesHome pages_home;
   pid_t opener = 0;   // The thread, which may end while the file is open.
   pid_t process = 0;  // If it has a draft.
   std::uint32_t stream = 0;
+  std::atomic<std::uint64_t> checked_grant =
+      0;  // The last lock since which it is known to be current.
   std::atomic<bool> has_read = false;
   std::atomic<bool> has_faulted = false;
 };

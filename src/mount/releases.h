@@ -35,6 +35,7 @@ class Releases {
   void finish(OpenFile* file) {
     const std::scoped_lock lock(mutex_);
     file->identity.reset();
+    file->lockable.reset();
     file->unsealed_region.reset();
     unfinished_.erase(file);
     finished_.notify_all();

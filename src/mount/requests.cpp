@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "mount/callers.h"
+#include "mount/unmappable.h"
 
 namespace ff::mount {
 namespace {
@@ -183,11 +184,25 @@ void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino
                                                caller(request)));
 }
 
+std::optional<std::int32_t> unmappable_id(fuse_req_t request) {
+  static const auto id = register_unmappable_file(fuse_session_fd(served(request).session));
+  return id;
+}
+
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   auto file = new_file(request);
   tree(request).open(inode, info->flags, *file);
+  const auto backing_id = file->unsealed_region ? unmappable_id(request) : std::nullopt;
+  if (backing_id && (info->flags & O_DIRECT) != 0) {  // The kernel would open that file so too.
+    throw std::system_error(EINVAL, std::system_category(),
+                            "a region that is not sealed takes no O_DIRECT, and needs none");
+  }
   attach(std::move(file), info);
-  if (fuse_reply_open(request, info) != 0) delete &file_of(info);
+  const UnmappableOpening unmappable{.handle = info->fh, .backing_id = backing_id.value_or(0)};
+  const int error = backing_id ? fuse_reply_buf(request, reinterpret_cast<const char*>(&unmappable),
+                                                sizeof unmappable)
+                               : fuse_reply_open(request, info);
+  if (error != 0) delete &file_of(info);
 }
 
 void on_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
@@ -217,6 +232,15 @@ std::span<std::byte> read_buffer(std::size_t size) {
   return {buffer->data(), size};
 }
 
+// A lock's holder must not miss what the holders before it have written. The lock itself can't be
+// refused, since many take it only to exclude others, and then open the file again.
+void check_after_lock(fuse_req_t request, OpenFile& file, std::uint64_t owner) {
+  const std::uint64_t grant = served(request).locks.latest_grant(file.lockable.get(), &file, owner);
+  if (grant <= file.checked_grant) return;
+  tree(request).refuse_if_outdated(file);
+  file.checked_grant = grant;
+}
+
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
              fuse_file_info* info) {
   const std::span out = read_buffer(size);
@@ -230,10 +254,13 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
     return;
   }
   if (is_for_cache && (info->flags & O_ACCMODE) == O_RDWR) file.draft->prepare_for_mapping();
-  // The next such call would get this page again, however old. After EINVAL programs use read(2).
-  if (is_for_cache && file.version && !is_sealed(file.version) && is_splicing(caller(request))) {
-    refuse(EINVAL);
+  // The kernel would keep the page, however old. After EINVAL programs that splice use read(2).
+  if (is_for_cache && file.unsealed_region) {
+    throw std::system_error(EINVAL, std::system_category(),
+                            "a region that is not sealed can't be mapped or spliced, since its "
+                            "pages would miss later writes: read it, or map a snapshot");
   }
+  check_after_lock(request, file, info->lock_owner);
   const std::size_t length =
       file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
   if (is_for_cache) {
@@ -281,7 +308,7 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
 void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   absl::Cleanup unlock = [&] {
-    served(request).locks.drop(file.identity.get(),
+    served(request).locks.drop(file.lockable.get(),
                                [&](const Lock& lock) { return lock.owner == info->lock_owner; });
   };
   if (file.draft && ends_changes(request, inode, info)) {
@@ -305,7 +332,7 @@ void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_
 void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const std::unique_ptr<OpenFile> file(&file_of(info));
   absl::Cleanup finish = [&] {
-    served(request).locks.drop(file->identity.get(),
+    served(request).locks.drop(file->lockable.get(),
                                [&](const Lock& lock) { return lock.handle == file.get(); });
     file->mode.reset();
     file->pages_home.reset();
@@ -324,8 +351,8 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
 Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock& range) {
   const OpenFile& file = file_of(info);
   tree(request).releases().await(
-      [&](const OpenFile* other) { return other->identity == file.identity; });
-  return {.file = file.identity.get(),
+      [&](const OpenFile* other) { return other->lockable == file.lockable; });
+  return {.file = file.lockable.get(),
           .handle = &file,
           .owner = info->lock_owner,
           .type = range.l_type,
@@ -334,7 +361,18 @@ Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock&
           .process = range.l_pid};
 }
 
-void set_lock(fuse_req_t request, const Lock& lock, bool waits) {
+// As on NFS, an unlocking publishes what its handle has written, so that the next holder finds it.
+void unlock(fuse_req_t request, const OpenFile& file, const Lock& range) {
+  const absl::Cleanup in_any_case = [&] { served(request).locks.set({range, {}, {}, [](int) {}}); };
+  if (file.draft && file.draft->share_of({&file}) != Draft::Share::kNothing) file.draft->publish();
+}
+
+void set_lock(fuse_req_t request, const OpenFile& file, const Lock& lock, bool waits) {
+  if (lock.type == F_UNLCK) {
+    unlock(request, file, lock);
+    fuse_reply_err(request, 0);
+    return;
+  }
   Locks& locks = served(request).locks;
   const auto interrupt = [](fuse_req_t id, void* all) { static_cast<Locks*>(all)->interrupt(id); };
   if (waits) fuse_req_interrupt_func(request, interrupt, &locks);
@@ -357,7 +395,7 @@ void on_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, st
 
 void on_setlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, struct flock* range,
               int waits) {
-  set_lock(request, lock_of(request, info, *range), waits != 0);
+  set_lock(request, file_of(info), lock_of(request, info, *range), waits != 0);
 }
 
 void on_flock(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, int operation) {
@@ -365,7 +403,7 @@ void on_flock(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, in
   lock.is_flock = true;
   if ((operation & LOCK_SH) != 0) lock.type = F_RDLCK;
   if ((operation & LOCK_EX) != 0) lock.type = F_WRLCK;
-  set_lock(request, lock, (operation & LOCK_NB) == 0);
+  set_lock(request, file_of(info), lock, (operation & LOCK_NB) == 0);
 }
 
 void on_opendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {

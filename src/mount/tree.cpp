@@ -16,11 +16,6 @@ constexpr std::size_t kMostNewlyKept = 256;
 
 using Chance = ComingWriters::Chance;
 
-// Readers follow the writers of a file that has no version before.
-bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest) {
-  return draft && (latest ? draft->is_claimed_by(latest->id) : draft->makes_file());
-}
-
 }  // namespace
 
 bool opens_to_write(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
@@ -114,6 +109,8 @@ void Tree::let_go() {
   std::erase_if(earlier_drafts_, [](const auto& each) { return each.second.empty(); });
   std::erase_if(identities_, has_expired);
   std::erase_if(unsealed_regions_, has_expired);
+  std::erase_if(lockables_, has_expired);
+  std::erase_if(crowded_homes_, has_expired);
   const Nanos oldest = clock_now() - kMostReturningNs;
   std::erase_if(rewritten_, [&](const auto& each) { return each.second.at < oldest; });
   coming_writers_.remove_older_than(oldest);
@@ -122,6 +119,17 @@ void Tree::let_go() {
 void Tree::touch(InodeNumber folder) {
   const std::scoped_lock lock(mutex_);
   clock_gettime(CLOCK_REALTIME, &inodes_.at(folder).second.facts.first_seen);
+}
+
+// Readers follow the writers of a file that has no version before.
+bool Tree::is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest,
+                       pid_t caller) {
+  if (!draft) return false;
+  if (latest ? draft->is_claimed_by(latest->id) : draft->makes_file()) return true;
+  if (caller != kUnknownCaller || !latest || draft->misses(latest->id)) return false;
+  const std::scoped_lock lock(mutex_);
+  const auto home = crowded_homes_.find(draft.get());
+  return home != crowded_homes_.end() && !home->second.expired();
 }
 
 bool Tree::is_folder(const std::string& path) {
@@ -169,7 +177,7 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
   const bool had_changes = draft && draft->has_changes();
   if (had_changes) releases_.await([&](const OpenFile* file) { return file->draft == draft; });
   auto latest = store_.find(path);
-  if (is_followed(draft, latest)) return refer_to_draft(path, draft);
+  if (is_followed(draft, latest, caller)) return refer_to_draft(path, draft);
   if (had_changes) latest = store_.find(path);  // Its first publication may have come in between.
   if (latest && latest->is_sealed && of_writing == Chance::kPossible) {
     if (!had_changes) return refer_to_draft(path, draft_for(path));
@@ -215,7 +223,7 @@ std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* 
   // A copy would take the name from under those who write the region itself.
   if (base && !is_sealed(base)) refuse(EACCES);
   if (is_exclusive && known) known->displace();
-  auto draft = std::make_shared<Draft>(store_, path, base);
+  auto draft = std::make_shared<Draft>(store_, outcomes_, path, base);
   if (is_exclusive || (!base && creator != nullptr)) draft->create({creator});
   const std::scoped_lock lock(mutex_);
   if (known) earlier_drafts_[path].push_back(known);
@@ -272,14 +280,24 @@ bool Tree::takes_twin(const Inode& inode, int flags, pid_t caller) {
   if ((flags & O_ACCMODE) != O_RDWR) return true;
   if (!inode.draft.expired()) return false;
   const auto draft = draft_of(inode.path);
-  if (draft) releases_.await([&](const OpenFile* file) { return file->draft == draft; });
-  return !draft || !draft->may_be_mapped();
+  if (!draft) return true;
+  releases_.await([&](const OpenFile* file) { return file->draft == draft; });
+  return !note_crowd(*draft);
+}
+
+bool Tree::note_crowd(Draft& draft) {
+  const PagesHome::weak_type home = draft.pages_home();
+  if (home.expired()) return false;
+  const std::scoped_lock lock(mutex_);
+  crowded_homes_[&draft] = home;
+  return true;
 }
 
 // From then on, lookups that lead to the draft give this inode.
 void Tree::share_pages(InodeNumber number, OpenFile& file) {
   file.pages_home = file.draft->keep_pages_in(number);
   if (!file.pages_home) {
+    if (file.opener == kUnknownCaller) note_crowd(*file.draft);
     coming_writers_.add(file.opener, find(number).path);
     refuse(ESTALE);
   }
@@ -323,7 +341,7 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
   if (const auto draft = inode.draft.lock()) {
     const bool may_pass_for_writer =
         caller == kUnknownCaller || coming_writers_.remove(caller, inode.path) != Chance::kNone;
-    if (may_pass_for_writer && !is_followed(draft, store_.find(inode.path))) refuse(ESTALE);
+    if (may_pass_for_writer && !is_followed(draft, store_.find(inode.path), caller)) refuse(ESTALE);
     return {.draft = draft};
   }
   Version version = inode.version.lock();
@@ -338,12 +356,13 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
 
 void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number) {
   if (file.draft) file.mode = file.draft->open(flags & kModeFlags);
-  if ((flags & O_TRUNC) != 0) file.draft->resize({&file}, 0);
+  if ((flags & (O_TRUNC | O_EXCL)) == O_TRUNC) file.draft->empty({&file});
   file.identity = identity_of(identities_, path);
   if (file.version && !is_sealed(file.version)) {
     file.unsealed_region = identity_of(unsealed_regions_, file.version->id());
   }
   const std::scoped_lock lock(mutex_);
+  find_lockable(file);
   if (file.draft) {
     std::erase_if(file.identity->drafts, std::mem_fn(&std::weak_ptr<Draft>::expired));
     file.identity->drafts.insert(file.draft);
@@ -401,11 +420,11 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
   }
   // The kernel cuts only the pages of the inode that it has come to, so it is sent to theirs.
   const bool is_back = coming_writers_.remove(caller, inode.path) == Chance::kSure;
-  if (inode.draft.expired() && draft->may_be_mapped() && !is_back) {
+  if (inode.draft.expired() && !draft->pages_home().expired() && !is_back) {
     coming_writers_.add(caller, inode.path);
     refuse(ESTALE);
   }
-  draft->resize({}, size_bytes);
+  size_bytes == 0 ? draft->empty({}) : draft->resize({}, size_bytes);
   draft->publish();
 }
 

@@ -7,7 +7,8 @@
 // A lookup doesn't say whether its caller will write. So an open for writing that arrives on a
 // version is sent back, and that thread's next lookup gets the draft. Callers outside the mount's
 // PID namespace can't be told apart. Each of their lookups then gets a twin of the version's inode,
-// which nobody else has, and which can therefore become the draft's when it is opened.
+// which nobody else has, and which can therefore become the draft's when it is opened. Two who can
+// map the file need one inode, so from the second's opening on all such lookups get the draft's.
 #pragma once
 
 #include <array>
@@ -58,6 +59,8 @@ class Tree {
   // Saves its version, and all that others have written to the file since. A part of another
   // program's rewrite must not replace a whole version, so that gives EBUSY.
   void sync_for_reader(const OpenFile& file, pid_t caller);
+  // Gives ESTALE if its file has newer bytes than it would read, published or on this mount.
+  void refuse_if_outdated(const OpenFile& file);
   // Comes before each append, so that all of this mount's keep their order.
   void publish_earlier_appends(const OpenFile& file);
   void remove_folder(InodeNumber parent, const std::string& name);
@@ -71,7 +74,7 @@ class Tree {
   void let_go();
 
   // For when no more requests come. Reports each file that has unpublished changes. False if any
-  // has.
+  // has, or has had to be set aside before.
   bool set_drafts_aside();
 
   Releases& releases() { return releases_; }
@@ -108,6 +111,9 @@ class Tree {
   Facts refer_to_folder(const std::string& path);
   Facts refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft);
   Facts refer_to_version(const std::string& path, const Found& found, bool may_be_twin);
+  // Whether this caller's lookups lead to the draft, though it may only want to read.
+  bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest,
+                   pid_t caller);
   bool is_folder(const std::string& path);
   // Programs keep a listing for as long as its folder's time stays the same.
   void touch(InodeNumber folder);
@@ -118,13 +124,16 @@ class Tree {
   std::shared_ptr<Draft> draft_for(const std::string& path, const OpenFile* creator = nullptr,
                                    bool is_exclusive = false, bool only_appends = false);
   bool takes_twin(const Inode& inode, int flags, pid_t caller);
+  // For an unknown caller who can map the file. False if nobody else can.
+  bool note_crowd(Draft& draft);
   std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
   void share_pages(InodeNumber number, OpenFile& file);
   // A region that is not sealed goes with its name, though a program has it open.
   // Returns the id of the latest version, or 0.
   std::uint64_t refuse_to_end_open_region(const std::string& path);
   void refuse_unless_empty(const std::string& folder);
-  void publish_before_renaming(const std::string& path, const std::string& to, pid_t caller);
+  // True if the file is new, and is to take its new name unpublished.
+  bool publish_before_renaming(const std::string& path, const std::string& to, pid_t caller);
   // `change` renames the region. Its drafts and its locks follow.
   std::set<InodeNumber> move_file(const std::string& from, const std::string& to,
                                   const std::function<void()>& change, std::uint64_t replaced_id);
@@ -137,7 +146,9 @@ class Tree {
   template <typename Key>
   FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
   void finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number = 0);
-  // The caller holds the mutex.
+  void note_publication(const std::string& path, std::uint64_t version_id);
+  // The caller of these two holds the mutex.
+  void find_lockable(OpenFile& file);
   std::set<InodeNumber> end_identity(const std::string& path, std::uint64_t latest_id);
   // The one that new writers join comes last.
   std::vector<std::shared_ptr<Draft>> all_drafts_of(const std::string& path);
@@ -152,6 +163,9 @@ class Tree {
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;
+  std::atomic<bool> has_set_aside_ = false;
+  const Outcomes outcomes_{std::bind_front(&Tree::note_publication, this),
+                           [this] { has_set_aside_ = true; }};
   Releases releases_;
   ComingWriters coming_writers_;
   MovingFolders moving_folders_;
@@ -167,6 +181,9 @@ class Tree {
   std::map<std::string, std::vector<std::weak_ptr<Draft>>> earlier_drafts_;
   std::map<std::string, FileIdentity::weak_type> identities_;
   std::map<std::uint64_t, FileIdentity::weak_type> unsealed_regions_;
+  std::map<std::uint64_t, std::weak_ptr<const Lockable>> lockables_;  // By version.
+  // The pages of drafts that several unknown callers have opened to read and write.
+  std::map<const Draft*, PagesHome::weak_type> crowded_homes_;
   std::map<std::string, Rewritten> rewritten_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };

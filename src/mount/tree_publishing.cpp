@@ -1,6 +1,4 @@
 // When the tree publishes a draft, or doesn't, for somebody other than its writer.
-#include <fmt/format.h>
-
 #include <algorithm>
 
 #include "mount/tree.h"
@@ -44,20 +42,24 @@ bool Tree::is_writer(pid_t caller, const std::shared_ptr<Draft>& draft) {
   return false;
 }
 
-// A program may give its file the final name before it closes it. An unknown caller may be that
-// one. Nor does a writer that has `mv` replace a file mean the bytes that it has cut away.
-void Tree::publish_before_renaming(const std::string& path, const std::string& to, pid_t caller) {
+// A program may give its file the final name before it closes it. Anybody else can't know whether
+// the file is complete, and the version before is not what the writer has left under that name.
+// Additions at the end are published for all, or a log that is rotated and packed would lose them.
+bool Tree::publish_before_renaming(const std::string& path, const std::string& to, pid_t caller) {
   const auto draft = draft_of(path);
-  if (!draft || !draft->has_changes()) return;
+  if (!draft || !draft->has_changes()) return false;
   releases_.await([&](const OpenFile* file) { return file->draft == draft; });
-  if (!draft->has_changes()) return;
-  draft->publish_unless([&] {
-    if (caller == kUnknownCaller || is_writer(caller, draft)) return false;
-    for (pid_t each = parent_of(caller); each != kUnknownCaller; each = parent_of(each)) {
-      if (is_writer(each, draft)) return !store_.find(to);
-    }
-    return true;
+  if (!draft->has_changes()) return false;
+  bool goes_unpublished = false;
+  const bool is_published = draft->publish_unless([&](Draft::Change change) {
+    if (change == Draft::Change::kAddsToEnd || is_writer(caller, draft)) return false;
+    if (change == Draft::Change::kOverwrites) return true;
+    goes_unpublished = is_followed(draft, store_.find(path), caller) && !store_.find(to);
+    return goes_unpublished || caller != kUnknownCaller;  // An unknown one may be the writer.
   });
+  if (is_published || goes_unpublished) return goes_unpublished;
+  throw std::system_error(EBUSY, std::system_category(),
+                          "'" + path + "' is not renamed, since another program is writing it");
 }
 
 void Tree::sync_for_reader(const OpenFile& file, pid_t caller) {
@@ -66,7 +68,9 @@ void Tree::sync_for_reader(const OpenFile& file, pid_t caller) {
   bool is_being_rewritten = false;
   for (const auto& draft : open_drafts_of(file)) {
     if (draft != file.draft && !draft->has_changes()) continue;
-    is_being_rewritten |= !draft->publish_unless([&] { return !is_writer(caller, draft); });
+    is_being_rewritten |= !draft->publish_unless([&](Draft::Change change) {
+      return change == Draft::Change::kOverwrites && !is_writer(caller, draft);
+    });
     draft->sync_published();
   }
   const auto paths = moving_folders_.use([&] {
@@ -86,22 +90,10 @@ void Tree::sync_for_reader(const OpenFile& file, pid_t caller) {
 }
 
 bool Tree::set_drafts_aside() {
-  bool are_all_published = true;
   for (const std::string& path : paths_of_drafts("")) {
-    for (const auto& draft : all_drafts_of(path)) {
-      std::string outcome;
-      try {
-        const auto place = draft->set_aside();
-        if (!place) continue;
-        outcome = "what it has so far is in " + place->string();
-      } catch (const std::exception& error) {
-        outcome = error.what();
-      }
-      report(fmt::format("'{}' was still being written, and is not published: {}", path, outcome));
-      are_all_published = false;
-    }
+    for (const auto& draft : all_drafts_of(path)) draft->abandon();
   }
-  return are_all_published;
+  return !has_set_aside_;
 }
 
 }  // namespace ff::mount

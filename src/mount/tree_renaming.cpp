@@ -119,13 +119,21 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
   const std::string from = folder + name;
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
-  publish_before_renaming(from, to, caller);
+  const bool is_unpublished = publish_before_renaming(from, to, caller);
   const std::uint64_t id = store_.find(from).value_or(Found{}).id;
   const bool is_file = id != 0;
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
   if (parent != new_parent) keep_folder(folder);
   std::set<InodeNumber> unlinked;
-  if (is_file) {
+  if (is_unpublished) {
+    Room trial;
+    store_.reserve(trial, to, 0);  // That checks the name.
+    const auto change = [&] {
+      const auto found = store_.find(from);
+      if (found) store_.rename(from, to, replaces, found->id);
+    };
+    unlinked = move_file(from, to, change, replaced_id);
+  } else if (is_file) {
     const auto change = [&] { store_.rename(from, to, replaces, id); };
     unlinked = move_file(from, to, change, replaced_id);
   } else {

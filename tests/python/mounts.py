@@ -9,9 +9,8 @@ from pathlib import Path
 import pytest
 from harness import FAIRFETCH, attempt, wait_for
 
-needs_shared_mappings = pytest.mark.skipif(
-    list(map(int, os.uname().release.split(".")[:2])) < [6, 6], reason="it needs Linux 6.6"
-)
+LINUX = list(map(int, os.uname().release.split(".")[:2]))
+needs_shared_mappings = pytest.mark.skipif(LINUX < [6, 6], reason="it needs Linux 6.6")
 
 
 def error_of(call, *arguments):
@@ -22,6 +21,12 @@ def error_of(call, *arguments):
 
 def contents(folder):
     return {p.relative_to(folder): p.is_dir() or p.read_bytes() for p in folder.rglob("*")}
+
+
+def unshared(*words):
+    if attempt("unshare", words[0], "true").returncode != 0:
+        pytest.skip("it needs the right to make namespaces")
+    return "unshare", *words
 
 
 @contextlib.contextmanager

@@ -14,7 +14,7 @@ from pathlib import Path
 import fairfetch
 import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
-from mounts import error_of, mounted, needs_shared_mappings
+from mounts import error_of, mounted, needs_shared_mappings, unshared
 
 MIB = 1 << 20
 
@@ -56,7 +56,8 @@ def cramped_twice(tmp_path):
     """A file with room for 4 MiB, on the mounts of two nodes."""
     credential = cramped_tenant(tmp_path.name)
     with contextlib.ExitStack() as stack:
-        mounts = [mounted(node, FAIRFETCH_CREDENTIAL=credential) for node in range(2)]
+        environment = {"FAIRFETCH_CREDENTIAL": credential, "TMPDIR": str(tmp_path)}
+        mounts = [mounted(node, **environment) for node in range(2)]
         paths = [stack.enter_context(mount)[0] / "file" for mount in mounts]
         paths[0].write_bytes(b"old")
         yield paths
@@ -71,12 +72,17 @@ def test_an_append_takes_room_for_another_nodes_larger_version(cramped_twice, ea
     assert error == errno.ENOSPC
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_written_append_outlasts_the_files_growth(cramped_twice):
-    with contextlib.suppress(OSError), open(cramped_twice[0], "ab", 0) as file:
-        file.write(b"line")
-        cramped_twice[1].write_bytes(bytes(5 * MIB // 2))
-    assert cramped_twice[1].read_bytes()[-4:] == b"line"
+@pytest.mark.parametrize("writes_again", [False, True])
+def test_a_written_append_outlasts_the_files_growth(cramped_twice, tmp_path, writes_again):
+    file = open(cramped_twice[0], "ab", 0)
+    file.write(b"line")
+    cramped_twice[1].write_bytes(bytes(5 * MIB // 2))
+    if writes_again:
+        assert error_of(file.write, b"refused") == errno.ENOSPC
+    assert error_of(file.close) == errno.ENOSPC
+    assert cramped_twice[1].read_bytes() == bytes(5 * MIB // 2)
+    [kept] = tmp_path.glob("fairfetch-unfinished-*")
+    assert kept.read_bytes().endswith(b"line")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no job can ask for its quota")
@@ -97,11 +103,22 @@ def test_a_shells_refused_rewrite_leaves_the_old_version(cramped):
     assert cramped.read_bytes() == b"old"
 
 
-@pytest.mark.xfail(strict=True, reason="its first close is that of a file which is to be empty")
-def test_a_refused_rewrite_that_begins_as_polars_does_leaves_the_old_version(cramped):
-    open(cramped, "wb").close()
-    assert error_of(cramped.write_bytes, bytes(8 * MIB)) == errno.ENOSPC
-    assert cramped.read_bytes() == b"old"
+@pytest.fixture
+def cramped_locally(tmp_path):
+    """A local folder with room for 4 MiB."""
+    with small_disk(tmp_path, "4M") as folder:
+        yield folder
+
+
+def test_a_refused_rewrite_like_polars_does_no_worse_than_a_local_disk(cramped, cramped_locally):
+    """Polars empties and closes the file before it opens it again to write."""
+    def outcome(path):
+        path.write_bytes(b"old")
+        open(path, "wb").close()
+        return error_of(path.write_bytes, bytes(8 * MIB)), path.read_bytes().rstrip(b"\0")
+
+    assert outcome(cramped) == outcome(cramped_locally / "file") == (errno.ENOSPC, b"")
+    assert cramped.read_bytes() == b""  # It has no part of the new version either.
 
 
 @needs_shared_mappings
@@ -116,21 +133,20 @@ def test_a_file_that_has_lost_a_mapped_page_is_not_published():
         assert not (folder / "mapped").exists()
 
 
-def unshared(*words):
-    if attempt("unshare", words[0], "true").returncode != 0:
-        pytest.skip("it needs the right to make namespaces")
-    return "unshare", *words
+@contextlib.contextmanager
+def small_disk(place, size):
+    small = unshared("--mount", "sh", "-c", 'mount -t tmpfs -o "size=$1" none "$0" && echo && cat')
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*small, place, size], **pipes) as holder:
+        assert holder.stdout.readline()
+        yield Path(f"/proc/{holder.pid}/root{place}")
 
 
 def test_a_hole_takes_its_room_in_tmpdir(tmp_path):
-    small = unshared("--mount", "sh", "-c", 'mount -t tmpfs -o size=1M none "$0" && echo && cat')
-    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-    with subprocess.Popen([*small, tmp_path], **pipes) as holder:
-        assert holder.stdout.readline()
-        with mounted(TMPDIR=f"/proc/{holder.pid}/root{tmp_path}") as (folder, _):
-            with open(folder / "sparse", "wb", 0) as file:
-                assert error_of(file.truncate, 2 * MIB) == errno.ENOSPC
-                assert error_of(os.pwrite, file.fileno(), b"x", 2 * MIB) == errno.ENOSPC
+    with small_disk(tmp_path, "1M") as disk, mounted(TMPDIR=str(disk)) as (folder, _):
+        with open(folder / "sparse", "wb", 0) as file:
+            assert error_of(file.truncate, 2 * MIB) == errno.ENOSPC
+            assert error_of(os.pwrite, file.fileno(), b"x", 2 * MIB) == errno.ENOSPC
 
 
 def test_files_are_found_while_the_mount_has_all_the_regions_open_that_it_may():
@@ -179,26 +195,6 @@ def test_so_does_the_replacement_of_a_synced_file():
         assert (folder / "file").read_bytes() == b"old"
 
 
-def test_sendfile_gives_no_old_bytes_of_a_writable_region(here, tmp_path):
-    if attempt("cat", f"/proc/{os.getpid()}/syscall").returncode != 0:
-        pytest.skip("the mount may not see its callers' system calls")
-    with fairfetch.Job() as job, job.create(f"{here.name}/table", 4096, "shared"):
-        with open(here / "table", "rb") as file, open(tmp_path / "sink", "wb") as sink:
-            assert error_of(os.sendfile, sink.fileno(), file.fileno(), 0, 4096) == errno.EINVAL
-            assert mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)[:] == bytes(4096)
-
-
-@pytest.mark.xfail(strict=True, reason="the kernel doesn't ask the mount for a page that it has")
-def test_nor_does_it_once_a_mapping_has_touched_them(here, tmp_path):
-    with fairfetch.Job() as job, job.create(f"{here.name}/table", 4096, "shared") as region:
-        with open(here / "table", "rb") as file, open(tmp_path / "sink", "wb") as sink:
-            mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE).read()
-            region.write([0], b"n" * 4096)
-            with contextlib.suppress(OSError):
-                os.sendfile(sink.fileno(), file.fileno(), 0, 4096)
-    assert 0 not in (tmp_path / "sink").read_bytes()
-
-
 @pytest.fixture
 def contained():
     """A file on a mount that has a PID namespace of its own."""
@@ -242,22 +238,40 @@ def race(seconds, *steps):
         run.result()
 
 
-def look_beside_openings(path, mode, seconds):
+def look_beside_openings(path, seconds, content):
     def look():
-        assert path.stat().st_size == 5
+        assert path.stat().st_size == len(content) and path.read_bytes() == content
 
-    with open(path, mode, 0) as file:
-        file.write(b" and more")
-        race(seconds, lambda: open(path, "r+b").close(), look, look)
+    race(seconds, lambda: open(path, "r+b").close(), look, look)
 
 
 def test_one_of_them_that_opens_to_read_and_write_disturbs_no_other(contained):
-    look_beside_openings(contained, "ab", 3)
+    with open(contained, "ab", 0) as file:
+        file.write(b" and more")
+        look_beside_openings(contained, 3, b"whole")
 
 
-@pytest.mark.xfail(strict=True, reason="both need one inode, and all callers have one id")
-def test_nor_does_a_second_that_opens_to_read_and_write(contained):
-    look_beside_openings(contained, "a+b", 60)
+def test_one_of_them_that_can_map_a_file_shows_no_unpublished_bytes(contained):
+    with open(contained, "a+b", 0) as file:
+        file.write(b" and more")
+        assert contained.read_bytes() == b"whole"
+
+
+def test_readers_follow_several_of_them_that_can_map_a_file_and_get_no_error(contained):
+    with open(contained, "a+b", 0) as file:
+        file.write(b" and more")
+        open(contained, "r+b").close()
+        look_beside_openings(contained, 60, b"whole and more")
+    with open(contained, "wb", 0) as file:
+        file.write(b"half")
+        assert contained.read_bytes() == b"whole and more"
+
+
+def test_none_of_them_renames_a_file_that_is_being_rewritten(contained):
+    with open(contained, "wb", 0) as file:
+        file.write(b"half")
+        assert "busy" in attempt("mv", contained, contained.with_name("moved")).stderr
+        assert contained.read_bytes() == b"whole"
 
 
 @needs_shared_mappings

@@ -44,12 +44,71 @@ def test_a_lock_holds_through_versions_and_names_until_its_owner_ends(here, ther
         lock(writer, AT_ONCE)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount knows a file by its name")
-def test_so_it_does_through_another_nodes_renaming(here, there):
-    (here / "lock").touch()
-    with locker(here / "lock", "flock(file, LOCK_EX)"):
-        os.rename(there / "lock", there / "moved")
-        assert attempt("flock", "-n", "-E", "7", here / "moved", "true").returncode == 7
+def is_locked(path):
+    return attempt("flock", "-n", "-E", "7", path, "true").returncode == 7
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+@pytest.mark.parametrize("moved", ["folder", "folder/lock"])
+def test_a_lock_holds_through_another_nodes_renaming(here, there, moved, is_rewritten):
+    (here / "folder").mkdir()
+    (here / "folder/lock").touch()
+    with locker(here / "folder/lock", "flock(file, LOCK_EX)"):
+        if is_rewritten:
+            (here / "folder/lock").write_bytes(b"owner")
+        os.rename(there / moved, there / "moved")
+        assert is_locked(here / "folder/lock".replace(moved, "moved"))
+
+
+def test_a_lock_holds_when_another_node_moves_its_file_over_an_open_one(here, there):
+    for name in "lock", "other":
+        (here / name).touch()
+    with locker(here / "lock", "flock(file, LOCK_EX)"), open(here / "other", "rb"):
+        os.rename(there / "lock", there / "other")
+        assert is_locked(here / "other")
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+@pytest.mark.parametrize("change", ["here", "there", "unclosed"])
+def test_a_locks_holder_reads_no_version_that_was_replaced_before(here, there, lock, change):
+    (here / "count").write_bytes(b"0")
+    with open(here / "count", "rb", 0) as early, open(here / "count", "rb", 0) as bystander:
+        with open((there if change == "there" else here) / "count", "wb", 0) as writer:
+            writer.write(b"1")
+            if change != "unclosed":
+                writer.close()
+            lock(early, fcntl.LOCK_SH)
+            assert error_of(early.read, 1) == errno.ESTALE
+            lock(early, fcntl.LOCK_UN)
+        assert bystander.read() == b"0"
+
+
+def test_a_processs_lock_guards_its_other_descriptors(here):
+    (here / "count").write_bytes(b"0")
+    with open(here / "count", "rb", 0) as early:
+        (here / "count").write_bytes(b"1")
+        with open(here / "count", "r+b") as late:
+            fcntl.lockf(late, fcntl.LOCK_EX)
+            assert error_of(early.read, 1) == errno.ESTALE
+
+
+def test_a_locks_holder_keeps_the_version_that_it_has_begun_to_read(here, there):
+    (here / "file").write_bytes(b"old")
+    with open(here / "file", "rb", 0) as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        assert file.read(1) == b"o"
+        (there / "file").write_bytes(b"new")
+        assert file.read() == b"ld"
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_an_unlocking_publishes_what_was_written_under_the_lock(here, there, lock):
+    (here / "count").write_bytes(b"0")
+    with open(here / "count", "r+b", 0) as writer:
+        lock(writer, fcntl.LOCK_EX)
+        writer.write(b"1")
+        lock(writer, fcntl.LOCK_UN)
+        assert (here / "count").read_bytes() == (there / "count").read_bytes() == b"1"
 
 
 def test_the_flock_command_excludes_on_a_file_that_it_creates(here):

@@ -6,10 +6,11 @@ import mmap
 import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from harness import attempt, output
-from mounts import mounted, needs_shared_mappings
+from mounts import contents, error_of, mounted, needs_shared_mappings
 
 
 def test_a_readers_fsync_saves_a_writers_bytes(here, there):
@@ -36,36 +37,46 @@ def test_a_bystanders_fsync_publishes_no_part_of_a_rewrite(here, there, reader_i
             assert (there / "file").read_bytes() == b"half"
 
 
-def test_nor_does_a_bystanders_renaming(here, there):
-    (here / "file").write_bytes(b"whole")
+@pytest.mark.parametrize("before", [b"whole", b""])
+@pytest.mark.parametrize("target", ["free", "taken"])
+def test_a_bystander_cannot_rename_a_file_that_is_being_rewritten(here, there, before, target):
+    (here / "taken").write_bytes(b"older")
+    (here / "file").write_bytes(before)
+    whole = contents(there)
     with open(here / "file", "wb", 0) as writer:
         writer.write(b"half")
-        output("mv", here / "file", here / "moved")
-        assert (there / "moved").read_bytes() == b"whole"
-        os.rename(here / "moved", here / "final")  # The writer's own.
-        assert (there / "final").read_bytes() == b"half"
-    assert os.listdir(there) == ["final"]
+        assert "busy" in attempt("mv", here / "file", here / target).stderr
+        assert contents(there) == whole
+        os.rename(here / "file", here / target)  # The writer's own.
+        assert (there / target).read_bytes() == b"half"
+    assert not (there / "file").exists()
 
 
-def test_but_bytes_that_were_cut_away_replace_no_file(here, there):
-    (here / "file").write_bytes(b"old")
-    (here / "part").write_bytes(b"leftover")
-    with open(here / "part", "wb", 0) as writer:
-        writer.write(b"new")
-        output("mv", here / "part", here / "file")
-        assert (there / "file").read_bytes() == b"new"
-
-
-def test_a_stranger_to_the_writer_replaces_a_backup_with_the_whole_version(here, there):
+def test_a_stranger_to_the_writer_cannot_move_half_a_file_over_a_backup(here, there):
     (here / "backup").write_bytes(b"older")
     (here / "file").write_bytes(b"whole")
+    whole = contents(there)
     script = "file = open('file', 'wb', 0); file.write(b'half'); print(flush=True); input()"
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen([sys.executable, "-c", script], cwd=here, **pipes) as writer:
         writer.stdout.readline()
-        output("mv", here / "file", here / "backup")
-        assert (there / "backup").read_bytes() == b"whole"
+        assert error_of(os.rename, here / "file", here / "backup") == errno.EBUSY
+        assert contents(there) == whole
         writer.communicate(b"\n")
+
+
+@pytest.mark.parametrize("mode", ["wb", "xb"])
+def test_a_bystanders_renaming_publishes_no_part_of_a_new_file(here, there, mode):
+    (here / "taken").write_bytes(b"older")
+    with open(here / "new", mode, 0) as writer:
+        writer.write(b"half")
+        assert "busy" in attempt("mv", here / "new", here / "taken").stderr
+        assert attempt("mv", here / "new", here / "bad\u0085name").returncode == 1
+        output("mv", here / "new", here / "moved")
+        assert b"half" not in contents(there).values()
+        assert (here / "moved").read_bytes() == b"half" and not (here / "new").exists()
+        writer.write(b" and half")
+    assert contents(there) == {Path("taken"): b"older", Path("moved"): b"half and half"}
 
 
 def test_a_bystanders_fsync_saves_all_that_is_added_at_the_end(here, there):
@@ -90,13 +101,17 @@ def test_a_log_that_is_rotated_and_packed_keeps_its_lines(here, there):
     assert output("zcat", there / "old.gz") == "one\ntwo\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotated log must keep its lines")
-def test_a_bystanders_renaming_publishes_no_part_of_an_append(here, there):
-    (here / "file").write_bytes(b"whole")
-    with open(here / "file", "ab", 0) as writer:
-        writer.write(b"half")
-        output("mv", here / "file", here / "moved")
-        assert (there / "moved").read_bytes() == b"whole"
+def test_a_bystanders_renaming_shows_what_is_appended_as_on_a_local_disk(here, there, tmp_path):
+    def outcome(folder, view):
+        (folder / "file").write_bytes(b"whole")
+        with open(folder / "file", "ab", 0) as writer:
+            writer.write(b"half")
+            output("mv", folder / "file", folder / "moved")
+            meanwhile = contents(view)
+            writer.write(b"rest")
+        return meanwhile, contents(view)
+
+    assert outcome(here, there) == outcome(tmp_path, tmp_path)
 
 
 def test_a_readers_fsync_follows_its_file_to_a_new_name(here, there):

@@ -5,12 +5,14 @@ import errno
 import io
 import os
 import shutil
+import signal
+import sys
 
 import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, output
-from mounts import error_of, mounted
+from mounts import LINUX, error_of, mounted, needs_shared_mappings, unshared
 
 
 @pytest.fixture
@@ -23,6 +25,41 @@ def test_copy_file_range_keeps_no_pages_of_one(here, job):
     job.create(f"{here.name}/table", 9, "shared")
     with open(here / "table", "rb") as file, open(here / "copy", "wb") as copy:
         assert error_of(os.copy_file_range, file.fileno(), copy.fileno(), 9) == errno.EINVAL
+
+
+def test_sendfile_gives_no_old_bytes_of_one(here, job, tmp_path):
+    region = job.create(f"{here.name}/table", 4096, "shared")
+    with open(here / "table", "rb") as file, open(tmp_path / "sink", "wb") as sink:
+        touch = "import mmap; mmap.mmap(0, 0, mmap.MAP_PRIVATE).read()"
+        assert attempt(sys.executable, "-c", touch, stdin=file).returncode != 0
+        region.write([0], b"n" * 4096)
+        assert error_of(os.sendfile, sink.fileno(), file.fileno(), 0, 4096) == errno.EINVAL
+        assert file.read() == b"n" * 4096
+
+
+@pytest.mark.skipif(os.getuid() != 0 or LINUX < [6, 12], reason="it needs root and Linux 6.12")
+@pytest.mark.parametrize("mode", ["r", "c"])
+def test_a_mapping_of_one_is_refused(here, job, mode):
+    table = job.store(f"{here.name}/table", np.arange(3), writable=True)
+    assert error_of(np.load, here / "table", mode) == errno.ENODEV
+    assert error_of(os.open, here / "table", os.O_RDONLY | os.O_DIRECT) == errno.EINVAL
+    table[0] = 7
+    assert np.load(here / "table").tolist() == [7, 1, 2]
+
+
+@needs_shared_mappings
+def test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one(here, job, tmp_path):
+    job.store(f"{here.name}/table", np.arange(3), writable=True)
+    script = """
+        "$0" mount "$1" --local 16M &
+        until mountpoint -q "$1"; do kill -0 $! || exit; sleep 0.1; done
+        "$2" -c "import numpy; print(numpy.load('$1/$3/table', 'r')[0])"
+        echo $?
+        kill $! && wait $!
+    """
+    command = unshared("--user", "--map-root-user", "--mount", "sh", "-c", script)
+    result = attempt(*command, FAIRFETCH, tmp_path, sys.executable, here.name)
+    assert result.stdout.split() == [str(128 + signal.SIGBUS)] and "map a snapshot" in result.stderr
 
 
 def test_the_mount_takes_none_from_a_program_that_has_it_open(here, job):

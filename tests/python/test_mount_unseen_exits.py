@@ -2,9 +2,8 @@
 
 import pytest
 from harness import kill_all, local_cluster, output
-from mounts import mounted, start_agent
+from mounts import mounted, start_agent, unshared
 from test_mount_ended_writers import start_writer
-from test_mount_faults import unshared
 
 
 @pytest.mark.xfail(strict=True, reason="the mount can't see that such a caller is exiting")

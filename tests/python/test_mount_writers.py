@@ -88,8 +88,8 @@ def test_a_writer_keeps_its_version_when_another_opens_the_next(here, there, nam
         with open(here / "file", "r+b") as late:
             assert (early.read(2), late.read()) == (b"11", b"2222")
         os.rename(here / "file", here / name)
-        early.write(b"x")
-    assert {path.name: path.read_bytes() for path in there.iterdir()} == {name: b"11x1"}
+        assert error_of(early.write, b"x") == errno.ESTALE
+    assert {path.name: path.read_bytes() for path in there.iterdir()} == {name: b"2222"}
 
 
 @pytest.mark.parametrize("mode", ["ab", "wb"])

@@ -5,8 +5,8 @@ import shutil
 import subprocess
 
 from harness import FAIRFETCH, attempt, local_cluster, output, wait_for
+from mounts import unshared
 from test_disks_after_losses import crash_servers, folder
-from test_mount_faults import unshared
 
 
 def server_command(number, *before):
