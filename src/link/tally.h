@@ -14,7 +14,7 @@ struct TenantTally {
   // A server counts these as it hands them to the wire.
   std::uint64_t demand_bytes = 0;
   std::uint64_t prefetch_bytes = 0;
-  std::uint64_t dropped = 0;  // Requests.
+  std::uint64_t dropped = 0;  // In blocks' worth.
   // Of prefetches. An agent counts these as they happen, and a server as they are reported.
   std::uint64_t arrived_bytes = 0;
   std::uint64_t used_bytes = 0;

@@ -224,7 +224,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   walk_.run(replica_, write.region, all, admits, visit);
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.
-    replica_.counters.tenants[write.tenant].writes += record.blocks.size() - noted;
+    replica_.counters.tenants[write.tenant].written_blocks += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
 }
 

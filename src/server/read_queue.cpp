@@ -90,10 +90,7 @@ std::unique_ptr<Chore> ReadQueue::bypass(Asker asker, const Gather& gather, Shar
   Run run{.order = ReadOrder::from(gather, asker, access_.options, map.shards.size(), now),
           .total = {whole_range(gather)}};
   if (!run.order) return nullptr;
-  for (const ReadOrder::Slice& slice : run.order->slices) {
-    run.total.link_bytes += slice.link_bytes;
-    run.total.whole_blocks += slice.whole_blocks;
-  }
+  for (const ReadOrder::Slice& slice : run.order->slices) run.total.link_bytes += slice.link_bytes;
   if (!wire.try_take(run.total.link_bytes, access_.options.link.gbps, now)) return nullptr;
   bypassed_.push(run);
   return std::make_unique<ReadChore>(access_, std::move(run.order), run.total.range, false, 0);
@@ -148,7 +145,8 @@ void ReadQueue::push(const OrderPtr& order, Nanos now) {
   const std::uint64_t serial = ++last_serial_;
   queued_[serial] = {order, order->slices.size()};
   if (order->head.urgency == Urgency::kPrefetch) {
-    counts_[order->head.tenant].prefetches_offered += order->slices.size();
+    std::uint64_t& offered_bytes = counts_[order->head.tenant].offered_bytes;
+    for (const ReadOrder::Slice& slice : order->slices) offered_bytes += slice.link_bytes;
     prefetches_[{order->asker.link, order->head.id}] = serial;
   }
   for (std::size_t slice = 0; slice < order->slices.size(); ++slice) {
@@ -162,7 +160,7 @@ void ReadQueue::push_slice(std::uint64_t serial, const ReadOrder& order, std::si
   const Transfer transfer = transfer_of(serial, order, slice, urgency);
   if (scheduler_.push(traffic_for(urgency), transfer, now)) return;
   if (urgency != Urgency::kPrefetch) return refuse(transfer, Reason::kRetry);
-  ++counts_[transfer.tenant].dropped_queue_full;
+  counts_[transfer.tenant].dropped_queue_full_bytes += transfer.bytes;
   refuse(transfer, Reason::kDropped);
 }
 
@@ -183,7 +181,7 @@ void ReadQueue::on_expedite(LinkId link, const Expedite& expedite, Nanos now) {
     if (expedite.cancels) {
       refuse(transfer, Reason::kDropped);
     } else {
-      ++counts_[transfer.tenant].prefetches_promoted;
+      counts_[transfer.tenant].promoted_bytes += transfer.bytes;
       push_slice(serial, *order, slice, Urgency::kBatch, now);
     }
   }
@@ -242,11 +240,8 @@ void ReadQueue::flush() {
 }
 
 void ReadQueue::count(const Run& run) {
-  const auto& [range, link_bytes, whole_blocks] = run.total;
   TenantTraffic& traffic = counts_[run.order->head.tenant];
-  traffic.pieces += range.pieces - whole_blocks;
-  (run.is_prefetch ? traffic.prefetch : traffic.demand) += whole_blocks;
-  (run.is_prefetch ? traffic.prefetch_bytes : traffic.demand_bytes) += link_bytes;
+  (run.is_prefetch ? traffic.prefetch_bytes : traffic.demand_bytes) += run.total.link_bytes;
 }
 
 void ReadQueue::hand_out(Run run) {

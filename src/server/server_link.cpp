@@ -63,7 +63,7 @@ void Server::pick_batch(Nanos now) {
 
 void Server::drop(const Transfer& transfer) {
   if (reads_.is_outdated(transfer, replica_.map())) return reads_.refuse(transfer, Reason::kRetry);
-  ++replica_.counters.tenants[transfer.tenant].dropped_late;
+  replica_.counters.tenants[transfer.tenant].dropped_late_bytes += transfer.bytes;
   reads_.refuse(transfer, Reason::kDropped);
 }
 

@@ -60,6 +60,28 @@ def test_a_row_that_is_missed_counts_once(scrape):
         assert int(last_tenants) > 0
 
 
+@pytest.mark.parametrize("scrape", ["server"], indirect=True)
+def test_a_server_counts_rows_as_the_blocks_that_they_would_fill(scrape):
+    def count(kind):
+        return int((re.findall(rf"tenants_{kind}_total{{.*}} (\d+)", scrape(token)) or [0])[-1])
+
+    def hint():
+        table.hint(ids[8192:16_384] + random.integers(8) * 32_768)
+        return count("prefetch_blocks") > 0
+
+    token, random = output(FAIRFETCH, "metrics-token").strip(), np.random.default_rng(1)
+    credential = output(FAIRFETCH, "tenant", "add", "sparse").strip()
+    with fairfetch.Job(credential=credential, prefetch="off") as job:
+        table = job.store("rows", np.ones((262_144, 64), np.float32))
+        ids, before = random.permutation(32_768), count("demand_blocks")
+        table[ids[:8192] * 8]
+        # These are 512 blocks' worth, of which this server sends its part.
+        wait_for(lambda: count("demand_blocks") - before > 64)
+        assert count("demand_blocks") - before < 600
+        wait_for(hint)
+        assert count("prefetches_offered") >= count("prefetch_blocks")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing erases a tenant's meters")
 @pytest.mark.parametrize("scrape", ["node"], indirect=True)
 def test_an_agent_forgets_a_removed_tenant(scrape):

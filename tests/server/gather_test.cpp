@@ -180,8 +180,8 @@ TEST_F(Gathering, APrefetchCanBeCancelledAndPromotedInParts) {
   run_for();
   EXPECT_TRUE(answer.is_complete());
   EXPECT_THAT(answer.gaps, ElementsAre(Pair(2, Reason::kDropped)));
-  EXPECT_EQ(server.counters().tenants.at(0).demand, 3);
-  EXPECT_EQ(server.counters().tenants.at(0).prefetch, 4);
+  EXPECT_EQ(blocks_worth(server.counters().tenants.at(0).demand_bytes), 3);
+  EXPECT_EQ(blocks_worth(server.counters().tenants.at(0).prefetch_bytes), 4);
 }
 
 }  // namespace

@@ -249,7 +249,7 @@ TEST_F(Relays, AreNotNeededForACrowdsHintsToKeepItsP99) {
     }
     std::ranges::sort(waits_ns);
     const auto offered = [](const ServerCounters& counters) {
-      return counters.tenants.contains(1) ? counters.tenants.at(1).prefetches_offered : 0;
+      return counters.tenants.contains(1) ? counters.tenants.at(1).offered_bytes : 0;
     };
     EXPECT_EQ(total(offered) > 0, hints);
     const Nanos p99 = waits_ns.at(waits_ns.size() * 99 / 100);
@@ -300,7 +300,7 @@ TEST_F(Relays, OneTenantsGuessesArePrefetchesOnEveryLink) {
   wait(50 * kMillisecond);
   EXPECT_GT(total(&ServerCounters::relay_fetches), 0);
   EXPECT_EQ(total([](const ServerCounters& counters) {
-              return counters.tenants.contains(1) ? counters.tenants.at(1).demand : 0;
+              return counters.tenants.contains(1) ? counters.tenants.at(1).demand_bytes : 0;
             }),
             0);
 }

@@ -25,7 +25,8 @@ class Routing : public testing::Test, public JobPort {
   }
   void wait(Nanos duration_ns) { cluster_.world.run_until(cluster_.world.now() + duration_ns); }
   std::uint64_t demand_at(ServerId server) {
-    return cluster_.servers[server].server()->counters().tenants.at(kTenant).demand;
+    return blocks_worth(
+        cluster_.servers[server].server()->counters().tenants.at(kTenant).demand_bytes);
   }
 
   Cluster cluster_{{.servers = 2, .nodes = 1, .link = {.gbps = 1}, .single_reads = 64}};

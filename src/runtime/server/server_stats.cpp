@@ -25,16 +25,16 @@ nlohmann::json ServerStats::json() const {
     const TenantTraffic& traffic = counters_.tenants.at(id);
     tenants.push_back({{"tenant", std::to_string(id)},
                        {"accuracy", accuracy},
-                       {"demand_blocks_total", traffic.demand},
-                       {"prefetch_blocks_total", traffic.prefetch},
-                       {"written_blocks_total", traffic.writes},
-                       {"prefetches_offered_total", traffic.prefetches_offered},
-                       {"prefetches_promoted_total", traffic.prefetches_promoted},
-                       {"dropped_queue_full_total", traffic.dropped_queue_full},
-                       {"dropped_late_total", traffic.dropped_late},
-                       {"dropped_busy_total", traffic.dropped_busy},
-                       {"used_prefetches_total", traffic.usage.used_bytes / kWireBlockBytes},
-                       {"wasted_prefetches_total", traffic.usage.wasted_bytes / kWireBlockBytes}});
+                       {"demand_blocks_total", blocks_worth(traffic.demand_bytes)},
+                       {"prefetch_blocks_total", blocks_worth(traffic.prefetch_bytes)},
+                       {"written_blocks_total", traffic.written_blocks},
+                       {"prefetches_offered_total", blocks_worth(traffic.offered_bytes)},
+                       {"prefetches_promoted_total", blocks_worth(traffic.promoted_bytes)},
+                       {"dropped_queue_full_total", blocks_worth(traffic.dropped_queue_full_bytes)},
+                       {"dropped_late_total", blocks_worth(traffic.dropped_late_bytes)},
+                       {"dropped_busy_total", blocks_worth(traffic.dropped_busy_bytes)},
+                       {"used_prefetches_total", blocks_worth(traffic.usage.used_bytes)},
+                       {"wasted_prefetches_total", blocks_worth(traffic.usage.wasted_bytes)}});
   }
   return {{"epoch", epoch_},
           {"member", is_member_},
@@ -62,7 +62,8 @@ Tally take_tally(const Server& server, WireLoad wire, Nanos now) {
   tally.shards_given_up = counters.shards_given_up;
   tally.tenants.reserve(counters.tenants.size());
   for (const auto& [id, traffic] : counters.tenants) {
-    const auto dropped = traffic.dropped_queue_full + traffic.dropped_late + traffic.dropped_busy;
+    const auto dropped = blocks_worth(traffic.dropped_queue_full_bytes +
+                                      traffic.dropped_late_bytes + traffic.dropped_busy_bytes);
     tally.tenants.push_back({id, traffic.demand_bytes, traffic.prefetch_bytes, dropped,
                              traffic.usage.arrived_bytes, traffic.usage.used_bytes,
                              traffic.usage.wasted_bytes});
