@@ -156,9 +156,11 @@ ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_bloc
   return ticket;
 }
 
-void Cursor::count_write(const RegionHandle& region, std::uint32_t block) {
+void Cursor::count_write(const RegionHandle& region, std::uint32_t block, std::size_t range_bytes) {
   bump(counts_.writes);
-  if (trace_ != nullptr) trace_->record(true, region, block, 0, stream_);
+  if (trace_ == nullptr) return;
+  const bool is_rows = range_bytes <= kMostTracedRowBytes;
+  trace_->record(is_rows ? TracedOp::kWriteRows : TracedOp::kWrite, region, block, 0, stream_);
 }
 
 RowReads& Cursor::make_rows() { return *(rows_ = std::make_unique<RowReads>(*this)); }
@@ -239,17 +241,19 @@ void Cursor::abandon(ff_ticket ticket) {
 }
 
 void Cursor::note(const RegionHandle& region, const Run& run, Nanos now) {
-  const auto [kind, first, blocks, more_follow] = run;
+  const auto [kind, first, blocks, more_follow, is_row] = run;
   push_event(kind, first, now, {more_follow, static_cast<std::uint8_t>(blocks - 1)});
   agent_->recall_planner();
   const bool is_write = kind == EventKind::kWrite;
   is_write ? bump(counts_.writes) : tally(blocks, kind == EventKind::kMiss ? blocks : 0);
   const bool is_index = region.is_index.load(std::memory_order_relaxed) && !is_write;
   if (!is_index && trace_ == nullptr) return;
+  const TracedOp read = is_row ? TracedOp::kReadRow : TracedOp::kRead;
   for (std::uint32_t block = first.block; block != first.block + blocks; ++block) {
     if (is_index) indexes_.note_read(region, block, agent_, prefetcher_);
     if (trace_ == nullptr) continue;
-    trace_->record(is_write, region, block, now - std::min(now, thinking_since_), stream_);
+    trace_->record(is_write ? TracedOp::kWrite : read, region, block,
+                   now - std::min(now, thinking_since_), stream_);
     thinking_since_ = clock_now();
   }
 }

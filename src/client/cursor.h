@@ -80,7 +80,7 @@ class Cursor {
   // For the writes that it starts from now on. See Channel::write_fences.
   void set_fence(Nanos fence) { fence_ = fence; }
   // For each block that a write of patches changes.
-  void count_write(const RegionHandle& region, std::uint32_t block);
+  void count_write(const RegionHandle& region, std::uint32_t block, std::size_t range_bytes);
   // Both give the ticket back when it has ended, well or not.
   bool poll(ff_ticket ticket) { return poll(ticket, 0); }
   void wait(ff_ticket ticket);
@@ -110,6 +110,7 @@ class Cursor {
     BlockKey first;
     std::uint32_t blocks = 0;
     bool more_follow = false;  // See Access.
+    bool is_row = false;       // For the trace: a short range of its one block.
   };
   void observe(const RegionHandle& region, const Run& run) {
     if (run.blocks != 0) note(region, run, clock_now());
@@ -140,8 +141,9 @@ class Cursor {
   [[nodiscard]] Density& density();
   [[nodiscard]] bool has_free_slot() { return has_free_ticket() && free_slot() < kSlots; }
   // A read of a piece is either shown to the predictors and the trace, or only counted.
-  void observe(EventKind kind, const RegionHandle& region, BlockKey key) {
-    note(region, {kind, key, 1}, clock_now());
+  void observe(EventKind kind, const RegionHandle& region, BlockKey key,
+               std::size_t bytes = kBlockBytes) {
+    note(region, {kind, key, 1, false, bytes <= kMostTracedRowBytes}, clock_now());
   }
   void count_misses(std::size_t misses) { tally(0, misses); }
   void count_dropped_hints(std::size_t bytes);

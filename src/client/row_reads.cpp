@@ -97,10 +97,11 @@ std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t>
   }
   if (!is_observed_) return missed.size();
   for (std::size_t index = 0, next_miss = 0; index < looked_up.pieces.size(); ++index) {
+    const std::size_t bytes = looked_up.pieces[index].length;
     if (looked_up.places[index].is_found()) {
-      cursor_.observe(EventKind::kHit, region, key(index));
+      cursor_.observe(EventKind::kHit, region, key(index), bytes);
     } else if (next_miss < missed.size() && missed[next_miss] == index) {
-      cursor_.observe(EventKind::kMiss, region, key(missed[next_miss++]));
+      cursor_.observe(EventKind::kMiss, region, key(missed[next_miss++]), bytes);
     }
   }
   return missed.size();

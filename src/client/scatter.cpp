@@ -159,8 +159,9 @@ class Scatter {
     window.make_room_in_slots();
     const auto count = [&](std::uint32_t source, std::uint32_t block) {
       const RegionHandle& region = *regions_[source];
-      unit_ == Unit::kCachedBlocks ? cursor_.observe(EventKind::kWrite, region, region.key(block))
-                                   : cursor_.count_write(region, block);
+      unit_ == Unit::kCachedBlocks
+          ? cursor_.observe(EventKind::kWrite, region, region.key(block))
+          : cursor_.count_write(region, block, writes_[source].ranges.length(0));
     };
     std::size_t bytes = 0;
     const ff_ticket ticket =

@@ -91,11 +91,11 @@ TraceRecorder::~TraceRecorder() {
   close_trace(file_);
 }
 
-void TraceRecorder::record(bool is_write, const RegionHandle& region, std::uint32_t block,
+void TraceRecorder::record(TracedOp op, const RegionHandle& region, std::uint32_t block,
                            Nanos think_ns, std::uint32_t stream) {
   const std::scoped_lock lock(mutex_);
   try {
-    append(fmt::format("{},{},{},{},{}\n", is_write ? 'w' : 'r', label(region), block, think_ns,
+    append(fmt::format("{},{},{},{},{}\n", static_cast<char>(op), label(region), block, think_ns,
                        stream));
   } catch (const std::bad_alloc&) {
     cut_short();  // The access has been made, so its call must not fail.

@@ -12,6 +12,12 @@
 
 namespace ff {
 
+// What a line of the trace says, with its letter there.
+enum class TracedOp : char { kRead = 'r', kWrite = 'w', kReadRow = 'g', kWriteRows = 's' };
+
+// A longer range is recorded as an access of its block, which moves less than twice its bytes.
+inline constexpr std::size_t kMostTracedRowBytes = kBlockBytes / 2;
+
 // Thread-safe. It buffers nothing, so the trace is whole however the process ends.
 class TraceRecorder {
  public:
@@ -23,7 +29,7 @@ class TraceRecorder {
   TraceRecorder& operator=(const TraceRecorder&) = delete;
   ~TraceRecorder();
 
-  void record(bool is_write, const RegionHandle& region, std::uint32_t block, Nanos think_ns,
+  void record(TracedOp op, const RegionHandle& region, std::uint32_t block, Nanos think_ns,
               std::uint32_t stream);
 
  private:

@@ -7,12 +7,15 @@
 #include <algorithm>
 #include <array>
 
+#include "base/error.h"
 #include "workload/text_file.h"
 
 namespace ff {
 namespace {
 
 constexpr std::uint64_t kMaxThinkNs = 3600 * kSecond;
+// A few rows, such as headers, are replayed as their blocks: at most one access in so many.
+constexpr std::size_t kAccessesPerRow = 10;
 constexpr std::size_t kAbsent = std::numeric_limits<std::size_t>::max();
 
 enum Column : std::uint8_t { kOp, kRegion, kBlock, kThinkNs, kStream };
@@ -22,7 +25,10 @@ constexpr std::array<std::string_view, 5> kColumnNames = {"op", "region", "block
 class TraceReader {
  public:
   TraceReader(const std::filesystem::path& file, std::vector<RegionSpec>& regions)
-      : file_(file, ",;\t"), regions_(regions), finds_regions_(regions.empty()) {
+      : path_(file.string()),
+        file_(file, ",;\t"),
+        regions_(regions),
+        finds_regions_(regions.empty()) {
     for (std::size_t i = 0; i < regions.size(); ++i) region_indexes_[regions[i].name] = i;
     columns_.fill(kAbsent);
   }
@@ -31,6 +37,13 @@ class TraceReader {
     read_header();
     Trace trace;
     while (file_.next_row()) read_row(trace);
+    if (row_accesses_ * kAccessesPerRow > trace.size()) {
+      fail(FF_INVALID,
+           "{}: {} of its {} accesses are of rows (op g or s). A replay moves whole blocks, one at "
+           "a time, so its figures would say nothing of this job: time the job itself, with "
+           "prefetching on and off",
+           path_, row_accesses_, trace.size());
+    }
     return trace;
   }
 
@@ -85,10 +98,12 @@ class TraceReader {
     return columns_[column] < file_.fields().size() ? file_.fields()[columns_[column]] : "";
   }
 
-  [[nodiscard]] Op read_op() const {
+  Op read_op() {
     const std::string_view op = text(kOp);
-    if (op == "r" || op == "R") return Op::kRead;
-    if (op == "w" || op == "W") return Op::kWrite;
+    const char letter = op.size() == 1 ? absl::ascii_tolower(op.front()) : '\0';
+    if (letter == 'g' || letter == 's') ++row_accesses_;
+    if (letter == 'r' || letter == 'g') return Op::kRead;
+    if (letter == 'w' || letter == 's') return Op::kWrite;
     file_.reject("op must be r or w, not {}", excerpt(op));
   }
 
@@ -112,12 +127,14 @@ class TraceReader {
     return stream >> kStreamBits == 0 ? stream : mix(stream) >> (64 - kStreamBits);
   }
 
+  std::string path_;
   TextFile file_;
   std::vector<RegionSpec>& regions_;
   bool finds_regions_;
   absl::flat_hash_map<std::string, std::size_t> region_indexes_;
   std::array<std::size_t, kColumnNames.size()> columns_{};
   std::size_t width_ = 0;
+  std::size_t row_accesses_ = 0;
 };
 
 }  // namespace

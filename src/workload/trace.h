@@ -59,7 +59,8 @@ struct RegionSpec {
 // Appends the step, after as many kThink steps as its think time needs.
 void append_step(Trace& trace, Step step, Nanos think_ns);
 
-// Reads a CSV trace. Throws FF_INVALID, naming the file and line, at the first bad row.
+// Reads a CSV trace. Throws FF_INVALID, naming the file and line, at the first bad row,
+// and for a job that mostly moves rows, which a replay of blocks would misrepresent.
 // If `regions` is empty it gets those that the trace names, each just large enough, and sealed
 // unless the trace writes it.
 Trace read_trace(const std::filesystem::path& file, std::vector<RegionSpec>& regions);

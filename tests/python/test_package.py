@@ -149,6 +149,19 @@ def test_rows_that_share_a_block_are_one_request(job: fairfetch.Job) -> None:
     assert job.stats().demand_reads - before.demand_reads <= table.region.blocks - 1
 
 
+@pytest.mark.parametrize("access", ["table[ids]", "table.add(ids, table[:1000])"])
+def test_a_trace_of_rows_is_not_replayed_as_blocks(job: fairfetch.Job, tmp_path: Path, access):
+    job.store("sparse", np.ones((256_000, 16), np.float32), writable=True, replace=True)
+    script = (
+        "import fairfetch, numpy as np; table = fairfetch.Job().table('sparse')\n"
+        f"ids = np.random.default_rng(0).integers(len(table), size=1000); {access}"
+    )
+    trace = tmp_path / "rows.csv"
+    output(sys.executable, "-c", script, env={**os.environ, "FAIRFETCH_TRACE": str(trace)})
+    replay = attempt(FAIRFETCH, "sim", trace)
+    assert replay.returncode != 0 and "accesses are of rows" in replay.stderr
+
+
 def test_rows_that_share_a_block_are_one_access(job: fairfetch.Job, tmp_path: Path) -> None:
     def accesses(lookup: str) -> int:
         trace = tmp_path / f"{len(lookup)}.csv"

@@ -40,6 +40,16 @@ TEST_F(TraceFile, QuotesKeepASeparatorInAName) {
               ElementsAre(Step{0, 1, 2, 0, Op::kRead}));
 }
 
+TEST_F(TraceFile, AFewRowsAreReplayedAsTheirBlocks) {
+  std::string text = "op,region,block,think_ns\ng,edges,0,0\ns,ranks,1,0\n";
+  for (int line = 0; line < 18; ++line) text += "r,edges,5,0\n";
+  const Trace trace = read(text);
+  EXPECT_EQ(trace.at(0).op, Op::kRead);
+  EXPECT_EQ(trace.at(1).op, Op::kWrite);
+  EXPECT_THAT([&] { read(text + "g,edges,0,0\n"); },
+              testing::ThrowsMessage<Error>(HasSubstr("3 of its 21 accesses are of rows")));
+}
+
 TEST_F(TraceFile, KeepsAThinkTimeThatOverflowsAStep) {
   Nanos total = 0;
   for (const Step& step : read("op,region,block,think_ns\nr,edges,1,9000000000\n"))
