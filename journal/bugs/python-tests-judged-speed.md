@@ -16,3 +16,9 @@
 **Left.** `test_files_that_one_server_gets_back_do_not_wait_behind_other_losses` keeps its 15 s, since its bug was a delay.
 
 **Cost.** About 5 s.
+
+**Undone in part.** Four of these limits were what their tests were about, so they are back: 1.5 s for the writer beside an open step, 5 s for the renaming (which still may not raise), and 15 s for the two waits
+in test_disks_after_losses.py. A test that needs real time belongs with the others that do, and not under a longer limit.
+
+So are the four short terms of `test_an_append_ends_whole_though_its_first_terms_are_too_short`, which had been cut to two for fear that its oustings could outlast the header's record of 24.
+That was a guess. In 400 runs at a load average of 50 on 32 cores, there were none in 287, and three at most.

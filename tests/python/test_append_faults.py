@@ -182,7 +182,7 @@ def test_a_pause_is_not_taken_for_a_slow_link(job, monkeypatch):
 
 
 def test_an_append_ends_whole_though_its_first_terms_are_too_short(job, other, monkeypatch):
-    monkeypatch.setattr(_appends, "TERMS_MS", (0, 1, *_appends.TERMS_MS))
+    monkeypatch.setattr(_appends, "TERMS_MS", (0, 0, 1, 2, *_appends.TERMS_MS))
     tables = [job.store("log", ROWS[:1], writable=True), other.table("log")] * 4
     with ThreadPoolExecutor(8) as threads:
         given = list(threads.map(lambda table, n: table.append(n * ROWS), tables, range(1, 9)))

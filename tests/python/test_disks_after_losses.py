@@ -67,7 +67,7 @@ def test_a_server_that_was_drained_and_stopped_hides_no_loss():
             shutil.rmtree(folder(server))
         for server in range(3):
             output(FAIRFETCH, "cluster", "start", "server", server)
-        wait_for(lambda: status()["lost_sealed_regions"] == 1)
+        assert comes_true(lambda: status()["lost_sealed_regions"] == 1, 15)
 
 
 def test_an_earlier_crash_keeps_no_room_from_second_copies():
@@ -79,7 +79,7 @@ def test_an_earlier_crash_keeps_no_room_from_second_copies():
         for server in 3, 2:
             wait_for(lambda: status()["degraded_shards"] == 0)
             stop_server(server)
-        wait_for(lambda: status()["degraded_shards"] == 0)
+        assert comes_true(lambda: status()["degraded_shards"] == 0, 15)
 
 
 def test_files_that_one_server_gets_back_do_not_wait_behind_other_losses():

@@ -102,7 +102,8 @@ def test_a_synced_successor_is_renamed_while_a_server_is_down(job):
     job.store("next", -OLD)
     job.sync()
     output(FAIRFETCH, "cluster", "stop", "server", 0)
-    job.rename("next", "name", replace=True)
+    with fairfetch.Job(timeout_ms=5000) as hasty:
+        hasty.rename("next", "name", replace=True)
     assert [each.name for each in job.entries()] == ["name"]
 
 

@@ -109,12 +109,11 @@ def test_it_counts_towards_the_quota():
 
 def test_a_step_under_way_holds_up_snapshots_and_no_writer(job):
     job.store("table", np.zeros((9000, 8)), writable=True)
-    hasty, other = (fairfetch.Job(node=1, timeout_ms=ms) for ms in (6000, 60_000))
-    with hasty, other:
+    with fairfetch.Job(node=1, timeout_ms=1500) as other:
         own, theirs = job.table("table"), other.table("table")
         with job.step():
             own[[0]] = 1
-            status, message = status_of(hasty.snapshot, {"copy": hasty.table("table")})
+            status, message = status_of(other.snapshot, {"copy": theirs})
             assert status == "TIMEOUT" and "can't take the snapshot 'copy'" in message
             assert names(job) == ["table"]
             assert "own step" in status_of(job.snapshot, {"copy": own})[1]
