@@ -1,0 +1,91 @@
+# Seven cases that no system could serve rightly
+
+**The problem.** Release 0.4.0 listed 34 ways to lose data or get a wrong answer, with no distinction between bugs that had a fix and cases that have none.
+A reader could not tell which to expect mended, and each review tried the same remedies again.
+
+**The rule.** A case leaves the list of bugs only with a proof of this form. There are two histories, B (the bad case) and G (one that must be served).
+Everything that the deciding process can read is the same in both, so it acts alike in both, and the act that G needs is wrong in B.
+It then becomes an assumption in [guarantees.md](../docs/guarantees.md#what-is-assumed), and keeps its test, which shows that the case is still as described.
+Calling a case rare, or saying that other systems have it too, is not enough. That would have removed 21 of the 34 with no code.
+
+## A clock that stands still
+
+`FrozenClockTest.AProgramReadsNothingStale`. The program's library decides, at a hit on a writable block whose lease has time left by its clock.
+
+- G: nothing is frozen, and nobody writes. The hit must be served with no message, or nothing cached or prefetched is of use.
+- B: the machine and its clocks are frozen just before the read. The lease ends at the servers, and a write is acknowledged. It must be, or a dead node would stop writes for ever.
+
+The machine's memory and clocks are the same in both, and no message has come. [The signs that were considered](bugs/frozen-clock-gives-a-stale-read.md) all need the hypervisor to leave a trace.
+
+## Exact images of machines that still run
+
+`Successors.NorIfItsSuccessorHasWhatPassesForItsFolder` and `NorIfItsReadersAgentIsStartedElsewhereToo`. The controllers and the new daemons decide whether to take writes.
+
+- G: most servers and a node lose power. The servers start again, the operator forgets what they held, and the node stays off. Writes must succeed again.
+- B: those machines are only cut off together, and the servers start from exact images of them. The operator says the same.
+
+In the second test the machines are destroyed in G, and the servers and the node's agent start afresh elsewhere.
+No message crosses the cut, and an exact image has every byte of its machine, so the reachable side reads the same in G and in B.
+The cut-off side reads the same as in a third history, in which only the controllers are down, and in which open regions are promised to go on.
+So both sides serve. In each test the operator has also said, by `forget`, that a running server is gone for good.
+
+## A commit that is held up
+
+`LateCallTest.ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed`. etcd decides, when a controller's commit arrives.
+
+- G: the commit arrives at once, and must be applied.
+- B: it arrives after the caller has given up, while the caller and every controller were cut off from etcd. The caller must give up in the end.
+
+etcd has had the same messages in both, and it can make no commit depend on the time: each election renews its leases.
+No client can tell B from a commit that landed at once and whose answer was lost, since any read of the catalog [voids a commit that is held up](bugs/hung-controller-undoes-a-revocation.md).
+So the history is linearizable, and the error already says that the change may have taken effect.
+
+## A backup of a cluster that half of the servers slept through
+
+`RollCallTest.NorAreHalfOfTheServers`. A controller that starts with an empty folder decides, and hears half of the servers.
+
+- G: the other half have just died, while no controller ran. It must replace them, or one dead server would stop all repair.
+- B: those that it hears were paused since a backup. The others took writes and were switched off, and etcd was restored.
+
+etcd, its disk and every process that it can hear have the same bytes in both. Waiting for more than half would only move the case to a larger number of paused servers.
+
+## A node's file system that is rolled back under its programs
+
+`OldState.NorIfItsFileSystemWasRolledBack`. An agent with a new `/dev/shm` decides, after a full stop, whether its node's private regions stay.
+
+- G: the cluster was stopped and started once, and the agent is in a new container. The idle program's regions are promised to outlive that.
+- B: in between, the cluster ran, a worker wrote and ended, and then every host's disk was rolled back, times of change included.
+
+Every record of the write is gone, and the program has not run since before the backup, so its memory is the same too.
+A program that did make a call in between could notice, which would narrow the case and not end it. That was not built.
+
+## An exact copy of a cluster, at its addresses
+
+`OldState.StatusSaysWhenEtcdHasGoneOnWithoutEverySave`. The controllers decide, when servers start from the last saves.
+
+- G: the stopped cluster's folders were moved to other disks. It must start, and its records in etcd go on with it.
+- B: they were copied, and the copy starts first.
+
+The original is stopped, so it sends nothing, and both start from the same bytes. When the original starts later, its saves are older than the records.
+The servers keep them and serve nothing of them, and `status` says how to get the shards back. So the result is an error, and never an old byte.
+
+## Calls on a mapping that Linux reports to nobody
+
+`test_a_call_that_no_filter_sees_is_followed_on_a_mapping`. The pager decides what to put into a page at a fault.
+
+- G: the page was evicted, and the program has done nothing since. It needs its bytes.
+- B: the program has put a guard on it and removed that. It needs zeros.
+
+The page's entry is empty in both, and no event was sent. The same goes for a pipe's reference after `vmsplice`, and for a fork after `MADV_DOFORK`.
+Only a filter can refuse those calls beforehand, and Linux gives an unprivileged process one only if all its descendants lose `sudo`.
+So this proof is of what Linux offers today, and [four ways around it](bugs/unfiltered-calls-on-a-mapping.md) were tried.
+
+## Three that stay on the list of bugs
+
+They can be observed, or lie within what is promised, so they are not assumptions.
+
+| case | what was tried | why it stays open |
+|---|---|---|
+| [A stray write](bugs/stray-write-spoils-a-jobs-cache.md) spoils a job's cache where there are no protection keys. | `pwrite` (2 µs a store, against 0.1 to 0.7), `mprotect` (6 to 9 µs), a checksum at each hit (up to twice a hit's time). | None covers the tables that say where rows lie, and rows of 8 bytes that are pinned. |
+| [A tenant lies](bugs/tenants-report-their-own-uses.md) about its uses of prefetches. | A bound of one use for each block, which holds. | One that reads and discards sends the same calls, and is due its whole weight. No data is wrong. |
+| [A flipped bit and the other copy's loss](bugs/flip-just-before-a-loss.md) lose a block. | Correcting one bit by the checksum, which let 145 of 10 million flips of three bits through. | It would trade an error for a wrong answer. A third copy would end it. |
