@@ -1,33 +1,49 @@
 /*
- * One sealed version that an idle program has open while it is replaced. The node's agent may fall
- * silent and return, or crash and start again with or without its folder, and its machine may
- * restart. Regions are asked for that fit anyway, only without the version, or not even then.
+ * One sealed version that an idle program on machine 0 has open while it is replaced. The node's
+ * agent may fall silent and return, or crash and start again with or without its folder, on either
+ * of two machines, and each machine may reboot. Regions are asked for that lack the version's room.
+ * An operator may delete the versions that are kept for the node.
  *
- * Checked: an open version is freed only for a region that then fits, and only while its agent is
- * away or knows nothing of it.
+ * Checked: an open version is freed only by the operator, and only while its agent is away or knows
+ * nothing of it.
  * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
  */
 bool is_open = true, agent_knows = true, agent_runs = true;
+/* Where the last agent started, and which machines have rebooted since one started there. */
+bit host;
+bool has_rebooted[2];
 /* The catalog. The node has `settled` once its record counts as complete since the replacement. */
-bool is_replaced, is_freed, has_settled, is_listed, is_doubted, doubts_all_older;
+bool is_replaced, is_freed, has_settled, is_listed, is_doubted;
+/* For which machines' programs it doubts every older version. */
+bool doubts[2];
 /* Whether this start of the agent has stored its holds since it last ran. */
 bool has_spoken;
 
 #define IS_UNHELD (is_replaced && !is_freed && has_settled && !is_listed)
-#ifdef WITHOUT_THE_TRIAL
-#define WOULD_HELP(missing) (missing > 0)
+#define MAY_BE_OPEN (is_doubted || doubts[0] || doubts[1])
+#ifdef WITHOUT_DOUBTING_AFTER_A_LOST_FOLDER
+#define LOSES_HOLDS(m, has_folder) (m != host)
+#elif defined(WITHOUT_DOUBTING_AFTER_A_MOVE)
+#define LOSES_HOLDS(m, has_folder) (m == host && !has_rebooted[m] && !has_folder)
 #else
-#define WOULD_HELP(missing) (missing == 1)
+#define LOSES_HOLDS(m, has_folder) (m != host || (!has_rebooted[m] && !has_folder))
 #endif
-#define ASK_FOR_ROOM(missing) \
-  :: d_step { IS_UNHELD && WOULD_HELP(missing) -> \
-       is_freed = true; assert(!is_open || (missing == 1 && !(has_spoken && agent_knows))) }
+#ifdef WITHOUT_NAMING_THE_DOUBTED_MACHINE
+#define END_DOUBTS(m) doubts[0] = doubts[0] && !has_rebooted[m]; doubts[1] = doubts[1] && !has_rebooted[m]
+#else
+#define END_DOUBTS(m) doubts[m] = doubts[m] && !has_rebooted[m]
+#endif
+#define START(m, has_folder) \
+  :: d_step { !agent_runs -> \
+       END_DOUBTS(m); doubts[host] = doubts[host] || LOSES_HOLDS(m, has_folder); \
+       agent_knows = agent_knows && m == host && has_folder; \
+       agent_runs = true; has_spoken = false; has_rebooted[m] = false; host = m }
 
 active proctype node() {
 end:
   do
   :: d_step { is_open -> is_open = false }
-  :: d_step { agent_runs -> agent_knows = is_open; has_spoken = false }
+  :: d_step { agent_runs -> agent_knows = is_open && host == 0; has_spoken = false }
   :: d_step { !is_replaced -> is_replaced = true; has_settled = false; has_spoken = false }
   :: d_step { agent_runs ->
 #ifdef WITHOUT_STORING_HOLDS_ON_RETURN
@@ -39,20 +55,19 @@ end:
 #ifdef WITHOUT_KEEPING_DOUBTS_UNTIL_IT_HAS_HEARD
   :: d_step { agent_runs && !has_spoken -> is_doubted = false }
 #endif
-  :: d_step { agent_runs = !agent_runs; has_spoken = false }
-  :: d_step { !agent_runs ->
-       agent_runs = true; agent_knows = false;
-#ifndef WITHOUT_DOUBTING_AFTER_A_LOST_FOLDER
-       doubts_all_older = true
-#endif
-     }
-  :: d_step { !agent_runs -> is_open = false; agent_knows = false; doubts_all_older = false }
+  :: d_step { agent_runs -> agent_runs = false; has_spoken = false }
+  START(0, true) START(0, false) START(1, true) START(1, false)
+  :: d_step { !agent_runs || host == 1 -> has_rebooted[0] = true; is_open = false; agent_knows = false }
+  :: d_step { !agent_runs || host == 0 -> has_rebooted[1] = true }
   :: d_step { !agent_runs && is_replaced ->
 #ifndef WITHOUT_DOUBTING_A_SILENT_NODE
        is_doubted = is_doubted || is_listed || !has_settled;
 #endif
        is_listed = false; has_settled = true }
-  :: d_step { IS_UNHELD && !is_doubted && !doubts_all_older -> is_freed = true; assert(!is_open) }
-  ASK_FOR_ROOM(0) ASK_FOR_ROOM(1) ASK_FOR_ROOM(2)
+  :: d_step { IS_UNHELD && !MAY_BE_OPEN -> is_freed = true; assert(!is_open) }
+#ifdef WITHOUT_REFUSING_ITS_ROOM
+  :: d_step { IS_UNHELD -> is_freed = true; assert(!is_open) }
+#endif
+  :: d_step { IS_UNHELD -> is_freed = true; assert(!is_open || !(has_spoken && agent_knows)) }
   od
 }

@@ -5,6 +5,7 @@
  * or crashes. With REPLACED, server 0 votes alone, and a map gives its place and its shard to server 2 while
  * it runs on. The command then stands for the wait of that shard.
  * With TAKEOVER, a second agent starts for the node while the first runs on, and confirms maps for it.
+ * It has another folder, or runs on an image of the first one's machine, which looks like a reboot.
  * Each server, the agent and a second controller learn of maps at any time, or never.
  *
  * Checked: once the command has returned, the job is served no more, and no write of it is applied.
@@ -21,7 +22,8 @@
 #elif defined(WITHOUT_THE_VOTE_OF_A_REPLACED_SERVER) || defined(WITHOUT_HOLDING_A_RESET_SHARD) || \
   defined(WITHOUT_PAST_VOTERS) || defined(WITHOUT_WAITING_FOR_THE_OLD_VOTERS)
 #define REPLACED
-#elif defined(WITHOUT_REFUSING_A_TAKEOVERS_MAP) || defined(WITHOUT_THE_VOTERS_OF_A_TAKEOVER)
+#elif defined(WITHOUT_REFUSING_A_TAKEOVERS_MAP) || defined(WITHOUT_THE_VOTERS_OF_A_TAKEOVER) || \
+  defined(WITHOUT_TAKING_OVER_AFTER_A_REBOOT)
 #define TAKEOVER
 #endif
 
@@ -183,6 +185,9 @@ end:
   :: d_step { absence_wait == NEVER && HALF_HAVE(absent) -> absence_wait = WAIT }
 #elif defined(TAKEOVER)
   :: d_step { takeover == NEVER -> map++; takeover = map }
+#ifdef WITHOUT_TAKING_OVER_AFTER_A_REBOOT
+  :: d_step { takeover == NEVER -> takeover_wait = 0 }
+#endif
   :: d_step { takeover_wait == NEVER && IS_OUSTED -> takeover_wait = WAIT }
   :: d_step { takeover_wait == 0 -> confirmed = map }
 #elif defined(ENDS)

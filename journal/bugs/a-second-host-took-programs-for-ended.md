@@ -7,7 +7,7 @@
 **Cause.** Without a process's roll, any other boot id counted as a reboot, which no program outlives.
 
 **Fix.** An agent's start names its machine, by a hash of `/etc/machine-id` and the host's name, and the catalog notes that in each hidden region. Another boot ends a process only on that machine, or where its roll is.
-A start on another machine, without the last one's folder, also doubts every older version, as [a lost folder](lost-file-of-holds-frees-a-version.md) does. So those go only for a region that needs their room.
+A start on another machine, without the last one's folder, also doubts every older version, as [a lost folder](lost-file-of-holds-frees-a-version.md) does.
 
 | option | why not |
 |---|---|
@@ -16,8 +16,10 @@ A start on another machine, without the last one's folder, also doubts every old
 
 **Test.** `Roll.AnotherBootShowsAnEndOnlyOnItsOwnMachine` and `MovedNode.AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded`.
 
-**Cost.** Eight bytes more in the record of each agent and hidden region. If a node moves because its host has died, its programs' private regions stay until `region delete --id`, as they did if it never started again. One generation of replaced versions then counts as used until its room is needed.
+**Cost.** Eight bytes more in the record of each agent and hidden region. If a node moves because its host has died, its programs' private regions stay until `region delete --id`, as they did if it never started again. One generation of replaced versions then counts as used until [an operator frees it](absent-agents-version-is-freed.md).
 
 **What remains.** Regions that an earlier release made name no machine. An exact image has the same name and id, and passes for a reboot.
-Independent testing of the fix also found that the second host's own reboot ends the doubt, so the first host's replaced versions go (`MovedNode.NorIsThatMachinesReboot`, an expected failure).
-The fix that is left to try keeps, in the agent's record, the machine that the doubt is for.
+
+**The second host's own reboot** ended the doubt, so the first host's replaced versions went. The node's record now lists the machine and boot of each doubt, and only a start on that machine in another boot takes one off the list.
+One machine's id in place of the list was weighed. It loses a doubt that arose on the first host if the node then moves after a clean stop (`MovedNode.ADoubtFromALostFolderStaysWithItsMachine`).
+Past 16 boots, and in a record of format 5, a doubt names no machine, and no reboot ends it. The tests of `MovedNode`, the catalog's random histories and spec/doubts.pml check this, the last two with planted bugs.

@@ -6,10 +6,17 @@
 
 **Cause.** The holds of a node that nobody heard simply lapsed, since its host might never return.
 
-**Fix.** They become *doubted*. Such a version stays until a creation or a growth would be refused without its room, and a quota frees only its own tenant's. The same goes for a dead agent whose file of holds is missing. No more is possible: nothing tells a host that is away from one that is gone, and keeping the room for ever would refuse others.
+**Fix.** They become *doubted*, and stay. The same goes for a dead agent whose file of holds is missing. Nothing tells a host that is away from one that is gone, so only an operator can free them:
+a creation, a growth or a drain that lacks room names the nodes, and `fairfetch region delete --kept-for`.
+
+| option | why not |
+|---|---|
+| A doubted version gives way to a region that would then fit | Release 0.4.0 did that. Any tenant's creation could take a living reader's version, which can't be made again. Finding the fewest to free also took [two](refused-creation-frees-a-version.md) [fixes](creations-together-are-refused-doubted-room.md), and trials on the live catalog. |
+| The refusal lists ids for `region delete --id` | One lost folder can keep a version of every region, and an operator knows about hosts, not about ids. |
+| One command frees all doubted versions | The word that one host is dead would also take those of another that is only cut off. |
 
 The record that a controller writes for a dead agent is now bounded in bytes too.
 
-**Test.** `ClaimsTest.AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilItsRoomIsNeeded` and `CatalogTest.ADoubtedVersionGoesOnlyForRoomThatItWouldGive`.
+**Test.** `VanishedNodeTest.ItsVersionStaysThoughAnotherRegionNeedsItsRoom`, `ClaimsTest.AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilAnOperatorFreesIt` and spec/doubts.pml.
 
-**Cost.** A vanished host's versions count as used until then, or until `region delete --id`.
+**Cost.** A vanished host's versions count as used until an operator acts, and others get `FF_FULL` meanwhile.

@@ -11,3 +11,5 @@
 **Test.** `ClaimsTest.CreationsThatComeTogetherAllGetTheRoomOfDoubtedVersions` and `CatalogTest.ALittleRoomTakesFewTrialsHoweverManyVersionsAreDoubted`, which both failed before.
 
 **Cost.** None.
+
+**Since then.** Doubted versions [no longer give way](absent-agents-version-is-freed.md), so this code and its tests are gone.

@@ -8,11 +8,9 @@
 
 **Fix.** An agent that finds no holds reads them from the locks on the rolls. That covers each process's first 16 sealed regions, and all of its forked workers'.
 
-If the rolls are lost too, or a process has more, nothing on the host says what is open. The catalog then doubts every region that is older than that start, until the host reboots: once replaced, it goes only for a region that needs its room.
-Keeping those for good would let one lost folder take the room of every sealed region. No more can be done, since an idle program need never speak.
+If the rolls are lost too, or a process has more, nothing on the host says what is open. The catalog then doubts every region that is older than that start, until the host reboots: once replaced, it stays until [an operator frees it](absent-agents-version-is-freed.md).
+No more can be done, since an idle program need never speak.
 
 **Test.** `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost`. `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile`, `spec/doubts.pml` and the catalog's random histories.
 
-**Cost.** Two calls of `fcntl` for each lock, at such a start. After a crash that loses the folder, one generation of replaced versions counts as used until its room is needed.
-
-**What remains.** A reader can lose a doubted version to a region that needs its room: the expected failure `VanishedNodeTest.NorForOneThatFits`. It gets `FF_NOT_FOUND`, and never other bytes.
+**Cost.** Two calls of `fcntl` for each lock, at such a start. After a crash that loses the folder, one generation of replaced versions counts as used until then.

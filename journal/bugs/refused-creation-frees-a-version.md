@@ -12,3 +12,5 @@ A first fix compared sums with the quota and the cluster's room, and so missed e
 **Test.** `VanishedNodeTest.ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway` and `NorForOneThatItsServerHasNoRoomFor`, which failed with the first fix.
 
 **Cost.** One trial for each doubted version, when a call is refused its room.
+
+**Since then.** Doubted versions [no longer give way](absent-agents-version-is-freed.md), so this code and its tests are gone.

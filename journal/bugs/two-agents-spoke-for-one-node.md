@@ -21,6 +21,9 @@ The ousted agent closes its sockets and stays idle. If it ended, a supervisor wo
 **What remains.** If most servers have been replaced, they can never confirm the map, so only the rest are waited for. Should those servers and the old agent all run on beyond a partition, that node is stale: the expected failure
 `Successors.NorIfItsReadersAgentIsStartedElsewhereToo`. No fix is possible. The other side sees just what it would if those hosts had been destroyed, and a cluster must be able to recover from that.
 
-An exact image of the machine has the same folder, so its agent takes nothing over. Counting a new boot id as a takeover was tried, and [undone](up-waited-for-an-agent-that-took-over.md).
+**An image of the machine** has the same folder, so its agent took nothing over, and a deletion could return before one of the two had heard of it. Now any start with another boot id is a takeover, unless its predecessor's end is recorded.
+That was tried once and [undone](up-waited-for-an-agent-that-took-over.md), for fear of waiting for servers after a power cut. But a server that starts in its own folder inherits its vote, so the half that must start anyway is enough.
+Exempting the first start after a full stop was weighed too. An agent outlives a full stop of the servers, so an image that was started months later would still have been exempt.
+It costs one map and 5 s at the first start after a host's crash. `CatalogTest.AnAgentOnAnImageOfARunningNodesMachineTakesTheNodeOver` failed before, and spec/permits.pml fails without `TAKING_OVER_AFTER_A_REBOOT`.
 
 Independent testing also found that the second host's agent deletes the first one's private regions, which is [a bug of its own](a-second-host-took-programs-for-ended.md).

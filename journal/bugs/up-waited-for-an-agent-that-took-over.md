@@ -7,7 +7,7 @@
 **Cause.** A new boot id made the agent's start a takeover, which waits for the old servers' votes. `up` forgot those servers only after its agents were ready.
 
 **Fix.** `up` forgets them before it waits for an agent, which one that has lost its folder still needs.
-And a new boot id is no takeover any more. After a power cut, agents would have waited for servers that have yet to start, though half are promised to be enough. A rebooted machine can't be told from one that was made from its image, so that case stays open.
+For one release a new boot id was no takeover either. [It is again](two-agents-spoke-for-one-node.md).
 
 **Test.** tests/python/test_takeovers.py.
 

@@ -16,6 +16,7 @@ struct CatalogArguments {
   std::string tenant;
   std::string region;
   std::optional<RegionId> region_id;
+  std::set<NodeId> kept_for;
   TenantSettings settings;
   bool new_credential = false;
   bool delete_regions = false;
@@ -83,6 +84,10 @@ void list_regions(const OperatorClient& cluster, const CatalogArguments& argumen
 }
 
 void delete_region(const OperatorClient& cluster, const CatalogArguments& arguments) {
+  if (!arguments.kept_for.empty()) {
+    const std::size_t count = cluster.remove_versions_kept_for(arguments.kept_for);
+    return fmt::print("Deleted {} replaced version{}.\n", count, count == 1 ? "" : "s");
+  }
   if (arguments.region_id) {
     const auto is_it = [&](const Json& region) { return region["id"] == *arguments.region_id; };
     if (std::ranges::none_of(cluster.regions_after(*arguments.region_id - 1), is_it)) {
@@ -129,7 +134,13 @@ class CatalogCommands {
     with_json(add(group, "list", "List every tenant's regions", list_regions));
     CLI::App& remove = add(group, "delete", "Delete a region", delete_region);
     CLI::Option* name = remove.add_option("REGION", arguments_->region, "TENANT/NAME");
-    remove.add_option("--id", arguments_->region_id, "For one that is hidden")->excludes(name);
+    CLI::Option* id =
+        remove.add_option("--id", arguments_->region_id, "For one that is hidden")->excludes(name);
+    remove
+        .add_option("--kept-for", arguments_->kept_for,
+                    "The replaced versions that stay only because these nodes may have them open")
+        ->type_name("NODE")
+        ->excludes(name, id);
     with_grant(add(group, "grant", "Let another tenant open a region", grant))
         .add_flag("--write", arguments_->write, "For writing too");
     with_grant(add(group, "revoke", "Stop another tenant from opening a region", revoke));

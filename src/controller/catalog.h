@@ -243,6 +243,11 @@ class OverQuota : public Error {
   explicit OverQuota(const std::string& message) : Error(FF_FULL, message) {}
 };
 
+class TooManyRegions : public Error {
+ public:
+  explicit TooManyRegions(const std::string& message) : Error(FF_LIMIT, message) {}
+};
+
 // The replaced versions of a lineage go on in another, or if that has no name are unlinked.
 struct VersionMove {
   Lineage from;
@@ -436,15 +441,13 @@ class Catalog {
   // These become the node's `doubted` versions, unless its agent has started again.
   void doubt_holds(NodeId node, std::uint32_t incarnation, std::set<RegionId> versions, Edit& edit,
                    Sequence commit = 0) const;
-  // Those that stay for no other reason.
-  [[nodiscard]] const std::set<RegionId>& doubted_versions() const { return doubted_versions_; }
-  [[nodiscard]] bool has_doubted_versions() const {
-    return !doubted_.empty() || doubted_below_ != 0;
-  }
-  // Removes versions that stay only because they are doubted, if that makes something fit, and none
-  // that isn't needed. Repeat it if the edit is full. It asks `fits` while their room seems free,
-  // and leaves the catalog as it was.
-  void give_up_versions(const std::function<bool()>& fits, Edit& edit, const LeaseBook& leases);
+  // A sentence on how to free the versions of that owner, or with 0 of any, that stay only because
+  // they are doubted. Empty if there are none.
+  [[nodiscard]] std::string advice_on_doubts(TenantId owner, const LeaseBook& leases) const;
+  // Removes the versions that stay only because these nodes may have them open, as many as fit in
+  // an edit, and gives their number. It takes an operator's word that they have not.
+  std::size_t remove_doubted(const std::set<NodeId>& nodes, Edit& edit,
+                             const LeaseBook& leases) const;
   // Whether that owner, or with 0 any, has a version of which the nodes have yet to say if they
   // hold it, or a region between the two steps of a plain creation.
   [[nodiscard]] bool has_undecided_room(TenantId owner) const;
@@ -491,6 +494,9 @@ class Catalog {
   void index(const RegionRecord& region);
   void unindex(const RegionRecord& region);
   void count_room(const RegionRecord& region, int sign);
+  // Those that stay for no other reason.
+  [[nodiscard]] std::set<RegionId> doubted_versions(const LeaseBook& leases) const;
+  [[nodiscard]] std::vector<NodeId> nodes_doubting(const std::set<RegionId>& versions) const;
   void review_version(RegionId id);
   // One that the job has made, or null.
   [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;

@@ -1,9 +1,8 @@
 // The catalog's rules for agents' starts, and the versions that their nodes hold.
-#include <absl/cleanup/cleanup.h>
-
-#include <bit>
+#include <fmt/ranges.h>
 
 #include "base/pack.h"
+#include "base/size.h"
 #include "controller/catalog_keys.h"
 
 namespace ff {
@@ -46,8 +45,7 @@ std::optional<AgentRecord> Catalog::register_agent(AgentRecord agent, const Clus
   agent.deleted_below = may_have_lost_writes(last, agent, map, counters_.run)
                             ? counters_.next_region
                             : last.deleted_below;
-  agent.doubts_below = has_rebooted(last, agent) ? 0 : last.doubts_below;
-  if (may_have_lost_holds(last, agent)) agent.doubts_below = counters_.next_region;
+  inherit_doubts(last, agent, counters_.next_region);
   edit[agent_key(agent.node)] = pack(agent);
   return agent;
 }
@@ -149,7 +147,7 @@ void Catalog::put_holds(HoldRecord record, Edit& edit) const {
   for (std::vector<RegionId>* ids : {&record.regions, &record.doubted}) {
     if (std::ssize(*ids) <= kMostListedVersions) continue;
     const auto kept = ids->end() - kMostListedVersions;
-    agent.doubts_below = std::max(agent.doubts_below, *kept);
+    add_doubt(agent, agent.folder, *kept);
     edit[agent_key(agent.node)] = pack(agent);
     ids->erase(ids->begin(), kept);
   }
@@ -160,30 +158,57 @@ bool Catalog::is_doubted(RegionId version) const {
   return version < doubted_below_ || doubted_.contains(version);
 }
 
-void Catalog::give_up_versions(const std::function<bool()>& fits, Edit& edit,
-                               const LeaseBook& leases) {
-  std::vector<const RegionRecord*> freed;
-  const absl::Cleanup put_back = [&] {
-    for (const RegionRecord* version : freed) count_room(*version, 1);
-  };
-  std::set<RegionId> unwanted = unreadable_versions();
-  unwanted.insert(doubted_versions_.begin(), doubted_versions_.end());
-  for (const RegionId id : unwanted) {
-    if (!is_doubted(id) || leases.may_be_held(id)) continue;
-    count_room(*freed.emplace_back(&regions_.at(id)), -1);
-    if (std::has_single_bit(freed.size()) && fits()) break;
+std::set<RegionId> Catalog::doubted_versions(const LeaseBook& leases) const {
+  std::set<RegionId> versions = unreadable_versions();
+  versions.insert(doubted_versions_.begin(), doubted_versions_.end());
+  std::erase_if(versions, [&](RegionId id) { return !is_doubted(id) || leases.may_be_held(id); });
+  return versions;
+}
+
+std::vector<NodeId> Catalog::nodes_doubting(const std::set<RegionId>& versions) const {
+  std::vector<NodeId> nodes;
+  if (versions.empty()) return nodes;
+  const auto is_listed = [&](RegionId id) { return versions.contains(id); };
+  for (const auto& [node, agent] : agents_) {
+    if (*versions.begin() < agent.doubts_below ||
+        (holds_.contains(node) && std::ranges::any_of(holds_.at(node).doubted, is_listed)))
+      nodes.push_back(node);
   }
-  if (!fits()) return;
-  // The newest are the likeliest to be open, so they are spared first.
-  for (std::size_t at = freed.size(); at-- > 0;) {
-    const RegionRecord* version = std::exchange(freed[at], freed.back());
-    freed.pop_back();
-    count_room(*version, 1);
-    if (!fits()) count_room(*freed.emplace_back(version), -1);
+  return nodes;
+}
+
+std::string Catalog::advice_on_doubts(TenantId owner, const LeaseBook& leases) const {
+  std::set<RegionId> versions = doubted_versions(leases);
+  std::erase_if(versions,
+                [&](RegionId id) { return owner != 0 && regions_.at(id).tenant != owner; });
+  if (versions.empty()) return "";
+  std::uint64_t blocks = 0;
+  for (const RegionId id : versions) blocks += regions_.at(id).info.blocks();
+  const std::vector<NodeId> nodes = nodes_doubting(versions);
+  return fmt::format(
+      "Replaced versions take {} because programs on node{} {} may have them open. If none has, an "
+      "operator frees them with `fairfetch region delete --kept-for {}`",
+      format_size(blocks * kBlockBytes), nodes.size() == 1 ? "" : "s", fmt::join(nodes, ", "),
+      fmt::join(nodes, " "));
+}
+
+std::size_t Catalog::remove_doubted(const std::set<NodeId>& nodes, Edit& edit,
+                                    const LeaseBook& leases) const {
+  for (const NodeId node : nodes) {
+    if (!agents_.contains(node))
+      fail(FF_NOT_FOUND, "no node {} has ever joined this cluster", node);
   }
-  for (const RegionRecord* version : freed) {
-    if (edit.size() < kMaxEdit) remove(version->info.id, edit);
+  std::set<RegionId> versions = doubted_versions(leases);
+  for (const auto& [node, agent] : agents_) {
+    if (nodes.contains(node)) continue;
+    versions.erase(versions.begin(), versions.lower_bound(agent.doubts_below));
+    if (!holds_.contains(node)) continue;
+    for (const RegionId id : holds_.at(node).doubted) versions.erase(id);
   }
+  std::size_t count = 0;
+  for (auto id = versions.begin(); id != versions.end() && edit.size() < kMaxEdit; ++id, ++count)
+    remove(*id, edit);
+  return count;
 }
 
 bool Catalog::has_undecided_room(TenantId owner) const {

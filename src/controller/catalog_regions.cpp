@@ -181,10 +181,11 @@ void Catalog::require_free_name(const RegionRecord& region) const {
 void Catalog::require_places(TenantId owner, std::size_t places) const {
   const std::size_t own = holdings(owner).places + places;
   if (own > kMaxRegionsPerTenant)
-    fail(FF_LIMIT, "a tenant has {} regions at most", kMaxRegionsPerTenant);
+    throw TooManyRegions(fmt::format("a tenant has {} regions at most", kMaxRegionsPerTenant));
   if (own > kOwnRegionsPerTenant && places_ + places > kMaxRegions) {
-    fail(FF_LIMIT, "the cluster has {} regions, so only a tenant with under {} may make more",
-         kMaxRegions, kOwnRegionsPerTenant);
+    throw TooManyRegions(
+        fmt::format("the cluster has {} regions, so only a tenant with under {} may make more",
+                    kMaxRegions, kOwnRegionsPerTenant));
   }
 }
 

@@ -34,6 +34,15 @@ struct FolderHistory {
   FF_FIELDS(last_start, is_copy, found_token, own_token, lacks_holds, boot, machine)
 };
 
+// One start of a machine. No program outlives it. The default stands for any that can't be named.
+struct Boot {
+  std::uint64_t machine = 0;
+  std::string id;
+
+  bool operator==(const Boot&) const = default;
+  FF_FIELDS(machine, id)
+};
+
 struct AgentRecord {
   NodeId node = 0;
   std::uint32_t incarnation = 0;
@@ -54,9 +63,11 @@ struct AgentRecord {
   // Any sealed region below this one may be open on the node, though no record says so.
   RegionId doubts_below = 0;
   std::uint32_t takeover = 0;  // The latest start that had to wait. See Takeover.
+  // Those in which the programs of `doubts_below` ran. Empty before format 6.
+  std::vector<Boot> doubted_boots;
 
   FF_FIELDS(node, incarnation, request, served, run, deleted_below, has_ended, unused, lease_token,
-            holds_nothing, folder, must_wait, doubts_below, takeover)
+            holds_nothing, folder, must_wait, doubts_below, takeover, doubted_boots)
 };
 
 // `last` is the node's latest start that the catalog knows.
@@ -64,9 +75,10 @@ bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, cons
                           std::uint64_t run);
 // Whether `last` may have ended elsewhere, or not at all, so that its programs can't be told.
 bool may_serve_on(const AgentRecord& last, const AgentRecord& next);
-// Whether the machine of `last` has started again since, which no program outlives.
-bool has_rebooted(const AgentRecord& last, const AgentRecord& next);
-// Whether programs of `last` may have sealed regions open that `next` knows nothing of.
-bool may_have_lost_holds(const AgentRecord& last, const AgentRecord& next);
+// Notes in `record` that programs of this start may have any sealed region below `id` open.
+void add_doubt(AgentRecord& record, const FolderHistory& start, RegionId id);
+// Gives `next` the doubts of `last` but for boots that it shows to have ended, and one more if
+// programs of `last` may have sealed regions open that `next` knows nothing of.
+void inherit_doubts(const AgentRecord& last, AgentRecord& next, RegionId next_region);
 
 }  // namespace ff

@@ -9,7 +9,6 @@
 #include "base/parallel.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
-#include "known_issue.h"
 #include "runtime/agent/node_claims.h"
 #include "runtime/agent/node_holds.h"
 #include "runtime/control/etcd_client.h"
@@ -295,14 +294,22 @@ class ClaimsTest : public ControlTest {
     restart(Role::kController, 0);
   }
   std::size_t regions() { return OperatorClient(cluster->config()).regions().size(); }
-  bool gets_a_versions_room(std::uint64_t used_blocks) {
-    OperatorClient(cluster->config())
-        .set_tenant("default", {.quota_bytes = used_blocks * kBlockBytes});
+  // A region that needs the room of node 1's doubted version is refused it, until an operator has
+  // done as the refusal says.
+  void free_a_versions_room(std::uint64_t used_blocks) {
+    const OperatorClient operators(cluster->config());
+    operators.set_tenant("default", {.quota_bytes = used_blocks * kBlockBytes});
+    const std::size_t before = regions();
     const fairfetch::Job job = attach();
-    const ff_region_options options{kFew * kBlockBytes, FF_REGION_PRIVATE};
-    ff_region* region = nullptr;
-    return wait_until(kPatience,
-                      [&] { return ff_create(job.get(), "", &options, &region) == FF_OK; });
+    const auto create = [&] { return job.create("", {kFew * kBlockBytes, FF_REGION_PRIVATE}); };
+    ASSERT_TRUE(wait_until(kPatience, [&] {
+      return testing::Value(create, Fails(FF_FULL, "`fairfetch region delete --kept-for 1`"));
+    }));
+    EXPECT_EQ(operators.remove_versions_kept_for({0}), 0);
+    EXPECT_EQ(regions(), before);
+    EXPECT_EQ(operators.remove_versions_kept_for({1}), 1);
+    EXPECT_EQ(regions(), before - 1);
+    EXPECT_NO_THROW(std::ignore = create());
   }
   // The agent crashes, and the version is replaced before its reader has come back.
   ff_status read_after_losing(const std::vector<std::string>& files) {
@@ -385,7 +392,7 @@ TEST_F(ClaimsTest, AVersionThatWasClosedWhileTheControllersWereAwayGoesLater) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilItsRoomIsNeeded) {
+TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilAnOperatorFreesIt) {
   up();
   publish(attach(), 100);
   const fairfetch::Region reader = attach(1).open("table");
@@ -406,8 +413,7 @@ TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilItsRoomIs
   let_reapers_look();
   let_reapers_look();
   EXPECT_EQ(regions(), 3);
-  EXPECT_TRUE(gets_a_versions_room(2 * kFew + 1));
-  EXPECT_EQ(regions(), 2);
+  free_a_versions_room(2 * kFew + 1);
 }
 
 class VanishedNodeTest : public ClaimsTest {
@@ -433,39 +439,20 @@ class VanishedNodeTest : public ClaimsTest {
   }
 };
 
-TEST_F(VanishedNodeTest, ItsVersionIsNotGivenUpForARegionThatWouldNotFitAnyway) {
+TEST_F(VanishedNodeTest, ItsVersionStaysThoughAnotherRegionNeedsItsRoom) {
   const fairfetch::Region reader = vanish(SIGKILL);
   const fairfetch::Job job = attach();
-  const auto expect_refusal = [&](std::uint64_t size_bytes, ff_status status) {
-    EXPECT_THAT([&] { return job.create("huge", {size_bytes}); }, Fails(status, ""));
+  const auto expect_refusal = [&](std::uint64_t size_bytes, ff_status status, const char* text) {
+    EXPECT_THAT([&] { return job.create("new", {size_bytes}); }, Fails(status, text));
     EXPECT_EQ(regions(), 2);
   };
-  expect_refusal(std::uint64_t{1} << 40, FF_FULL);
-  expect_refusal(std::uint64_t{1} << 50, FF_LIMIT);
+  expect_refusal(std::uint64_t{1} << 40, FF_FULL, "--kept-for 1");
+  expect_refusal(std::uint64_t{1} << 50, FF_LIMIT, "at most");
   OperatorClient(cluster->config()).set_tenant("default", {.quota_bytes = 2 * kFew * kBlockBytes});
-  expect_refusal(kFew * kBlockBytes + 1, FF_FULL);
-}
-
-TEST_F(VanishedNodeTest, NorForOneThatItsServerHasNoRoomFor) {
-  const fairfetch::Region reader = vanish(SIGKILL);
-  const ControllerClient controllers(cluster->config());
-  std::uint64_t request = 0;
-  const auto pin = [&](std::uint64_t size_bytes) {
-    const NewRegion spec{"", size_bytes, RegionKind::kPrivate, false, /*pinned_server=*/0};
-    const RegionRecord draft{.spec = spec, .tenant = 1, .creator = {9}, .request = ++request};
-    controllers.call("/region/create", {{"draft", pack(draft)}}, kPatience);
-  };
-  for (int added = 0; added < 2; ++added) cluster->wait_ready(Role::kServer, cluster->add_server());
-  cluster->wait_healthy();
-  const std::uint64_t capacity_bytes = status_of(*cluster)["servers"][0]["capacity_bytes"];
-  EXPECT_THAT([&] { pin(capacity_bytes + kFew * kBlockBytes); }, Fails(FF_FULL, "server 0"));
-  EXPECT_EQ(regions(), 2);
-}
-
-TEST_F(VanishedNodeTest, NorForOneThatFits) {
-  const fairfetch::Region reader = vanish(SIGKILL);
-  std::ignore = gets_a_versions_room(2 * kFew);
-  expect_known_issue([&] { EXPECT_NO_THROW(std::ignore = attach().reopen(reader.id(), "")); });
+  expect_refusal(kFew * kBlockBytes + 1, FF_FULL, "--kept-for 1");
+  expect_refusal(kFew * kBlockBytes, FF_FULL, "--kept-for 1");
+  restart(Role::kAgent, 1);
+  EXPECT_EQ(read(reader, 5), 105);
 }
 
 TEST_F(VanishedNodeTest, ItKeepsNoVersionThatIsMadeAfterwards) {
@@ -537,7 +524,7 @@ TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
-TEST_F(ClaimsTest, AVanishedNodesVersionGoesThoughEveryServerIsNewerThanTheController) {
+TEST_F(ClaimsTest, AVanishedNodesVersionCanBeFreedThoughEveryServerIsNewerThanTheController) {
   LocalOptions lone = options(directory);
   lone.servers = 1;
   cluster.emplace(lone);
@@ -553,8 +540,7 @@ TEST_F(ClaimsTest, AVanishedNodesVersionGoesThoughEveryServerIsNewerThanTheContr
   ASSERT_EQ(regions(), 2);
   fs::remove(directory / "run" / "agent-1.life");  // As from another host.
   cluster->kill(Role::kAgent, 1);
-  EXPECT_TRUE(gets_a_versions_room(2 * kFew));
-  EXPECT_EQ(regions(), 1);
+  free_a_versions_room(2 * kFew);
 }
 
 TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
@@ -602,28 +588,7 @@ TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
 
 TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
   EXPECT_EQ(read_after_losing({"agent-1.holds", "agent-1.roll-1"}), FF_OK);
-  EXPECT_TRUE(gets_a_versions_room(2 * kFew));
-}
-
-TEST_F(ClaimsTest, CreationsThatComeTogetherAllGetTheRoomOfDoubtedVersions) {
-  constexpr std::size_t kNames = 32;
-  const auto put_all = [&](const std::string& stem) {
-    parallel_for(kNames, 8, [&](std::size_t name) {
-      attach().create(stem + std::to_string(name), {1, FF_REGION_SEALED, 1}).seal();
-    });
-  };
-  up();
-  put_all("old");
-  cluster->kill(Role::kAgent, 1);
-  fs::remove(directory / "agent-1.holds");
-  restart(Role::kAgent, 1);
-  put_all("old");
-  // Once a later version has gone, each node has spoken of those.
-  for (const std::uint64_t stamp : {100, 200}) publish(attach(), stamp);
-  ASSERT_TRUE(wait_until(kPatience, [&] { return regions() == 2 * kNames + 1; }));
-  OperatorClient(cluster->config())
-      .set_tenant("default", {.quota_bytes = (2 * kNames + kFew) * kBlockBytes});
-  EXPECT_NO_THROW(put_all("new"));
+  free_a_versions_room(2 * kFew);
 }
 
 TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {

@@ -465,6 +465,7 @@ TEST_F(CutOffTest, NorIfItsHoldOnAReplacedVersionHasLapsed) {
   catalog->register_agent(9, {}, {});
   catalog->end_agent(true);
   ASSERT_TRUE(succeeds_in_time([&] {
+    std::ignore = operators.remove_versions_kept_for({1});
     catalog->create(1, {9}, {{"", 1, RegionKind::kPrivate}}, kNever).front().check();
   }));
   ASSERT_TRUE(

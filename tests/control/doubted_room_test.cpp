@@ -1,6 +1,6 @@
 // The room of replaced versions that a node may have open, though no record says so.
 #include "control/control_fixture.h"
-#include "known_issue.h"
+#include "runtime/control/operator_client.h"
 #include "runtime/http/admin_client.h"
 
 namespace ff {
@@ -8,7 +8,7 @@ namespace {
 
 using DoubtedRoom = ControlTest;
 
-TEST_F(DoubtedRoom, AVersionThatNobodyHasOpenStopsNoDrain) {
+TEST_F(DoubtedRoom, ADrainThatLacksItSaysHowToFreeIt) {
   up();
   cluster->wait_ready(Role::kServer, cluster->add_server());
   cluster->wait_healthy();
@@ -29,19 +29,18 @@ TEST_F(DoubtedRoom, AVersionThatNobodyHasOpenStopsNoDrain) {
   restart(Role::kAgent, 1);
   put(1);
   drain(3);
-  std::string refusal;
-  const auto is_taken = [&] {
-    try {
-      drain(2);
-      return true;
-    } catch (const Error& error) {
-      EXPECT_EQ(error.status(), FF_FULL);
-      refusal = error.what();
-      return false;
-    }
-  };
-  EXPECT_TRUE(wait_until(kPatience, [&] { return is_taken() || refusal.ends_with("largest: 1"); }));
-  expect_known_issue([&] { EXPECT_TRUE(wait_until(5 * kSecond, is_taken)); });
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    return testing::Value([&] { drain(2); },
+                          Fails(FF_FULL, "`fairfetch region delete --kept-for 1`"));
+  }));
+  const auto program =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("fairfetch");
+  const std::string command =
+      fmt::format("'{}' region delete --kept-for 1 --config '{}/cluster.toml'", program.string(),
+                  directory.string());
+  EXPECT_EQ(std::system(command.c_str()), 0);
+  EXPECT_EQ(OperatorClient(cluster->config()).regions().size(), 1);
+  EXPECT_NO_THROW(drain(2));
 }
 
 }  // namespace

@@ -22,8 +22,9 @@ class CatalogHistory {
     if (has_folders_ && random_.below(6) == 0) return rename_folder();
     if (choice == 0) return open_many_versions(any_name());
     if (choice == 1) return start_agent(/*lacks_holds=*/random_.below(4) == 0);
+    if (choice == 2) return visit_another_machine();
     if (choice < 5) return vanish();
-    if (choice < 9) return ask_for_room();
+    if (choice < 9) return free_doubted_versions();
     if (choice < 17) return open(any_name());
     if (choice < 25) return publish({any_name(), any_name(), any_name()});
     if (choice < 35) return begin_change();
@@ -128,14 +129,26 @@ class CatalogHistory {
     from = to;
   }
 
-  void start_agent(bool lacks_holds) {
-    const std::uint32_t last = catalog_.incarnation(0);
-    const FolderHistory folder{.last_start = last, .lacks_holds = lacks_holds, .boot = "same"};
-    catalog_.register_agent({0, last + 1, random_(), {}, folder}, map_, edit_);
+  void register_agent(const FolderHistory& folder) {
+    catalog_.register_agent({0, catalog_.incarnation(0) + 1, random_(), {}, folder}, map_, edit_);
     commit();
+  }
+  void start_agent(bool lacks_holds) {
+    register_agent({.last_start = catalog_.incarnation(0),
+                    .lacks_holds = lacks_holds,
+                    .boot = "same",
+                    .machine = 1});
     if (lacks_holds) known_.clear();
     has_agent_ = true;
     store_holds();
+  }
+  // The node's id is started there, which then reboots. The reader stays.
+  void visit_another_machine() {
+    for (int boots = 0; boots < 2; ++boots)
+      register_agent({.own_token = random_(), .boot = std::to_string(random_()), .machine = 2});
+    known_.clear();
+    store_holds();
+    has_agent_ = false;
   }
   void store_holds() {
     catalog_.hold({0, catalog_.incarnation(0), ++records_, {known_.begin(), known_.end()}}, edit_);
@@ -159,21 +172,10 @@ class CatalogHistory {
     }
   }
 
-  void ask_for_room() {
-    const std::uint64_t used_bytes = catalog_.used_bytes(kTenant);
-    const std::uint64_t missing_bytes = random_.below(6) * kBlockBytes;
-    const auto fits = [&] {
-      try {
-        Edit trial;
-        return create({"", kQuotaBytes - used_bytes + missing_bytes, RegionKind::kPrivate},
-                      trial) != 0;
-      } catch (const OverQuota&) {
-        return false;
-      }
-    };
-    catalog_.give_up_versions(fits, edit_, leases_);
-    commit();
-    EXPECT_EQ(used_bytes - catalog_.used_bytes(kTenant), fits() ? missing_bytes : 0);
+  // On an operator's word, which may be wrong.
+  void free_doubted_versions() {
+    while (catalog_.remove_doubted({0}, edit_, leases_) != 0) commit();
+    EXPECT_EQ(catalog_.advice_on_doubts(kTenant, leases_), "");
     std::erase_if(open_, [&](RegionId id) {
       return !catalog_.regions().contains(id) && !(has_agent_ && known_.contains(id));
     });

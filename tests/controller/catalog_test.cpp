@@ -94,10 +94,18 @@ TEST_F(CatalogTest, TheDeletionOfAStateIsAChangeToItsTablesName) {
 
 class MovedNode : public CatalogTest {
  protected:
-  void start(const char* boot, std::uint64_t machine) {
+  void start(const std::string& boot, std::uint64_t machine) {
     const FolderHistory folder{.own_token = ++request, .boot = boot, .machine = machine};
     catalog.register_agent({0, catalog.incarnation(0) + 1, request, {}, folder}, map, edit);
     commit();
+  }
+  void stop_with_nothing_open() {
+    catalog.end_agent(0, catalog.incarnation(0), edit, /*holds_nothing=*/true);
+    commit();
+  }
+  bool outlasts_a_sweep(RegionId version) {
+    sweep();
+    return exists(version);
   }
 };
 
@@ -110,8 +118,7 @@ TEST_F(MovedNode, AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded) {
   new_version();
   EXPECT_TRUE(exists(version));
 
-  catalog.end_agent(0, catalog.incarnation(0), edit, /*holds_nothing=*/true);
-  commit();
+  stop_with_nothing_open();
   start("first", 1);
   sweep();
   EXPECT_TRUE(exists(version));
@@ -120,15 +127,63 @@ TEST_F(MovedNode, AStartOnAnotherMachineIsNoSignThatTheNodesProgramsHaveEnded) {
   EXPECT_FALSE(exists(version));
 }
 
-TEST_F(MovedNode, NorIsThatMachinesReboot) {
+TEST_F(MovedNode, OnlyARebootOfTheMachineThatItLeftEndsTheDoubt) {
   start("first", 1);
   const RegionId version = new_version();
   start("second", 2);
   new_version();
-  ASSERT_TRUE(exists(version));
-  start("after a reboot", 2);
-  sweep();
-  expect_known_issue([&] { EXPECT_TRUE(exists(version)); });
+  start("second, after a reboot", 2);
+  EXPECT_TRUE(outlasts_a_sweep(version));
+  stop_with_nothing_open();
+  start("first, after a reboot", 1);
+  EXPECT_FALSE(outlasts_a_sweep(version));
+}
+
+TEST_F(MovedNode, ADoubtFromALostFolderStaysWithItsMachine) {
+  start("first", 1);
+  const RegionId version = new_version();
+  start("first", 1);
+  new_version();
+  stop_with_nothing_open();
+  for (const char* boot : {"second", "second, after a reboot"}) start(boot, 2);
+  EXPECT_TRUE(outlasts_a_sweep(version));
+}
+
+TEST_F(MovedNode, ADoubtForSeveralMachinesEndsOnceEachHasRebooted) {
+  start("first", 1);
+  const RegionId version = new_version();
+  start("second", 2);
+  new_version();
+  start("first, after a reboot", 1);
+  EXPECT_TRUE(outlasts_a_sweep(version));
+  stop_with_nothing_open();
+  start("second, after a reboot", 2);
+  EXPECT_FALSE(outlasts_a_sweep(version));
+}
+
+TEST_F(MovedNode, ItsRecordStaysSmallHoweverManyMachinesItHasLeft) {
+  const RegionId version = new_version();
+  for (std::uint64_t machine = 1; machine <= 100; ++machine)
+    start(std::to_string(machine), machine);
+  new_version();
+  EXPECT_LT(pack(catalog.agents().at(0)).size(), 256);
+  for (std::uint64_t machine = 1; machine < 100; ++machine) {
+    stop_with_nothing_open();
+    start("after a reboot", machine);
+  }
+  EXPECT_TRUE(outlasts_a_sweep(version));
+}
+
+TEST_F(MovedNode, NoRebootEndsADoubtThatFormat5RecordedForNoMachine) {
+  start("first", 1);
+  const RegionId version = new_version();
+  const AgentRecord last = catalog.agents().at(0);
+  catalog.apply("agent/0", pack(std::tuple(last.node, last.incarnation, last.request, last.served,
+                                           last.run, 0, false, 0, 0, false, last.folder, false,
+                                           /*doubts_below=*/version + 1, 0)));
+  new_version();
+  start("after a reboot", 1);
+  EXPECT_TRUE(outlasts_a_sweep(version));
 }
 
 TEST_F(CatalogTest, AFolderIsNotNarrowedWhileItsFilesWouldStayWritable) {
@@ -376,46 +431,25 @@ TEST_F(CatalogTest, HoldsOutliveARestartAndLapseOnlyForReplacedVersions) {
   EXPECT_THAT(catalog.holds().at(0).regions, testing::ElementsAre(next));
 }
 
-TEST_F(CatalogTest, ADoubtedVersionGoesOnlyForRoomThatItWouldGive) {
+TEST_F(CatalogTest, ADoubtedVersionGoesOnlyOnTheWordForEveryNodeThatMayHaveItOpen) {
   const RegionId old = new_version();
   hold({0, 1, 1, {old}});
   new_version();
   catalog.doubt_holds(0, 1, {old}, edit);
-  commit();
+  for (const std::uint32_t start : {1, 2}) {
+    catalog.register_agent({1, start, start, {}, {.boot = "same"}}, map, edit);
+    commit();
+  }
   sweep();
-  const auto give_up_for = [&](std::uint64_t blocks_left) {
-    catalog.give_up_versions([&] { return catalog.reserved_blocks() <= blocks_left; }, edit,
-                             LeaseBook());
-  };
-  for (const std::uint64_t blocks_left : {0, 2}) give_up_for(blocks_left);
-  commit();
-  EXPECT_TRUE(exists(old));
   EXPECT_FALSE(catalog.has_undecided_room(kAnn));
-  give_up_for(1);
+  EXPECT_THAT(catalog.advice_on_doubts(kAnn, LeaseBook()), testing::HasSubstr("--kept-for 0 1`"));
+  EXPECT_EQ(catalog.advice_on_doubts(kBob, LeaseBook()), "");
+  for (const NodeId node : {0, 1}) EXPECT_EQ(catalog.remove_doubted({node}, edit, LeaseBook()), 0);
+  EXPECT_THAT([&] { catalog.remove_doubted({2}, edit, LeaseBook()); },
+              Fails(FF_NOT_FOUND, "node 2"));
+  EXPECT_EQ(catalog.remove_doubted({0, 1}, edit, LeaseBook()), 1);
   commit();
   EXPECT_FALSE(exists(old));
-}
-
-TEST_F(CatalogTest, ALittleRoomTakesFewTrialsHoweverManyVersionsAreDoubted) {
-  std::set<RegionId> versions;
-  while (versions.size() < 200) {
-    versions.insert(new_version());
-    hold({0, 1, versions.size(), {versions.begin(), versions.end()}});
-  }
-  new_version();
-  catalog.doubt_holds(0, 1, versions, edit);
-  commit();
-  const std::uint64_t blocks_left = catalog.reserved_blocks() - 3;
-  int trials = 0;
-  const auto fits = [&] {
-    ++trials;
-    return catalog.reserved_blocks() <= blocks_left;
-  };
-  catalog.give_up_versions(fits, edit, LeaseBook());
-  commit();
-  EXPECT_EQ(catalog.reserved_blocks(), blocks_left);
-  EXPECT_FALSE(exists(*versions.begin()));
-  EXPECT_LT(trials, 20);
 }
 
 TEST_F(CatalogTest, AReturningAgentEndsNoDoubtBeforeItHasHeardOfTheReplacement) {
@@ -661,7 +695,12 @@ TEST_F(CatalogTest, AnAgentOnAnImageOfARunningNodesMachineTakesTheNodeOver) {
   commit();
   folder = {.last_start = 2, .found_token = 5, .own_token = 6, .boot = "second", .machine = 1};
   const AgentRecord image = catalog.register_agent({0, 3, 13, {}, folder}, map, edit).value();
-  expect_known_issue([&] { EXPECT_EQ(image.takeover, 3); });
+  EXPECT_EQ(image.takeover, 3);
+  // An agent outlives a full stop of the servers.
+  edit.clear();
+  catalog.note_full_stop(edit);
+  commit();
+  EXPECT_EQ(catalog.register_agent({0, 3, 13, {}, folder}, map, edit).value().takeover, 3);
 }
 
 TEST_F(CatalogTest, AVersionIsReopenedOnlyByWhoeverHasItsKey) {

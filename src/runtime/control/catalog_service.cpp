@@ -353,20 +353,22 @@ Json list_regions(const Json& request, const State& state, Edit& /*edit*/) {
   return rows;
 }
 
-// Only an operator can know that nobody has a doubted version open, so a drain gives none up.
-void require_room_without(ServerId id, const ClusterMap& map, const Catalog& catalog) try {
-  require_room_to_drain(map, id, catalog.reserved_blocks());
+// Only an operator can know that nobody has a doubted version open, so a refusal of room that those
+// take says how to free it. `owner` is whose room would help, or 0 for anybody's.
+void refuse_if_doubts_take_room(const Error& refusal, TenantId owner, const State& state) {
+  const std::string advice = state.catalog.advice_on_doubts(owner, *state.leases);
+  if (!advice.empty()) fail(refusal.status(), "{}. {}", refusal.what(), advice);
+}
+
+void require_room_without(ServerId id, const ClusterMap& map, const State& state) try {
+  require_room_to_drain(map, id, state.catalog.reserved_blocks());
 } catch (const Error& error) {
-  constexpr std::size_t kMostNamed = 8;
-  std::vector doubted(catalog.doubted_versions().begin(), catalog.doubted_versions().end());
-  if (error.status() != FF_FULL || doubted.empty()) throw;
-  std::ranges::sort(doubted, std::greater(),
-                    [&](RegionId version) { return catalog.regions().at(version).info.blocks(); });
-  doubted.resize(std::min(doubted.size(), kMostNamed));
-  fail(FF_FULL,
-       "{}. Some replaced versions stay only because a node may have them open. If none has, "
-       "`fairfetch region delete --id` frees them. The ids of the largest: {}",
-       error.what(), fmt::join(doubted, ", "));
+  refuse_if_doubts_take_room(error, 0, state);
+  throw;
+}
+
+Json remove_doubted(const Json& request, const State& state, Edit& edit) {
+  return state.catalog.remove_doubted(request.at("nodes"), edit, *state.leases);
 }
 
 Json drain(const Json& request, const State& state, Edit& edit) {
@@ -376,7 +378,7 @@ Json drain(const Json& request, const State& state, Edit& edit) {
   if (id >= map.servers.size()) fail(FF_NOT_FOUND, "there is no server {}", id);
   if (std::exchange(map.servers[id].draining, draining) == draining) return {};
   if (draining) {
-    require_room_without(static_cast<ServerId>(id), map, state.catalog);
+    require_room_without(static_cast<ServerId>(id), map, state);
     if (!request.value("together", false)) {
       require_copies_to_stay_apart(map, static_cast<ServerId>(id));
     }
@@ -570,7 +572,7 @@ Json decide_once(Call call, const Json& request, std::size_t part, const State& 
 bool does_harm_if_late(Call call) {
   constexpr std::array kChanges{add_tenant,    set_tenant,     remove_tenant, grant,
                                 drain,         publish_region, publish_all,   remove_region,
-                                rename_region, rename_folder,  grow_region};
+                                rename_region, rename_folder,  grow_region,   remove_doubted};
   return std::ranges::count(kChanges, call) != 0;
 }
 
@@ -600,6 +602,7 @@ constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/region/publish", publish_region},
     {"/region/publish_all", publish_all},
     {"/region/remove", remove_region},
+    {"/region/remove_doubted", remove_doubted},
     {"/region/rename", rename_region},
     {"/region/rename_folder", rename_folder},
     {"/region/reopen", reopen_regions},
@@ -641,49 +644,16 @@ void require_time(Nanos deadline) {
   if (clock_now() >= deadline) fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
 }
 
-// Why a creation or a growth was refused its room.
-struct Shortage {
-  const Json* request = nullptr;
-  bool may_pass = false;
-  bool has_doubted_versions = false;
-
-  static std::optional<Shortage> behind(const Error& error, const Json& request,
-                                        const State& state) {
-    if (error.status() != FF_FULL && error.status() != FF_LIMIT) return std::nullopt;
-    TenantId owner = 0;  // Whose room would help. 0: anybody's.
-    if (dynamic_cast<const OverQuota*>(&error) != nullptr) {
-      owner = request.contains("draft") ? packed<RegionRecord>(request, "draft").tenant
-                                        : request.at("tenant").get<TenantId>();
-    }
-    return Shortage{&request, error.status() == FF_FULL && state.catalog.has_undecided_room(owner),
-                    state.catalog.has_doubted_versions()};
+// Whose room would have helped a creation or a growth. 0: anybody's. Empty if it wanted none.
+std::optional<TenantId> whose_room_lacks(const Error& refusal, const Json& request) {
+  if (dynamic_cast<const OverQuota*>(&refusal) != nullptr) {
+    return request.contains("draft") ? packed<RegionRecord>(request, "draft").tenant
+                                     : request.at("tenant").get<TenantId>();
   }
-
-  // False if it is no use to ask again.
-  bool relieve(Call call, Ledger& ledger, Nanos patient_until, Nanos deadline) const {
-    if (may_pass && clock_now() < patient_until) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
-      return true;
-    }
-    if (!has_doubted_versions) return false;
-    bool has_room = false;  // Another call may have freed some meanwhile.
-    const bool has_freed = ledger.update_by_trial([&](State& state, Edit& edit) {
-      require_time(deadline);
-      const auto fits = [&] { return succeeds(call, state); };
-      has_room = fits();
-      if (!has_room) state.catalog.give_up_versions(fits, edit, *state.leases);
-    });
-    return has_freed || has_room;
-  }
-
-  [[nodiscard]] bool succeeds(Call call, const State& state) const try {
-    Edit trial;
-    call(*request, state, trial);
-    return true;
-  } catch (const Error&) {
-    return false;
-  }
-};
+  const bool lacks_room =
+      refusal.status() == FF_FULL || dynamic_cast<const TooManyRegions*>(&refusal) != nullptr;
+  return lacks_room ? std::optional<TenantId>(0) : std::nullopt;
+}
 
 bool is_about_a_name(const Error& error) {
   return error.status() == FF_EXISTS || error.status() == FF_NOT_FOUND ||
@@ -696,7 +666,7 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
             Audience& audience) {
   const std::vector<Json> calls = calls_in(request);
   std::vector<Json> replies(calls.size());
-  std::optional<Shortage> shortage;
+  bool may_get_room = false;  // Some that a call lacked is about to be free, or taken.
   const auto decide = [&](std::size_t at, const State& state, Edit& edit) {
     if (!state.map) fail(FF_UNAVAILABLE, "etcd holds no cluster: see `fairfetch status`");
     check_caller(request, state);
@@ -704,7 +674,10 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
       replies[at] = decide_once(call, calls[at], at, state, edit, audience);
     } catch (const Error& error) {
       if (is_about_a_name(error)) audience.add_refusal(call, calls[at], state.catalog);
-      if (needs_room(call) && !shortage) shortage = Shortage::behind(error, calls[at], state);
+      if (const auto owner = needs_room(call) ? whose_room_lacks(error, calls[at]) : std::nullopt) {
+        may_get_room |= error.status() == FF_FULL && state.catalog.has_undecided_room(*owner);
+        refuse_if_doubts_take_room(error, *owner, state);
+      }
       throw;
     }
     // The state was read before this. So however long the commit is held up, it takes effect only
@@ -718,11 +691,12 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
   const Nanos patient_until = deadline - (deadline - clock_now()) / 2;
   std::vector<Ledger::Outcome> outcomes;
   do {
-    shortage.reset();
+    if (std::exchange(may_get_room, false))
+      std::this_thread::sleep_for(std::chrono::milliseconds(5));
     outcomes = is_lookup(call) ? ledger.look_up_each(decisions)
                                : ledger.update_each(decisions, does_harm_if_late(call));
     if (std::ranges::any_of(outcomes, &Ledger::Outcome::changed)) keeper.catalog_changed();
-  } while (shortage && shortage->relieve(call, ledger, patient_until, deadline));
+  } while (may_get_room && clock_now() < patient_until);
   const bool is_single = !request.contains("each");
   if (is_single && outcomes[0].error) std::rethrow_exception(outcomes[0].error);
   return is_single ? std::move(replies[0]) : answer_each(std::move(replies), outcomes);

@@ -96,10 +96,6 @@ bool Ledger::update(const Decision& decide, bool is_announced) {
   return submit({decide, is_announced});
 }
 
-bool Ledger::update_by_trial(const std::function<void(State&, Edit&)>& decide) {
-  return update([&](const State& /*same*/, Edit& edit) { decide(state_, edit); });
-}
-
 void Ledger::update_before_roll_call(const Decision& decide) {
   submit({.decide = decide, .is_announced = true, .needs_roll_call = false});
 }

@@ -58,8 +58,6 @@ class Ledger {
   // wait together share one exchange with etcd.
   // If it `is_announced`, it can't take effect after any later call has been answered without it.
   bool update(const Decision& decide, bool is_announced = false);
-  // The same for a decision that tries changes out on the state, and undoes them.
-  bool update_by_trial(const std::function<void(State& state, Edit& edit)>& decide);
   // The same for several, in order. Each takes effect, or fails, by itself.
   std::vector<Outcome> update_each(std::span<const Decision> decisions, bool is_announced);
   // The same for some that seldom change anything, and whose answers put no change in force.

@@ -119,6 +119,14 @@ void OperatorClient::remove_region(const std::string& owner, const std::string& 
 
 void OperatorClient::remove_region(RegionId id) const { change("/region/remove", {{"id", id}}); }
 
+std::size_t OperatorClient::remove_versions_kept_for(const std::set<NodeId>& nodes) const {
+  std::size_t total = 0;
+  while (const std::size_t count =
+             controllers_.change("/region/remove_doubted", {{"nodes", nodes}}))
+    total += count;
+  return total;
+}
+
 bool OperatorClient::grant(const std::string& owner, const std::string& region,
                            const std::string& grantee, Permission permission) const {
   return change(

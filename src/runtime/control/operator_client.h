@@ -3,6 +3,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/catalog.h"
 #include "runtime/http/admin_client.h"
@@ -44,6 +45,9 @@ class OperatorClient {
   [[nodiscard]] std::pair<std::string, std::string> locate(const std::string& name) const;
   void remove_region(const std::string& owner, const std::string& name) const;
   void remove_region(RegionId id) const;
+  // The replaced versions that stay only because these nodes may have them open. Gives their
+  // number.
+  std::size_t remove_versions_kept_for(const std::set<NodeId>& nodes) const;
   // False if the grantee had just that right already.
   bool grant(const std::string& owner, const std::string& region, const std::string& grantee,
              Permission permission) const;
