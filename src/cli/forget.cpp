@@ -10,6 +10,7 @@
 #include "controller/forgetting.h"
 #include "runtime/control/forget_call.h"
 #include "runtime/control/operator_client.h"
+#include "runtime/control/unheard_servers.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
@@ -24,16 +25,39 @@ std::optional<ServerId> find_server(const Json& status, const std::set<ServerId>
   return std::nullopt;
 }
 
+// A server that no controller hears may still answer at its admin port, to a controller or to this
+// host. A successor that is heard is no sign of the process that is to be forgotten.
+std::optional<ServerId> find_unheard(const ClusterConfig& config, const Json& status,
+                                     const std::set<ServerId>& ids) {
+  std::vector<ServerId> silent;
+  for (const Json& server : status.value("servers", Json::array())) {
+    if (!ids.contains(server["id"]) || server["heard"] || server["forgotten"]) continue;
+    if (server.value("runs_unheard", false)) return server["id"].get<ServerId>();
+    silent.push_back(server["id"]);
+  }
+  const ServerVersions running = find_running(config, silent, call_timeout_ns(Timing{}));
+  return running.empty() ? std::nullopt : std::optional(running.begin()->first);
+}
+
 // The controller that takes the call may hear less than the one that gives the status. A server
 // that has just stopped is given the time to fall silent.
 void require_down(const ClusterConfig& config, const std::set<ServerId>& ids) {
   std::optional<ServerId> live;
+  std::optional<ServerId> unheard;
   std::ignore = wait_until(config.timing.suspect_ns + config.timing.heartbeat_ns, [&] {
-    live = find_server(OperatorClient(config).status(), ids,
+    const Json status = OperatorClient(config).status();
+    live = find_server(status, ids,
                        [](const Json& server) { return server["up"] && server["heard"]; });
-    return !live;
+    if (!live) unheard = find_unheard(config, status, ids);
+    return !live && !unheard;
   });
   if (live) refuse_to_forget_live_server(*live);
+  if (unheard) {
+    fail(FF_INVALID,
+         "server {} is running, though no controller hears it, so nothing was forgotten. See "
+         "`fairfetch status`, and stop it first if it is to go",
+         *unheard);
+  }
 }
 
 void confirm(const std::string& servers) {

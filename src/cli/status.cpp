@@ -30,6 +30,13 @@ void print_disks(const Json& status) {
   }
 }
 
+const char* state_of(const Json& server, bool is_cut_off) {
+  if (server["forgotten"]) return "forgotten";
+  if (server["runs_unheard"]) return "running, unheard";
+  if (is_cut_off && !server["heard"]) return "unknown";
+  return server["up"] ? "up" : "down";
+}
+
 void print_shards(const Json& status) {
   const bool is_cut_off = status["degraded_shards"].is_null();
   fmt::print("Map {}: {} shards, {} degraded{}\n", status["epoch"].dump(), status["shards"].dump(),
@@ -65,9 +72,7 @@ void print_shards(const Json& status) {
   table.rows.push_back({"server", "address", "rack", "group", "state", "leads", "holds", "used",
                         "capacity", "on disk", "scrubbed"});
   for (const Json& server : status["servers"]) {
-    std::string state = server["up"] ? "up" : "down";
-    if (is_cut_off && !server["heard"]) state = "unknown";
-    if (server["forgotten"]) state = "forgotten";
+    const std::string state = state_of(server, is_cut_off);
     const Json& age = server["scrub_age_seconds"];
     table.rows.push_back({server["id"].dump(), server["address"],
                           server["rack"].get<std::string>().empty() ? "-" : server["rack"],

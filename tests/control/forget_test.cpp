@@ -3,10 +3,13 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <list>
 
 #include "control/deployment_fixture.h"
+#include "protocol/codec.h"
 #include "runtime/control/adoption.h"
 #include "runtime/control/forget_call.h"
+#include "runtime/http/http_server.h"
 
 namespace ff {
 namespace {
@@ -274,6 +277,55 @@ TEST_F(Forget, RefusesAllIfOneIsUpOrUnknown) {
   expect_refusal("2 1", "server 1 is up, so nothing was forgotten");
   expect_refusal("2 3", "no server 3 has ever joined");
   expect_refusal("2 60000", "no server 60000 has ever joined");
+  EXPECT_FALSE(status_of(*cluster)["servers"][2]["forgotten"]);
+}
+
+// The admin port of a server that no controller hears. It only proves itself.
+class UnheardServer {
+ public:
+  UnheardServer(const ClusterConfig& config, ServerId id, int version)
+      : server_(config.servers[id].admin) {
+    const std::string proof = fmt::format("{}\nv{}-0-0", config.servers[id].admin, version);
+    server_.start(
+        {[](const HttpRequest&) { return kMaxStrangerBytes; },
+         [proof, secret = config.secret](const HttpRequest& request) {
+           return HttpServer::Answer{{200, encrypt(secret, proof_context(request.nonce), proof)}};
+         }},
+        1);
+  }
+
+ private:
+  HttpServer server_;
+};
+
+TEST_F(Forget, IsNeitherAdvisedNorAcceptedForServersOfAnotherRelease) {
+  up();
+  store("a", 100);
+  cluster->wait_healthy();
+  cluster->stop(Role::kController, 0);
+  std::list<UnheardServer> servers;
+  for (const ServerId id : {0, 1, 2}) {
+    cluster->kill(Role::kServer, id);
+    servers.emplace_back(cluster->config(), id, kWireVersion - 1);
+  }
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(has_problem(*cluster, "servers 0, 1, 2 run another release"));
+  EXPECT_THAT(run("status").output,
+              testing::AllOf(HasSubstr("running, unheard"), testing::Not(HasSubstr("forget"))));
+  expect_refusal("0 1 2", "server 0 is running");
+  EXPECT_FALSE(status_of(*cluster)["servers"][0]["forgotten"]);
+
+  servers.clear();
+  ASSERT_TRUE(has_problem(*cluster, "`fairfetch forget 0 1 2`"));
+  forget("0 1 2");
+}
+
+TEST_F(Forget, RefusesAServerThatRunsThoughNoControllerHearsIt) {
+  up();
+  cluster->kill(Role::kServer, 2);
+  const UnheardServer server(cluster->config(), 2, kWireVersion);
+  ASSERT_TRUE(status_comes_to([](const Json& status) { return !status["servers"][2]["up"]; }));
+  expect_refusal("2", "server 2 is running");
   EXPECT_FALSE(status_of(*cluster)["servers"][2]["forgotten"]);
 }
 

@@ -1,6 +1,5 @@
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <list>
 #include <nlohmann/json.hpp>
 #include <thread>
@@ -14,6 +13,7 @@
 #include "runtime/daemons.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/life_sign.h"
+#include "runtime/repeat.h"
 #include "runtime/stop_signal.h"
 #include "runtime/tally_recorder.h"
 
@@ -143,14 +143,6 @@ std::optional<Registration> register_agent(CatalogClient& catalog, NodeId id, co
     }
     if (stop_signal.wait_for(200 * kMillisecond)) return std::nullopt;
   }
-}
-
-void repeat(Nanos period_ns, const std::stop_token& stop, const std::function<void()>& step) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any pause;
-  const std::chrono::nanoseconds gap(period_ns);
-  while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) step();
 }
 
 void follow_catalog(const JobServices& node, const std::stop_token& stop) {

@@ -15,12 +15,14 @@
 #include "runtime/control/map_keeper.h"
 #include "runtime/control/mark_exchange.h"
 #include "runtime/control/reaper.h"
+#include "runtime/control/unheard_servers.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/daemons.h"
 #include "runtime/host.h"
 #include "runtime/http/admin_client.h"
 #include "runtime/http/metrics.h"
 #include "runtime/life_sign.h"
+#include "runtime/repeat.h"
 #include "runtime/stop_signal.h"
 
 namespace ff {
@@ -64,9 +66,14 @@ class ControllerDaemon {
                   [this] { return stats(); });
     marks_.start();
     keeper_.start();
+    seeker_ = std::jthread([this](const std::stop_token& stop) {
+      seek_unheard_servers();
+      repeat(Timing{}.lease_ns, stop, [this] { seek_unheard_servers(); });
+    });
   }
 
   ~ControllerDaemon() {
+    seeker_ = {};
     admin_.reset();
     keeper_.stop();
     host_->stop();
@@ -112,6 +119,31 @@ class ControllerDaemon {
     return all;
   }
 
+  // But for those that are forgotten.
+  std::vector<ServerId> unheard_servers(const std::vector<ServerReport>& heard) const {
+    const MapPtr map = stored_map();
+    std::vector<ServerId> ids;
+    for (std::size_t id = 0; id < config_.servers.size(); ++id) {
+      const bool is_forgotten = map && id < map->servers.size() && map->servers[id].forgotten;
+      if (!heard[id].heard && !is_forgotten) ids.push_back(static_cast<ServerId>(id));
+    }
+    return ids;
+  }
+
+  void seek_unheard_servers() {
+    // Stretched timeouts are no reason for a stop to wait longer on a server that hangs.
+    ServerVersions running = find_running(config_, unheard_servers(reports()), Timing{}.lease_ns);
+    const std::lock_guard lock(mutex_);
+    running_unheard_ = std::move(running);
+  }
+
+  ServerVersions running_unheard(const std::vector<ServerReport>& heard) const {
+    const std::lock_guard lock(mutex_);
+    ServerVersions running = running_unheard_;
+    std::erase_if(running, [&](const auto& server) { return heard[server.first].heard; });
+    return running;
+  }
+
   MapPtr stored_map() const {
     MapPtr map;
     ledger_.peek([&](const Ledger::State& state) { map = state.map; });
@@ -135,8 +167,9 @@ class ControllerDaemon {
 
   void log_cut() {
     const MapPtr map = stored_map();
-    const std::string cut =
-        map ? describe_cut(id_, *map, reports(), ledger_.read_problem().empty()) : "";
+    const std::vector<ServerReport> heard = reports();
+    std::string cut = describe_other_versions(running_unheard(heard));
+    if (map && cut.empty()) cut = describe_cut(id_, *map, heard, ledger_.read_problem().empty());
     if (cut == std::exchange(logged_cut_, cut)) return;
     cut.empty() ? spdlog::info("no longer cut off") : spdlog::warn("{}", cut);
   }
@@ -163,6 +196,15 @@ class ControllerDaemon {
     }
   }
 
+  void add_delays(const std::vector<ServerReport>& heard, Json& problems) const {
+    if (const std::string wait = enforcer_.why_shards_wait(); !wait.empty())
+      problems.push_back(wait);
+    for (std::size_t id = 0; id < heard.size(); ++id) {
+      if (heard[id].heard && heard[id].stalls)
+        problems.push_back(fmt::format("server {} stalls for most of the time", id));
+    }
+  }
+
   Json status() {
     std::vector<ServerReport> heard = reports();
     confirm_crashes(config_, heard);
@@ -170,33 +212,36 @@ class ControllerDaemon {
     Json status{{"degraded_shards", nullptr}, {"unavailable_shards", nullptr}};
     std::string problem = ledger_.problem();
     Json problems = Json::array();
+    const ServerVersions running = running_unheard(heard);
+    const std::string mismatch = describe_other_versions(running);
+    if (!mismatch.empty()) problems.push_back(mismatch);
+    // Until those servers can be heard, nothing shows which others are needed. So no advice is
+    // given to forget any.
+    const auto advise = [&](const std::string& advice) {
+      if (!advice.empty() && mismatch.empty()) problems.push_back(advice);
+    };
     ledger_.peek([&](const Ledger::State& state) {
       if (!state.map) return;
       const std::string cut = describe_cut(id_, *state.map, heard, reads_etcd);
-      if (!cut.empty()) problems.push_back(cut);
+      advise(cut);
       const Nanos lately = clock_now() - config_.timing.suspect_ns;
       for (const ServerId id : ledger_.provenance().strangers(*state.map, lately)) {
         problems.push_back(fmt::format("server {} has another cluster's data, and is ignored", id));
       }
       const std::string wait = ledger_.provenance().why_waiting(*state.map);
-      if (problem.empty()) problem = wait;
+      if (reads_etcd && !wait.empty()) problem = mismatch.empty() ? wait : "";
       status = describe_cluster(state, heard, !cut.empty());
-      const std::string outage = describe_outage(*state.map, heard);
-      if (cut.empty() && wait.empty() && !outage.empty()) problems.push_back(outage);
+      for (Json& server : status["servers"])
+        server["runs_unheard"] = running.contains(server["id"]);
+      if (cut.empty() && wait.empty()) advise(describe_outage(*state.map, heard));
       problems.insert(problems.end(), status["problems"].begin(), status["problems"].end());
     });
-    if (const std::string wait = enforcer_.why_shards_wait(); !wait.empty())
-      problems.push_back(wait);
-    for (std::size_t id = 0; id < heard.size(); ++id) {
-      if (heard[id].heard && heard[id].stalls)
-        problems.push_back(fmt::format("server {} stalls for most of the time", id));
-    }
+    add_delays(heard, problems);
     if (!problem.empty()) {
       problems.push_back(problem);
     } else if (!founded_) {
-      for (std::size_t id = 0; id < config_.servers.size(); ++id) {
-        if (!heard[id].heard) problems.push_back(fmt::format("waiting for server {} to start", id));
-      }
+      for (const ServerId id : unheard_servers(heard))
+        advise(fmt::format("waiting for server {} to start", id));
     }
     status["problems"] = std::move(problems);
     return status;
@@ -260,7 +305,10 @@ class ControllerDaemon {
   std::string logged_cut_;
   std::atomic<bool> founded_ = false;
   std::atomic<std::uint64_t> suspicions_ = 0;
+  mutable std::mutex mutex_;
+  ServerVersions running_unheard_;  // Guarded by `mutex_`.
   std::optional<AdminServer> admin_;
+  std::jthread seeker_;
 };
 
 }  // namespace

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include <condition_variable>
 #include <nlohmann/json.hpp>
 
 #include "runtime/http/admin_client.h"
+#include "runtime/repeat.h"
 
 namespace ff {
 namespace {
@@ -24,11 +24,7 @@ void MarkExchange::start() {
   ask();
   if (config_.controllers.size() == 1) return;
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any pause;
-    const std::chrono::nanoseconds gap(config_.timing.lease_ns);
-    while (!pause.wait_for(lock, stop, gap, [&] { return stop.stop_requested(); })) ask();
+    repeat(config_.timing.lease_ns, stop, [this] { ask(); });
   });
 }
 

@@ -167,6 +167,14 @@ Readiness probe(const std::string& address, Nanos timeout_ns) {
   }
 }
 
+std::optional<int> running_version(const std::string& address, const std::string& secret,
+                                   Nanos timeout_ns) try {
+  HttpClient client(address);
+  return version_in(get_nonce(client, address, secret, timeout_ns));
+} catch (const Error&) {
+  return std::nullopt;
+}
+
 Json ControllerClient::call(const std::string& path, const Json& request) const {
   return call(path, request, kTimeoutsInACall * timeout_ns_);
 }

@@ -45,6 +45,11 @@ std::string doubt_after_repeat(std::string_view refusal);
 enum class Readiness : std::uint8_t { kSilent, kStarting, kReady };
 Readiness probe(const std::string& address, Nanos timeout_ns);
 
+// The version of the wire protocol of the daemon that proves itself there, whatever its release.
+// Empty if none does in time.
+std::optional<int> running_version(const std::string& address, const std::string& secret,
+                                   Nanos timeout_ns);
+
 // How long one control call is waited for. It grows with the cluster's other timeouts, and
 // outlasts a controller's wait for a silent server to be suspected and its leases to run out.
 inline Nanos call_timeout_ns(const Timing& timing) {

@@ -34,6 +34,8 @@ struct HttpReply {
 
 // How a challenge begins.
 std::string version_mark();
+// The number in that mark, or 0 if the challenge has none.
+int version_in(std::string_view challenge);
 
 // The contexts in which a call's three messages are encrypted.
 
