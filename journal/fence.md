@@ -47,10 +47,26 @@ At first this was done only during the library's `fork`, since the answer doesn'
 | Ask only after a change has been read, which costs a fault nothing | Reading lets the caller go on, so it may have forked since. |
 | Ask once, read many reports, and end the job in doubt | A pager that loses its core between the two is in doubt, so a loaded host would end right programs. Not built. |
 | Mark evicted pages in the kernel's page table, by write protection, and let Linux copy and drop the marks | Every fetch would have to read `/proc/PID/pagemap`, and a page has no mark just after its move. Not built. |
-| **Stamps** | Chosen. If a fork may be unreported, the pager starts to watch one unused page before it reads a report, and keeps what that change takes away. Each child shows by its own userfaultfd which stamps it has inherited, so any number of forks may overlap. |
+| **Stamps** | Chosen. If a fork may be unreported, the pager starts to watch one unused page for each report of a change, and keeps what that change takes away. Each child shows by its own userfaultfd which stamps it has inherited, so any number of forks may overlap. |
 
-It rests on knowing that a change was already waiting when the pager asked, and Linux says only that *something* waits. If that was a fault, and a signal withdraws it, and a whole fork's copy and then a drop all come
-before the pager's next system call, the drop has no known order, and [the pager ends the job](bugs/drop-takes-a-faults-place.md).
+At first the stamp was made *before* each read. That rests on knowing that a change was already waiting, and Linux says only that *something* waits. Two fixes narrowed the guess
+([one](bugs/drop-takes-a-faults-place.md), [two](bugs/fault-passes-for-a-drop.md)), and left one order that ended the job and one that could give a child zeros.
+
+Now the stamp is made *after* the read, and no drop returns until it has been made. A child with the stamp was made after the call began, and one without it before the call returned, so both answers are right, whatever waited.
+The library's calls wait for the gate, which the pager keeps closed while it reads. An unmapping needs no wait, since the child's own mappings show it. That leaves a drop by the program's own instruction:
+
+| option | verdict |
+|---|---|
+| Refuse it with `EINVAL`, as for guards | A program that ignores the error would keep old bytes, every time. And real programs make the call: see below. It would not have ended the guess either, since the library's drops race a direct fork in the same way. |
+| Have the pager admit it, by seccomp's notifications | A chain of filters has one listener at most, so `run` would fail under `run` and in some containers. Not built. |
+| Keep the guess, and ask once for each thread | Each thread can fake one answer, so it would be sound. But every drop would cost a read of `/proc` for each thread, and the order that ends the job would stay. Not built. |
+| **Trap it, and make the call in the handler** | Chosen. The library keeps its handler for `SIGSYS` in front of the program's. A thread that blocks or ignores that signal is ended, which gives no wrong byte. |
+
+Under `run --local 24M`, `strace` counted the traps. NumPy made none with glibc's allocator, jemalloc, mimalloc or tcmalloc, nor did Java or Node. Go 1.26 with cgo made none alone, since its heap then stays local, and about 100 beside each
+of those three allocators, where the heap goes far. All printed what they print alone. I had expected no real program to make the call.
+
+A fault no longer costs two `pselect` and an `ioctl`, and a drop no longer reads `/proc`. Neither was timed.
+`drop_takes_a_faults_place` failed before. `fork_follows_a_drop` and `fork_follows_a_direct_drop` fail if the drop doesn't wait.
 
 ## Advice through io_uring
 
@@ -83,8 +99,7 @@ My first new form of `reads_beside_replacement` mapped a file over the pages, an
 ## What testing found
 
 The two gaps above were closed after the rest. These failed before that: `drop_overtakes_a_direct_fork`, `replacement_overtakes_a_direct_fork`, `drop_between_two_forks`, and the guard through each of three kinds of ring.
-`direct_forks_beside_dropping` passed before too, since only a held fork shows the race. Reading in order adds two `pselect` and one `ioctl` to a fault where forks are reported: 1.4 µs of CPU time, measured alone on a busy host.
-In a whole program that host's noise hid it.
+`direct_forks_beside_dropping` passed before too, since only a held fork shows the race.
 
 - **A test that raced with nothing.** The new `reads_beside_replacement` failed in 0 of 16 runs against the release before, and the old one in 15. Its filter held every `mremap`, so the program's own waited behind the evictor's.
   With only the evictor's held, it fails in 14 of 16 there, and in none of 16 now. `changes_at_eviction` had the same filter.

@@ -6,7 +6,6 @@
 #include <sys/syscall.h>
 
 #include <array>
-#include <fstream>
 #include <utility>
 
 #include "base/error.h"
@@ -190,15 +189,6 @@ void Userfault::wake(Place page) const {
 bool Userfault::is_changing() const {
   constexpr std::uintptr_t kNowhere = 1 << 16;  // The lowest address that it takes.
   return !protect(place(kNowhere), 1, false) && errno == EAGAIN;
-}
-
-bool Userfault::has_faults() const {
-  std::ifstream info(fmt::format("/proc/self/fdinfo/{}", descriptor()));
-  std::size_t pending = 0;
-  for (std::string word; info >> word;) {
-    if (word == "pending:") info >> pending;
-  }
-  return pending != 0;
 }
 
 bool Userfault::protect(Place first, std::size_t pages, bool on) const {

@@ -104,8 +104,6 @@ class Userfault {
 
   // Whether a change is unread, or was a moment ago.
   [[nodiscard]] bool is_changing() const;
-  // Whether a fault is unread. It asks /proc, which is slow.
-  [[nodiscard]] bool has_faults() const;
 
   // These fail with errno set, to EAGAIN while a change is unread.
   // Makes writers of present pages wait, or lets them go on.

@@ -41,6 +41,13 @@ def expect_the_same(case: str, local: str, folder: Path, *prefix: object) -> dic
     return read_counts(counts)
 
 
+def run_with_traced_pager(case: str) -> None:
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, case)
+    if result.returncode == 77:
+        pytest.skip("the pager can't be traced")
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize("case", ["freed_files", "direct_freed_files", "freed_advice"])
 def test_reused_blocks_are_plain(case: str, tmp_path: Path) -> None:
     expect_the_same(case, "32M", tmp_path)
@@ -166,25 +173,29 @@ def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
 
 
 @needs_ptrace
-@pytest.mark.parametrize(
-    "may_refuse",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it has no order"))],
-)
-def test_a_drop_that_takes_a_faults_place_spares_the_child(may_refuse: bool) -> None:
-    result = attempt(*SMALL_RUN, FAR_PROGRAM, "drop_takes_a_faults_place")
-    if result.returncode == 77:
-        pytest.skip("the pager can't be traced")
-    is_refused = result.returncode < 0 and "a fork can't be followed" in result.stderr
-    assert "failed" not in result.stderr
-    assert result.returncode == 0 or (may_refuse and is_refused), result.stderr
+def test_a_drop_that_takes_a_faults_place_spares_the_child() -> None:
+    run_with_traced_pager("drop_takes_a_faults_place")
 
 
 @needs_ptrace
 def test_no_withdrawn_fault_passes_for_a_drop() -> None:
-    result = attempt(*SMALL_RUN, FAR_PROGRAM, "fault_passes_for_a_drop")
-    if result.returncode == 77:
-        pytest.skip("the pager can't be traced")
-    assert result.returncode == 0, result.stderr
+    run_with_traced_pager("fault_passes_for_a_drop")
+
+
+@needs_ptrace
+@pytest.mark.parametrize("case", ["fork_follows_a_drop", "fork_follows_a_direct_drop"])
+def test_a_child_has_a_drop_that_had_just_returned(case: str) -> None:
+    run_with_traced_pager(case)
+
+
+def test_direct_drops_leave_the_programs_own_use_of_sigsys_alone(tmp_path: Path) -> None:
+    expect_the_same("drops_beside_own_sigsys", "2M", tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux ends it with SIGSYS")
+def test_a_thread_that_blocks_sigsys_may_drop_pages_directly() -> None:
+    result = attempt(*SMALL_RUN, FAR_PROGRAM, "direct_drop_with_sigsys_blocked")
+    assert result.returncode == 0
 
 
 @pytest.mark.parametrize("case", ["guard_by_ring", "guard_by_direct_ring", "guard_by_liburing"])

@@ -2,6 +2,7 @@
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -217,9 +218,12 @@ class Actor {
   // Returns once it sleeps in that system call, or with -1 in a fault.
   void start_until(long number) {
     start();
-    for (std::array<char, 16> call{}; std::strtol(call.data(), nullptr, 10) != number;) {
-      expect(::pread(call_, call.data(), call.size() - 1, 0) > 0);
-    }
+    while (!is_in(number)) continue;
+  }
+  [[nodiscard]] bool is_in(long number) const {
+    std::array<char, 16> call{};
+    expect(::pread(call_, call.data(), call.size() - 1, 0) > 0);
+    return std::strtol(call.data(), nullptr, 10) == number;
   }
   void signal(int number) { ::pthread_kill(thread_.native_handle(), number); }
 
@@ -279,6 +283,73 @@ void fault_passes_for_a_drop() {
   await_fork(second);
   dropper.start_until(SYS_madvise);
   ::ptrace(PTRACE_DETACH, pager, 0, 0);
+}
+
+// The pager loses its core just as it has read of a drop. The thread that made the drop then forks
+// as soon as it can.
+template <typename Calls>
+void fork_follows_a_drop() {
+  const pid_t pager = find_pager();
+  const Words memory = filled(1);
+  Actor dropper([&] {
+    Calls::advise(memory, MADV_DONTNEED);
+    const long child = direct(SYS_clone, SIGCHLD, 0, 0, 0, 0);
+    if (child == 0) ::_exit(is_zero(memory) ? 0 : 1);
+    join(static_cast<pid_t>(child));
+  });
+  Calls::advise(memory.first(0), MADV_DONTNEED);  // The first call allocates.
+  evict_everything();
+  if (pager == 0) return dropper.start();
+
+  seize(pager);
+  dropper.start_until(SYS_madvise);
+  do {
+    step_to_a_read(pager);
+    step_once(pager);
+  } while (dropper.is_in(SYS_madvise));
+  while (!dropper.is_in(SYS_futex) && !dropper.is_in(SYS_clone)) continue;
+  ::ptrace(PTRACE_DETACH, pager, 0, 0);
+}
+
+// The program has its own use for SIGSYS, which `run` raises for a direct drop.
+void drops_beside_own_sigsys() {
+  static std::atomic<int> handled = 0;
+  constexpr sighandler_t kHandler = [](int) { ++handled; };
+  const auto drop = [](std::uint64_t seed) {
+    const Words memory = filled(seed);
+    Direct::advise(memory, MADV_DONTNEED);
+    expect(is_zero(memory));
+    expect(direct(SYS_madvise, &memory[1], kPage, MADV_DONTNEED) == -1 && errno == EINVAL);
+  };
+  const struct sigaction by_default {};
+  struct sigaction action {};
+  expect(std::signal(SIGSYS, kHandler) == SIG_DFL);
+  drop(1);
+  expect(handled == 0 && std::raise(SIGSYS) == 0 && handled == 1);
+  expect(::sigaction(SIGSYS, &by_default, &action) == 0);
+  expect(action.sa_handler == kHandler && (action.sa_flags & SA_SIGINFO) == 0);
+  drop(2);
+
+  int status = 0;
+  ::waitpid(in_child([] { ::prctl(PR_SET_DUMPABLE, 0), std::raise(SIGSYS); }), &status, 0);
+  expect(WIFSIGNALED(status) && WTERMSIG(status) == SIGSYS);
+
+  sigset_t all;
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const Words memory = filled(3);
+  expect(::madvise(&memory[1], kPage, MADV_DONTNEED) == -1 && errno == EINVAL);
+  Library::advise(memory.first(0), MADV_DONTNEED);
+  Library::advise(memory, MADV_DONTNEED);
+  expect(is_zero(memory));
+}
+
+void direct_drop_with_sigsys_blocked() {
+  sigset_t all;
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  ::prctl(PR_SET_DUMPABLE, 0);
+  Direct::advise(filled(1), MADV_DONTNEED);
 }
 
 // Two threads fork past the C library while a third drops the pages in order. A child has zeros
@@ -426,6 +497,10 @@ Cases overlap_cases() {
           {"replacement_overtakes_a_direct_fork", change_overtakes_a_fork<true, true>},
           {"drop_takes_a_faults_place", drop_takes_a_faults_place},
           {"fault_passes_for_a_drop", fault_passes_for_a_drop},
+          {"fork_follows_a_drop", fork_follows_a_drop<Library>},
+          {"fork_follows_a_direct_drop", fork_follows_a_drop<Direct>},
+          {"drops_beside_own_sigsys", drops_beside_own_sigsys},
+          {"direct_drop_with_sigsys_blocked", direct_drop_with_sigsys_blocked},
           {"drop_between_two_forks", drop_between_two_forks},
           {"direct_forks_beside_dropping", direct_forks_beside_dropping},
           {"forks_of_both_kinds", forks_of_both_kinds<false>},
