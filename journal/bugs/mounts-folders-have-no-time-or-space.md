@@ -8,7 +8,7 @@
 
 **Fix.** The mount's own changes set the time. The free space is that of `$TMPDIR`, through which every file passes.
 
-**Test.** tests/python/test_mount_folder_facts.py.
+**Test.** tests/python/test_mount_attributes.py.
 
 **Cost.** None.
 

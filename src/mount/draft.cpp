@@ -8,34 +8,10 @@
 #include <random>
 #include <utility>
 
-#include "files/whole_transfers.h"
-
 namespace ff::mount {
 namespace {
 
 constexpr std::size_t kCopyBytes = 1 << 20;
-
-[[noreturn]] void fail_locally(int error) {
-  throw std::system_error(error, std::system_category(), "can't keep a file's bytes in $TMPDIR");
-}
-
-template <typename Result>
-Result checked(Result result) {
-  if (result < 0) fail_locally(errno);
-  return result;
-}
-
-FileDescriptor nameless_file() {
-  std::error_code error;
-  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
-  if (error) fail_locally(error.value());
-  return FileDescriptor(checked(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)));
-}
-
-void read_at(const FileDescriptor& file, std::uint64_t offset, std::span<std::byte> out) {
-  const ssize_t got = checked(read_fully(file.get(), out, static_cast<off_t>(offset)));
-  if (got != std::ssize(out)) fail_locally(EIO);
-}
 
 ByteSource bytes_of(const FileDescriptor& file) {
   return std::bind_front(read_at, std::cref(file));
@@ -80,7 +56,9 @@ void Draft::check_alive() const {
 }
 
 void Draft::end(std::exception_ptr cause, Remains remains) {
-  if (remains == Remains::kSetAside) set_aside();
+  if (state_ == State::kEnded) return;
+  takes_late_pages_ = remains == Remains::kSetAside;
+  if (takes_late_pages_ && state_ == State::kChanged) set_aside();
   state_ = State::kEnded;
   cause_of_end_ = std::move(cause);
   room_ = {};
@@ -130,7 +108,7 @@ PagesHome Draft::keep_pages_in(std::uint64_t inode) {
   PagesHome home = pages_home_.lock();
   if (!home) {
     pages_home_ = home = std::make_shared<std::uint64_t>(inode);
-    pages_ = Pages::kNone;
+    page_age_ = PageAge::kNone;
   }
   return *home == inode ? home : nullptr;
 }
@@ -250,8 +228,12 @@ void Draft::create(const Author& author) {
   state_ = State::kCreated;
 }
 
-std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
+std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out, bool is_for_cache) {
   const std::scoped_lock lock(mutex_);
+  if (is_for_cache) {
+    pages_.note_given(offset, out.size());
+    if (page_age_ == PageAge::kNone) page_age_ = PageAge::kCurrent;
+  }
   if (offset >= size_bytes()) return 0;
   if (file_.get() < 0) return read_version(*version_, offset, out);
   out = out.first(std::min(out.size(), size_bytes() - offset));
@@ -259,9 +241,11 @@ std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
   return out.size();
 }
 
-std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes bytes) {
+std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes bytes,
+                            bool is_mapped) {
   reserve(author, std::max(size_bytes(), offset + bytes.size()));
   take_base(size_bytes());
+  if (!is_mapped) pages_.copy_before_write(file_, offset, bytes.size());
   extend_file(offset);
   const std::size_t written =
       checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
@@ -273,27 +257,38 @@ std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes by
 std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
   offset ? refuse_if_outdated() : reserve_behind_latest(author, bytes.size());
-  const std::size_t written = write_at(author, offset.value_or(size_bytes()), bytes);
+  const std::size_t written =
+      write_at(author, offset.value_or(size_bytes()), bytes, /*is_mapped=*/false);
   note_change(author, !offset);
   return written;
 }
 
 void Draft::prepare_for_mapping() {
   const std::scoped_lock lock(mutex_);
-  reserve({}, size_bytes());
+  if (!takes_late_pages_) reserve({}, size_bytes());
   take_base(size_bytes());
-  if (pages_ == Pages::kNone) pages_ = Pages::kCurrent;
 }
 
 // The kernel takes a short write of mapped pages for a whole one.
 void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
+  if (takes_late_pages_) {
+    // The kernel would turn an error into EIO for any caller, so it comes from fsync or close.
+    note_author(author);
+    has_mapped_changes_ = true;
+    take_base(size_bytes());
+    write_all_at(file_, offset, pages_.merge(file_, offset, bytes));
+    set_aside();
+    return;
+  }
   settle();
   or_end([&] {
     note_change(author, /*is_append=*/false);
     has_mapped_changes_ = true;
-    for (std::size_t written = 0; written < bytes.size();) {
-      written += write_at(author, offset + written, bytes.subspan(written));
+    const std::vector merged = pages_.merge(file_, offset, bytes);
+    for (std::size_t written = 0; written < merged.size();) {
+      written +=
+          write_at(author, offset + written, Bytes(merged).subspan(written), /*is_mapped=*/true);
     }
   });
 }
@@ -323,6 +318,7 @@ void Draft::resize_locked(const Author& author, std::uint64_t size_bytes) {
   extend_file(size_bytes);
   checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
   size_bytes_ = size_bytes;
+  pages_.cut(size_bytes);
   has_changed_versions_bytes_ |= size_bytes < size_of(version_);
   note_change(author, /*is_append=*/false);
 }
@@ -341,7 +337,7 @@ void Draft::append_to(Version latest) {
   size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
   take_version(std::move(latest));
   needs_base_ = size_of(version_) != 0;
-  if (pages_ == Pages::kCurrent) pages_ = Pages::kOld;
+  if (page_age_ == PageAge::kCurrent) page_age_ = PageAge::kOld;
 }
 
 Sealing Draft::seal_room(const Predecessor& predecessor) {
@@ -423,7 +419,7 @@ void Draft::publish_locked(bool is_awaited) {
       note_publication();
     } else if (has_only_appends_) {
       publish_appends();
-    } else if ((has_mapped_changes_ && pages_ == Pages::kOld) || !replace(predecessor)) {
+    } else if ((has_mapped_changes_ && page_age_ == PageAge::kOld) || !replace(predecessor)) {
       std::rethrow_exception(loss_of_name(path_));
     }
   });
@@ -431,12 +427,12 @@ void Draft::publish_locked(bool is_awaited) {
 
 void Draft::abandon() {
   const std::scoped_lock lock(mutex_);
-  set_aside();
+  if (state_ == State::kChanged) set_aside();
 }
 
 void Draft::set_aside() {
   const bool has_writer = authors_.size() > authors_.count(nullptr);
-  if (state_ != State::kChanged || path_.empty() || !has_writer) return;
+  if (path_.empty() || !has_writer || std::exchange(is_set_aside_, true)) return;
   std::string outcome;
   try {
     const auto place = std::filesystem::temp_directory_path() /

@@ -18,6 +18,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/types.h"
+#include "mount/given_pages.h"
 #include "mount/store.h"
 
 namespace ff::mount {
@@ -94,7 +95,7 @@ class Draft {
 
   // Makes it a new, empty file, which replaces nothing unless it is changed.
   void create(const Author& author);
-  std::size_t read(std::uint64_t offset, std::span<std::byte> out);
+  std::size_t read(std::uint64_t offset, std::span<std::byte> out, bool is_for_cache);
   // With no offset it appends. Returns how many bytes it has taken, which is fewer if $TMPDIR fills
   // up. If it throws, it took none.
   std::size_t write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes);
@@ -148,7 +149,7 @@ class Draft {
   // Copies so much of the version to the file. A draft that is never changed needs no file.
   void take_base(std::uint64_t kept_bytes);
   void extend_file(std::uint64_t size_bytes);
-  std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes);
+  std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes, bool is_mapped);
   void note_change(const Author& author, bool is_append);
   // Moves the appends behind that version, which may be null.
   void append_to(Version latest);
@@ -175,15 +176,18 @@ class Draft {
   std::atomic<bool> is_unlinked_ = false;
   std::atomic<bool> is_emptied_ = false;  // Since the last publication.
   // The kernel's pages are old once appends have moved behind another version.
-  enum class Pages : std::uint8_t { kNone, kCurrent, kOld };
-  std::atomic<Pages> pages_ = Pages::kNone;
+  enum class PageAge : std::uint8_t { kNone, kCurrent, kOld };
+  std::atomic<PageAge> page_age_ = PageAge::kNone;
 
   PatientMutex mutex_;
   std::string path_;
   Version version_;  // The base, or the last publication. It has the bytes while there is no file.
   FileDescriptor file_;
+  GivenPages pages_;
   Room room_;
   std::exception_ptr cause_of_end_;
+  bool takes_late_pages_ = false;  // It has ended, but what mappings write is still set aside.
+  bool is_set_aside_ = false;
   // Since the last publication:
   bool has_only_appends_ = true;
   bool has_changed_versions_bytes_ = false;

@@ -14,8 +14,9 @@ namespace ff::mount {
 // Thread-safe.
 class Exits {
  public:
+  static bool is_overdue(Nanos began_at) { return clock_now() >= began_at + kPatienceNs; }
   static bool has_waited_enough(pid_t thread, Nanos began_at) {
-    return clock_now() >= began_at + kPatienceNs && is_exiting(thread);
+    return is_overdue(began_at) && is_exiting(thread);
   }
 
   void let_go(pid_t thread) {

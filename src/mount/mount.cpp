@@ -140,7 +140,7 @@ void serve(const Options& options) {
   fuse_args words{};
   fuse_opt_add_arg(&words, "fairfetch");
   fuse_opt_add_arg(&words, "-ofsname=fairfetch,subtype=fairfetch");
-  if (options.allows_others) fuse_opt_add_arg(&words, "-oallow_other,default_permissions");
+  if (options.allows_others) fuse_opt_add_arg(&words, "-oallow_other");
   Served served{tree};
   const fuse_lowlevel_ops handlers = operations();
   const std::unique_ptr<fuse_session, void (*)(fuse_session*)> owner(

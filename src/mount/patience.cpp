@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstdio>
 #include <thread>
+#include <utility>
 
 #include "base/printable.h"
 
@@ -42,6 +43,15 @@ void Patience::insist(const std::function<void()>& call) {
   insists = true;
   const absl::Cleanup relent = [] { insists = false; };
   call();
+}
+
+void Patience::unless_in_outage(const std::function<void()>& call) try {
+  const absl::Cleanup restore = [usual = std::exchange(is_request_given_up, has_met_outage)] {
+    is_request_given_up = usual;
+  };
+  call();
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::interrupted) throw;
 }
 
 bool Patience::is_insisting() { return insists; }

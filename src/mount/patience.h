@@ -29,6 +29,8 @@ class Patience {
   // Makes a call that only the mount's end may cut short.
   static void insist(const std::function<void()>& call);
   static bool is_insisting();
+  // Makes a call that is dropped if it would have to wait for the cluster.
+  static void unless_in_outage(const std::function<void()>& call);
   // Whether any request has had to wait for the cluster since this thread's began.
   static bool has_met_outage();
   static void note_outage();

@@ -3,9 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/fixed_array.h>
 
-#include <climits>
+#include <cstring>
 #include <filesystem>
 
+#include "controller/catalog.h"
 #include "mount/callers.h"
 #include "mount/unmappable.h"
 
@@ -15,7 +16,7 @@ namespace {
 constexpr std::size_t kMostReadBytes = 1 << 20;  // The kernel cuts longer reads.
 constexpr double kForEverSeconds = 1e9;
 
-using Listing = std::vector<Entry>;
+using Listing = std::vector<Child>;
 
 Served& served(fuse_req_t request) { return *static_cast<Served*>(fuse_req_userdata(request)); }
 Tree& tree(fuse_req_t request) { return served(request).tree; }
@@ -23,8 +24,8 @@ pid_t caller(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
 OpenFile& file_of(const fuse_file_info* info) { return *reinterpret_cast<OpenFile*>(info->fh); }
 Listing& listing_of(const fuse_file_info* info) { return *reinterpret_cast<Listing*>(info->fh); }
 
-int errno_of(ff_status status) {
-  switch (status) {
+int errno_of(const fairfetch::Error& error) {
+  switch (error.status()) {
     case FF_INVALID:
       return EINVAL;
     case FF_NOT_FOUND:
@@ -36,11 +37,18 @@ int errno_of(ff_status status) {
       return EACCES;
     case FF_FULL:
       return ENOSPC;
-    case FF_LIMIT:
-      return EDQUOT;
+    case FF_LIMIT:  // Only the message says which. All of a mount's programs share its handles.
+      return std::strstr(error.what(), "regions open at once") != nullptr ? ENFILE : EDQUOT;
     default:
       return EIO;
   }
+}
+
+// Under --allow-other the others may only read. The kernel could check that by the modes, but would
+// then ask for the attributes of each folder on each path, which may take a listing.
+void refuse_unless_owner(fuse_req_t request) {
+  const uid_t user = fuse_req_ctx(request)->uid;
+  if (user != getuid() && user != 0) refuse(EACCES);
 }
 
 bool is_unmounted(fuse_req_t request) { return fuse_session_exited(served(request).session) != 0; }
@@ -79,7 +87,7 @@ void guarded(fuse_req_t request, Arguments... arguments) {
     fuse_reply_err(request, error.code().value());
   } catch (const fairfetch::Error& error) {
     report(error.what());
-    fuse_reply_err(request, errno_of(error.status()));
+    fuse_reply_err(request, errno_of(error));
   } catch (const std::exception& error) {
     report(error.what());
     fuse_reply_err(request, EIO);
@@ -101,7 +109,7 @@ fuse_entry_param entry_of(const Facts& facts) {
   status.st_size = static_cast<off_t>(facts.size_bytes);
   status.st_blocks = (status.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
   status.st_blksize = kExtentBlocks * kBlockBytes;
-  status.st_atim = status.st_mtim = status.st_ctim = facts.first_seen;
+  status.st_atim = status.st_mtim = status.st_ctim = facts.time;
   return entry;
 }
 
@@ -149,6 +157,7 @@ void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*info*/) 
 // Modes, owners and times are not stored. Refusing them would fail most programs that copy.
 void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int fields,
                 fuse_file_info* info) {
+  if (info == nullptr) refuse_unless_owner(request);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     info != nullptr ? file_of(info).draft->resize({&file_of(info)}, wanted->st_size)
                     : tree(request).resize(inode, wanted->st_size, caller(request));
@@ -156,7 +165,16 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
   on_getattr(request, inode, info);
 }
 
+void on_access(fuse_req_t request, fuse_ino_t inode, int wanted) {
+  const Facts::Kind kind = tree(request).kind_of(inode);
+  if ((wanted & W_OK) != 0) refuse_unless_owner(request);
+  if ((wanted & W_OK) != 0 && kind == Facts::kShared) refuse(EACCES);
+  if ((wanted & X_OK) != 0 && kind != Facts::kFolder) refuse(EACCES);
+  fuse_reply_err(request, 0);
+}
+
 void on_mkdir(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/) {
+  refuse_unless_owner(request);
   reply_entry(request, tree(request).make_folder(parent, name));
 }
 
@@ -169,16 +187,19 @@ void reply_unlinked(fuse_req_t request, const std::set<InodeNumber>& inodes) {
 }
 
 void on_unlink(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  refuse_unless_owner(request);
   reply_unlinked(request, tree(request).unlink(parent, name));
 }
 
 void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
+  refuse_unless_owner(request);
   tree(request).remove_folder(parent, name);
   fuse_reply_err(request, 0);
 }
 
 void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino_t new_parent,
                const char* new_name, unsigned flags) {
+  refuse_unless_owner(request);
   if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
   reply_unlinked(request, tree(request).rename(parent, name, new_parent, new_name, flags == 0,
                                                caller(request)));
@@ -190,6 +211,7 @@ std::optional<std::int32_t> unmappable_id(fuse_req_t request) {
 }
 
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+  if (opens_to_write(info->flags)) refuse_unless_owner(request);
   auto file = new_file(request);
   tree(request).open(inode, info->flags, *file);
   const auto backing_id = file->unsealed_region ? unmappable_id(request) : std::nullopt;
@@ -207,6 +229,7 @@ void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
 
 void on_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
                fuse_file_info* info) {
+  refuse_unless_owner(request);
   Tree& inodes = tree(request);
   auto file = new_file(request);
   const Facts facts = inodes.create(parent, name, info->flags, *file);
@@ -261,8 +284,8 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
                             "pages would miss later writes: read it, or map a snapshot");
   }
   check_after_lock(request, file, info->lock_owner);
-  const std::size_t length =
-      file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
+  const std::size_t length = file.draft ? file.draft->read(offset, out, is_for_cache)
+                                        : read_version(*file.version, offset, out);
   if (is_for_cache) {
     served(request).pages->add(
         {inode, static_cast<std::uint64_t>(offset), size, file.draft != nullptr});
@@ -305,6 +328,22 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
   return !has_open(file.process, inode, *file.mode);
 }
 
+// A caller that can't be seen may be exiting, and then no signal would end its wait.
+void publish_for_close(fuse_req_t request, Draft& draft) {
+  if (caller(request) != kUnknownCaller) return draft.publish();
+  const Nanos began_at = clock_now();
+  const auto is_overdue = [&] { return Patience::has_met_outage() && Exits::is_overdue(began_at); };
+  const Patience patience([&] { return is_overdue() || is_given_up(request, began_at); });
+  try {
+    draft.publish();
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::interrupted || !is_overdue()) throw;
+    // Programs take EINTR from a close for success.
+    throw std::system_error(EIO, std::system_category(),
+                            "a close has waited too long, and its file will be published later");
+  }
+}
+
 void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   absl::Cleanup unlock = [&] {
@@ -313,7 +352,7 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   };
   if (file.draft && ends_changes(request, inode, info)) {
     served(request).exits.has_let_go(caller(request)) ? file.draft->put_off()
-                                                      : file.draft->publish();
+                                                      : publish_for_close(request, *file.draft);
   }
   std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
@@ -414,20 +453,16 @@ void on_opendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
 void on_readdir(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t next,
                 fuse_file_info* info) {
   Listing& listing = listing_of(info);
-  if (next == 0) {
-    listing = tree(request).list(inode);
-    listing.insert(listing.begin(), {{"./"}, {"../"}});
-  }
+  if (next == 0) listing = tree(request).read_folder(inode);
   std::vector<char> reply(size);
   std::size_t used = 0;
   while (next < std::ssize(listing)) {
-    const Entry& entry = listing[next++];
+    const Child& child = listing[next++];
     struct stat status {};
-    status.st_ino = std::numeric_limits<std::uint32_t>::max();  // FUSE's number for "unknown".
-    status.st_mode = entry.is_folder() ? S_IFDIR : S_IFREG;
-    const std::string name = entry.path.substr(0, entry.path.find('/'));
-    const std::size_t needed =
-        fuse_add_direntry(request, reply.data() + used, size - used, name.c_str(), &status, next);
+    status.st_ino = child.shown_number;
+    status.st_mode = child.is_folder ? S_IFDIR : S_IFREG;
+    const std::size_t needed = fuse_add_direntry(request, reply.data() + used, size - used,
+                                                 child.name.c_str(), &status, next);
     if (needed > size - used) break;
     used += needed;
   }
@@ -451,7 +486,7 @@ void on_statfs(fuse_req_t request, fuse_ino_t /*inode*/) {
   struct statvfs room {};
   std::error_code unused;
   statvfs(std::filesystem::temp_directory_path(unused).c_str(), &room);
-  room.f_namemax = NAME_MAX;
+  room.f_namemax = kMaxPathBytes;
   fuse_reply_statfs(request, &room);
 }
 
@@ -478,6 +513,7 @@ fuse_lowlevel_ops operations() {
           .releasedir = on_releasedir,
           .fsyncdir = guarded<on_fsyncdir>,
           .statfs = on_statfs,
+          .access = guarded<on_access>,
           .create = guarded<on_create>,
           .getlk = guarded<on_getlk>,
           .setlk = guarded<on_setlk>,

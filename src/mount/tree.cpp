@@ -7,6 +7,7 @@
 #include <random>
 
 #include "client/state_names.h"
+#include "controller/catalog.h"
 
 namespace ff::mount {
 namespace {
@@ -51,22 +52,27 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
   InodeNumber& number = is_twin ? unlisted : numbers_[identity];
   if (number == 0 || inodes_.at(number).second.draft.lock() != content.draft) {
     number = ++last_number_;
-    inodes_[number] = {identity, {.facts = {.number = number, .shown_number = number}}};
-    clock_gettime(CLOCK_REALTIME, &inodes_[number].second.facts.first_seen);
+    Facts made{.number = number, .shown_number = number};
+    clock_gettime(CLOCK_REALTIME, &made.time);
+    if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
+      made.shown_number = stamps_.number_of(*id);
+    } else if (facts.kind == Facts::kFolder) {
+      made.shown_number = stamps_.number_of(path);
+    }
+    inodes_[number] = {identity, {.facts = made, .is_twin = is_twin}};
   }
   Inode& inode = inodes_[number].second;
+  if (facts.kind == Facts::kFolder) inode.facts.time = stamps_.time_of(path);
   inode.facts.kind = facts.kind;
   inode.facts.size_bytes = facts.size_bytes;
   if (inode.references != 0 && inode.path != path) inode.other_paths.insert(inode.path);
   inode.path = path;
   ++inode.references;
-  if (const auto* id = std::get_if<std::uint64_t>(&identity)) inode.version_id = *id;
-  if (is_twin) {
-    Rewritten& first = rewritten_.at(path);
-    if (first.version_id != inode.version_id) first = {first.at, inode.version_id, inode.facts};
-    inode.facts = first.facts;
-    inode.facts.number = number;
-    inode.is_twin = true;
+  if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
+    inode.version_id = *id;
+    inode.facts.time = stamps_.time_of(*id);
+    // It may have been written at any moment. The time rests between lookups, or tar would fail.
+    if (facts.kind == Facts::kShared) clock_gettime(CLOCK_REALTIME, &inode.facts.time);
   }
   const Version known = inode.version.lock();
   const Content& kept = kept_[0][number] = {known ? known : content.version, content.draft};
@@ -112,13 +118,13 @@ void Tree::let_go() {
   std::erase_if(lockables_, has_expired);
   std::erase_if(crowded_homes_, has_expired);
   const Nanos oldest = clock_now() - kMostReturningNs;
-  std::erase_if(rewritten_, [&](const auto& each) { return each.second.at < oldest; });
+  std::erase_if(rewritten_, [&](const auto& each) { return each.second < oldest; });
   coming_writers_.remove_older_than(oldest);
 }
 
 void Tree::touch(InodeNumber folder) {
   const std::scoped_lock lock(mutex_);
-  clock_gettime(CLOCK_REALTIME, &inodes_.at(folder).second.facts.first_seen);
+  stamps_.note_change(inodes_.at(folder).second.path);
 }
 
 // Readers follow the writers of a file that has no version before.
@@ -151,6 +157,7 @@ bool Tree::is_folder(const std::string& path) {
 Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   const auto in_use = use_paths_of({parent});
   const std::string path = find(parent).path + name;
+  if (path.size() > kMaxPathBytes) refuse(ENAMETOOLONG);
   absl::Cleanup on_failure = [&] { coming_writers_.doubt(caller, path); };
   const std::uint64_t earlier_unlinkings = unlinkings_;
   Facts facts = look_up_path(path, caller);
@@ -183,7 +190,7 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
     if (!had_changes) return refer_to_draft(path, draft_for(path));
     // A reader must not see the changes, and a writer can't be sent back twice. A twin suits both.
     lock.lock();
-    rewritten_[path].at = clock_now();
+    rewritten_[path] = clock_now();
     lock.unlock();
     return refer_to_version(path, *latest, /*may_be_twin=*/true);
   }
@@ -195,6 +202,7 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
 Facts Tree::facts(InodeNumber number) {
   Inode inode = find(number);
   inode.facts.is_unlinked = inode.unlinking != 0;
+  if (inode.facts.kind == Facts::kFolder) inode.facts.time = time_of_folder(inode.path);
   if (const auto draft = inode.draft.lock()) {
     inode.facts.size_bytes = draft->size_bytes();
     inode.facts.is_unlinked = draft->is_unlinked();
@@ -327,7 +335,7 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
   if (draft) return draft;
   const std::scoped_lock lock(mutex_);
   if (needs_twin) {
-    rewritten_[inode.path] = {clock_now(), inode.version_id, inode.facts};
+    rewritten_[inode.path] = clock_now();
   } else if (chance != Chance::kSure) {
     coming_writers_.add(caller, inode.path);
     for (const std::string& path : inode.other_paths) {
@@ -428,23 +436,23 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
   draft->publish();
 }
 
-std::vector<Entry> Tree::list(InodeNumber folder) {
-  const auto in_use = use_paths_of({folder});
-  const std::string path = find(folder).path;
+std::vector<Entry> Tree::list(const std::string& path) {
   std::map<std::string, Entry> by_name;
-  const auto add = [&](const std::string& whole) {
+  const auto add = [&](const std::string& whole, std::uint64_t id) {
     const std::string rest = whole.substr(path.size());
     const std::string name = rest.substr(0, rest.find('/'));
     if (name.empty() || name == "." || name == "..") return;
-    by_name.try_emplace(name, Entry{rest.substr(0, name.size() + 1)});
+    Entry& entry = by_name.try_emplace(name, Entry{rest.substr(0, name.size() + 1)}).first->second;
+    if (entry.path == rest) entry.id = id;
   };
-  for (const std::string& draft : drafts_within(path)) add(draft);
+  for (const std::string& draft : drafts_within(path)) add(draft, 0);
   // States follow their tables wherever those go. A program that moved every entry would take them
   // away, by a copy if need be.
   const auto is_state = [](const Entry& each) { return is_state_name(each.path); };
   for (const Entry& entry : store_.list(path)) {
     const bool holds_states = path.empty() && entry.path == kStateFolder;
-    if (!holds_states || !std::ranges::all_of(store_.list(entry.path), is_state)) add(entry.path);
+    if (!holds_states || !std::ranges::all_of(store_.list(entry.path), is_state))
+      add(entry.path, entry.id);
   }
   std::vector<Entry> entries;
   entries.reserve(by_name.size());

@@ -19,6 +19,7 @@
 #include "mount/coming_writers.h"
 #include "mount/moving_folders.h"
 #include "mount/releases.h"
+#include "mount/stamps.h"
 
 namespace ff::mount {
 
@@ -31,9 +32,15 @@ struct Facts {
   InodeNumber number = 0;
   Kind kind = kFolder;
   std::uint64_t size_bytes = 0;
-  timespec first_seen{};         // Or when this mount last changed what is in the folder.
+  timespec time{};
   InodeNumber shown_number = 0;  // What programs see. The twins of an inode share it.
   bool is_unlinked = false;
+};
+
+struct Child {
+  std::string name;
+  bool is_folder = false;
+  InodeNumber shown_number = 0;
 };
 
 bool opens_to_write(int flags);
@@ -50,11 +57,11 @@ class Tree {
   void forget(InodeNumber number, std::uint64_t references);
 
   Facts facts(InodeNumber number);
+  Facts::Kind kind_of(InodeNumber number) { return find(number).facts.kind; }
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);
   void resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller);
-  // With paths that are relative to it.
-  std::vector<Entry> list(InodeNumber folder);
+  std::vector<Child> read_folder(InodeNumber folder);
   void sync_folder(InodeNumber folder);
   // Saves its version, and all that others have written to the file since. A part of another
   // program's rewrite must not replace a whole version, so that gives EBUSY.
@@ -94,12 +101,6 @@ class Tree {
   };
   // A folder is known by its path, a version by its id, and a draft by its address.
   using Identity = std::variant<std::string, std::uint64_t, const Draft*>;
-  // A path that unknown callers rewrite, and how its last version was shown to them.
-  struct Rewritten {
-    Nanos at = 0;
-    std::uint64_t version_id = 0;
-    Facts facts;
-  };
   using Kept = std::map<InodeNumber, Content>;
 
   Inode find(InodeNumber number);
@@ -115,7 +116,9 @@ class Tree {
   bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest,
                    pid_t caller);
   bool is_folder(const std::string& path);
-  // Programs keep a listing for as long as its folder's time stays the same.
+  // With paths that are relative to it.
+  std::vector<Entry> list(const std::string& path);
+  timespec time_of_folder(const std::string& path);
   void touch(InodeNumber folder);
   // A folder lasts until it is removed, even if it began with its first file.
   void keep_folder(const std::string& path);
@@ -147,7 +150,8 @@ class Tree {
   FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
   void finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number = 0);
   void note_publication(const std::string& path, std::uint64_t version_id);
-  // The caller of these two holds the mutex.
+  // The caller of these three holds the mutex.
+  InodeNumber shown_number_of(const std::string& folder);
   void find_lockable(OpenFile& file);
   std::set<InodeNumber> end_identity(const std::string& path, std::uint64_t latest_id);
   // The one that new writers join comes last.
@@ -184,7 +188,8 @@ class Tree {
   std::map<std::uint64_t, std::weak_ptr<const Lockable>> lockables_;  // By version.
   // The pages of drafts that several unknown callers have opened to read and write.
   std::map<const Draft*, PagesHome::weak_type> crowded_homes_;
-  std::map<std::string, Rewritten> rewritten_;
+  std::map<std::string, Nanos> rewritten_;  // When unknown callers last began to write each path.
+  Stamps stamps_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };
 

@@ -69,6 +69,7 @@ void Tree::move_open_files(const std::string& from, const std::string& to) {
 
 void Tree::move_inodes(const std::string& from, const std::string& to) {
   const std::scoped_lock lock(mutex_);
+  stamps_.forget_within(from);
   for (auto& [number, known] : inodes_) {
     auto& [identity, inode] = known;
     if (!inode.path.starts_with(from)) continue;

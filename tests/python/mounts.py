@@ -30,12 +30,13 @@ def unshared(*words):
 
 
 @contextlib.contextmanager
-def mounted(node=0, local="16M", before=(), stderr=None, **environment):
+def mounted(node=0, local="16M", before=(), stderr=None, options=(), **environment):
     """Gives the folder and the process. `before` is a command that runs the mount."""
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("this machine has no /dev/fuse")
     folder = Path(tempfile.mkdtemp())
     command = [*before, FAIRFETCH, "mount", folder, "--local", local, "--node", str(node)]
+    command += options
     scratch = tempfile.TemporaryDirectory()  # For the unfinished files that it leaves.
     environment = {**os.environ, "TMPDIR": scratch.name, **environment}
     with scratch, subprocess.Popen(command, env=environment, stderr=stderr) as process:

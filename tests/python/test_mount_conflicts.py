@@ -4,8 +4,10 @@ import concurrent.futures
 import errno
 import mmap
 import os
+import sys
 
 import pytest
+from harness import attempt
 from mounts import error_of, mounted, needs_shared_mappings
 
 
@@ -103,6 +105,20 @@ def test_a_mapped_page_erases_no_other_nodes_change(here, there, appends_between
         assert error_of(view.flush) == errno.ESTALE
     assert error_of(file.close) == errno.ESTALE
     assert (there / "file").read_bytes() == b"...B" + b"+" * appends_between
+
+
+@needs_shared_mappings
+def test_a_mapping_outlasts_a_conflict_and_its_later_writes_are_set_aside(there, tmp_path):
+    (there / "file").write_bytes(b"....")
+    with mounted(TMPDIR=str(tmp_path)) as (root, _):
+        file = open(root / there.name / "file", "r+b", 0)
+        file.write(b"A")
+        patch(there / "file", 3, b"B")
+        assert error_of(os.fsync, file) == errno.ESTALE
+        program = "import mmap; view = mmap.mmap(0, 0); view[1:2] = b'C'; view.flush()"
+        assert "Stale" in attempt(sys.executable, "-c", program, stdin=file).stderr
+        assert error_of(file.close) == errno.ESTALE
+    assert [path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")] == [b"AC.."]
 
 
 def test_increments_that_are_repeated_after_estale_all_count(here, there):

@@ -162,9 +162,10 @@ def test_files_are_found_while_the_mount_has_all_the_regions_open_that_it_may():
             for region in regions:
                 region.close()
     with mounted() as (folder, _), contextlib.ExitStack() as files:
-        with pytest.raises(OSError, match="quota"):
+        with pytest.raises(OSError, match="Too many open files in system"):
             for name in names:
                 files.enter_context(open(folder / name, "rb", 0))
+        assert error_of(open, folder / "many/new", "wb") == errno.ENFILE
         assert (folder / names[-1]).stat().st_size == 0
         assert error_of(os.stat, folder / "many/none") == errno.ENOENT
 

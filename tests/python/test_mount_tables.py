@@ -62,6 +62,14 @@ def test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one(here, job
     assert result.stdout.split() == [str(128 + signal.SIGBUS)] and "map a snapshot" in result.stderr
 
 
+def test_one_that_was_written_has_a_new_time_and_can_be_archived(here, job, tmp_path):
+    table = job.store(f"{here.name}/table", np.arange(3), writable=True)
+    before = (here / "table").stat().st_mtime_ns
+    table[0] = 7
+    assert (here / "table").stat().st_mtime_ns != before
+    output("tar", "-cf", tmp_path / "archive", "-C", here, ".")
+
+
 def test_the_mount_takes_none_from_a_program_that_has_it_open(here, job):
     job.create(f"{here.name}/table", 9, "shared")
     (here / "other").touch()

@@ -71,6 +71,22 @@ def test_a_mappings_close_publishes_while_a_later_mapping_lasts(here, there):
             assert (there / "file").read_bytes() == b"new"
 
 
+@needs_shared_mappings
+def test_a_mapping_erases_no_write_to_other_bytes_of_its_page(here):
+    (here / "file").write_bytes(bytes(4096))
+    program = "import mmap\nview = mmap.mmap(0, 0)\nprint(flush=True)\nwhile True: view[0] = 1"
+    with open(here / "file", "r+b", 0) as file:
+        command = [sys.executable, "-c", program]
+        with subprocess.Popen(command, stdin=file, stdout=subprocess.PIPE) as mapper:
+            try:
+                mapper.stdout.readline()
+                for offset in range(1, 4095):
+                    os.pwrite(file.fileno(), b"x", offset)
+            finally:
+                mapper.kill()
+    assert (here / "file").read_bytes().count(b"x") == 4094
+
+
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_RDWR])
 def test_a_file_is_emptied_at_once_by_a_program_that_has_it_open_twice(here, there, flags):
     for _ in range(10):

@@ -1,0 +1,71 @@
+#include "mount/stamps.h"
+
+#include <absl/time/time.h>
+
+#include <chrono>
+#include <random>
+
+namespace ff::mount {
+namespace {
+
+timespec as_timespec(std::int64_t time_ns) {
+  return absl::ToTimespec(absl::FromUnixNanos(time_ns));
+}
+
+std::int64_t now_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// Numbers begin at random, so that one tells a descriptor from those of other filesystems. They lie
+// above those of drafts, and stay exact in programs that keep them as doubles.
+std::uint64_t random_number() {
+  std::random_device random;
+  return std::uniform_int_distribution<std::uint64_t>(1ULL << 48, 1ULL << 52)(random);
+}
+
+}  // namespace
+
+Stamps::Stamps() : last_number_(random_number()) {}
+
+Stamps::Stamp Stamps::new_stamp() { return {++last_number_, now_ns()}; }
+
+Stamps::Stamp& Stamps::record_of(std::uint64_t version_id) {
+  return versions_.at(version_id, [&] { return new_stamp(); });
+}
+
+Stamps::Folder& Stamps::record_of(const std::string& folder) {
+  return folders_.at(folder, [&] { return Folder{new_stamp()}; });
+}
+
+std::uint64_t Stamps::number_of(std::uint64_t version_id) { return record_of(version_id).number; }
+
+timespec Stamps::time_of(std::uint64_t version_id) {
+  return as_timespec(record_of(version_id).time_ns);
+}
+
+std::uint64_t Stamps::number_of(const std::string& folder) { return record_of(folder).number; }
+
+timespec Stamps::time_of(const std::string& folder) {
+  return as_timespec(record_of(folder).time_ns);
+}
+
+std::optional<std::uint64_t> Stamps::digest_of(const std::string& folder) {
+  return record_of(folder).digest;
+}
+
+void Stamps::note_listing(const std::string& folder, std::uint64_t digest) {
+  if (digest_of(folder).value_or(digest) != digest) note_change(folder);
+  record_of(folder).digest = digest;
+}
+
+void Stamps::note_change(const std::string& folder) {
+  Folder& record = record_of(folder);
+  record.time_ns = now_ns();
+  record.digest.reset();
+}
+
+void Stamps::forget_within(const std::string& folder) {
+  folders_.erase_keys_if([&](const std::string& path) { return path.starts_with(folder); });
+}
+
+}  // namespace ff::mount

@@ -1,0 +1,69 @@
+// Listings as programs get them, and the folders' times that tell them when to list again.
+#include <absl/hash/hash.h>
+
+#include "mount/tree.h"
+
+namespace ff::mount {
+namespace {
+
+// Each stat of a folder that has been listed lists it again. For a larger one that would cost too
+// much, so its time just moves on after each listing.
+constexpr std::size_t kMostComparedNames = 1000;
+constexpr std::uint64_t kNoDigest = 0;
+
+std::uint64_t digest_of(const std::vector<Entry>& entries) {
+  if (entries.size() > kMostComparedNames) return kNoDigest;
+  std::uint64_t digest = 0;
+  for (const Entry& entry : entries) digest = absl::HashOf(digest, entry.path, entry.id);
+  return digest | 1;
+}
+
+}  // namespace
+
+InodeNumber Tree::shown_number_of(const std::string& folder) {
+  const auto known = numbers_.find(folder);
+  return known == numbers_.end() ? stamps_.number_of(folder)
+                                 : inodes_.at(known->second).second.facts.shown_number;
+}
+
+std::vector<Child> Tree::read_folder(InodeNumber folder) {
+  const auto in_use = use_paths_of({folder});
+  const std::string path = find(folder).path;
+  const std::vector<Entry> entries = list(path);
+  std::map<std::string, std::shared_ptr<Draft>> followed;
+  for (const Entry& entry : entries) {
+    const auto draft = draft_of(path + entry.path);
+    if (draft && (entry.id == 0 || draft->is_claimed_by(entry.id))) followed[entry.path] = draft;
+  }
+  const std::scoped_lock lock(mutex_);
+  stamps_.note_listing(path, digest_of(entries));
+  const std::string above = path.substr(0, path.find_last_of('/', path.size() - 2) + 1);
+  std::vector<Child> children{{".", true, shown_number_of(path)},
+                              {"..", true, shown_number_of(above)}};
+  for (const Entry& entry : entries) {
+    InodeNumber number = stamps_.number_of(entry.id);
+    if (entry.is_folder()) number = shown_number_of(path + entry.path);
+    if (followed.contains(entry.path)) {
+      const auto known = numbers_.find(followed.at(entry.path).get());
+      if (known != numbers_.end()) number = inodes_.at(known->second).second.facts.shown_number;
+    }
+    children.push_back({entry.path.substr(0, entry.path.find('/')), entry.is_folder(), number});
+  }
+  return children;
+}
+
+timespec Tree::time_of_folder(const std::string& path) {
+  std::unique_lock lock(mutex_);
+  const auto listed = stamps_.digest_of(path);
+  lock.unlock();
+  bool is_same = !listed;
+  if (listed && listed != kNoDigest) {
+    // A stat needs no controller, so in an outage the folder counts as changed.
+    Patience::unless_in_outage([&] { is_same = digest_of(list(path)) == listed; });
+  }
+  lock.lock();
+  if (!is_same) stamps_.note_change(path);
+  return stamps_.time_of(path);
+}
+
+}  // namespace ff::mount

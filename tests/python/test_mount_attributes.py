@@ -1,0 +1,125 @@
+"""What programs learn of files and folders on the mount without reading them."""
+
+import errno
+import os
+import shutil
+import sys
+
+import fairfetch
+import pytest
+from harness import attempt, kill_all, local_cluster, output
+from mounts import contents, error_of, mounted
+
+CHANGES = {
+    "create": lambda folder: (folder / "new").write_bytes(b"new"),
+    "mkdir": lambda folder: (folder / "new").mkdir(),
+    "unlink": lambda folder: (folder / "file").unlink(),
+    "rmdir": lambda folder: (folder / "inner").rmdir(),
+    "move in": lambda folder: (folder.parent / "outer").rename(folder / "new"),
+    "move out": lambda folder: (folder / "file").rename(folder.parent / "new"),
+}
+
+
+@pytest.fixture
+def folder(here):
+    (here / "folder/inner").mkdir(parents=True)
+    for name in "folder/file", "outer":
+        (here / name).touch()
+    return here / "folder"
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_its_time_changes_with_its_names(folder, change):
+    before = folder.stat().st_mtime_ns
+    os.listdir(folder)
+    assert folder.stat().st_mtime_ns == before
+    CHANGES[change](folder)
+    assert folder.stat().st_mtime_ns != before
+
+
+@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("is_listed_again", [False, True])
+def test_a_folders_time_follows_other_nodes_changes(folder, there, change, is_listed_again):
+    before = folder.stat().st_mtime_ns
+    os.listdir(folder)
+    CHANGES[change](there / "folder")
+    if is_listed_again:
+        os.listdir(folder)
+    assert folder.stat().st_mtime_ns != before
+
+
+def test_a_large_folders_time_follows_other_nodes_changes(folder, here):
+    with fairfetch.Job(node=1) as job:
+        names = [f"{here.name}/folder/{number}" for number in range(1001)]
+        job.publish_many(job.create_many(dict.fromkeys(names, 0)))
+        before = folder.stat().st_mtime_ns
+        os.listdir(folder)
+        job.delete(names[-1])
+    assert folder.stat().st_mtime_ns != before
+
+
+def test_python_imports_a_module_that_another_node_has_added(folder, there):
+    program = f"""
+import importlib.util, pathlib, sys
+sys.path.append("{folder}")
+assert importlib.util.find_spec("added") is None
+pathlib.Path("{there}/folder/added.py").write_text("print('imported')")
+import added
+"""
+    assert output(sys.executable, "-Bc", program) == "imported\n"
+
+
+def test_a_listed_folders_time_needs_no_controller():
+    with local_cluster(), mounted() as (root, _):
+        before = root.stat().st_mtime_ns
+        os.listdir(root)
+        kill_all("controller")
+        assert root.stat().st_mtime_ns != before
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="a remount needs root")
+def test_times_and_numbers_outlast_the_kernels_inodes(folder, here):
+    paths = [folder, folder / "file", folder / "inner"]
+    before = [(path.stat().st_mtime_ns, path.stat().st_ino) for path in paths]
+    output("mount", "-i", "-o", "remount,rw", here.parent)  # That drops the cached names.
+    assert [(path.stat().st_mtime_ns, path.stat().st_ino) for path in paths] == before
+
+
+def test_a_listing_has_the_inode_numbers_of_stat(folder, there):
+    (there / "folder/unseen").mkdir()
+    (there / "folder/unseen file").touch()
+    (folder / "inner").rename(folder / "moved")
+    (folder / "inner").mkdir()
+    with open(folder / "new", "wb"), open(folder / "exclusive", "xb"), open(folder / "file", "wb"):
+        listed = {entry.name: entry.inode() for entry in os.scandir(folder)}
+        assert listed == {name: (folder / name).stat().st_ino for name in listed}
+    assert len(set(listed.values())) == 7
+
+
+def test_no_file_can_be_executed(folder):
+    assert os.access(folder, os.X_OK) and not os.access(folder / "file", os.X_OK)
+
+
+def test_the_longest_name_is_that_of_pathconf(roots):
+    longest = "n" * os.pathconf(roots[0], "PC_NAME_MAX")
+    (roots[0] / longest).touch()
+    assert error_of((roots[0] / (longest + "n")).touch) == errno.ENAMETOOLONG
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="it needs a second user")
+def test_other_users_can_only_read(folder, here):
+    changes = ["echo >file", "echo >>file", "echo >new", "true <>file", "truncate -s 0 file",
+               "touch file", "chmod 0 file", "rm -f file", "mv file new", "mv inner new",
+               "mkdir new", "rmdir inner", "test -w file", "test -w ."]
+    (folder / "file").write_text("kept")
+    before = contents(folder)
+    with mounted(options=["--allow-other"]) as (root, _):
+        place = {"cwd": root / here.name / "folder", "user": 65534}
+        assert output("sh", "-c", "ls; flock -s file cat file", **place) == "file\ninner\nkept"
+        for change in changes:
+            assert attempt("sh", "-c", change, **place).returncode != 0, change
+    assert contents(folder) == before
+
+
+def test_it_has_free_space(here):
+    assert shutil.disk_usage(here).free > 0

@@ -1,0 +1,121 @@
+"""Processes on two mounts change one file at once, in random ways.
+
+Each change sets a byte of its own, or appends one. The same processes run on a local file, which
+must end with the same bytes: a change may fail with ESTALE and be repeated, but none may be lost.
+"""
+
+import concurrent.futures
+import contextlib
+import errno
+import fcntl
+import mmap
+import os
+import random
+
+import pytest
+from mounts import needs_shared_mappings
+
+SEEDS = range(int(os.environ.get("FAIRFETCH_MOUNT_SEEDS", 4)))
+PROCESSES, CHANGES = 4, 15
+SLOTS = PROCESSES * CHANGES
+
+
+def until_done(change, *arguments):
+    while True:
+        try:
+            return change(*arguments)
+        except OSError as error:
+            if error.errno != errno.ESTALE:
+                raise
+
+
+def write(path, slot, flags):
+    with open(os.open(path, flags), "wb", 0) as file:
+        os.pwrite(file.fileno(), b"x", slot)
+
+
+def write_and_sync(path, slot):
+    file = open(path, "r+b", 0)
+    try:
+        os.pwrite(file.fileno(), b"x", slot)
+        os.fsync(file)
+    finally:
+        with contextlib.suppress(OSError):  # The fsync has confirmed it, whatever this says.
+            file.close()
+
+
+def write_mapped(path, slot):
+    with open(path, "r+b", 0) as file, mmap.mmap(file.fileno(), SLOTS) as view:
+        view[slot] = ord("x")
+        view.flush()
+
+
+def set_bytes(path, seed, slots):
+    rng = random.Random(seed)
+    for slot in slots:
+        change, *rest = rng.choice([
+            (write, os.O_WRONLY), (write, os.O_RDWR), (write, os.O_WRONLY | os.O_CREAT),
+            (write, os.O_RDWR | os.O_SYNC), (write_and_sync,), (write_mapped,),
+        ])
+        until_done(change, path, slot, *rest)
+        if rng.random() < 0.3:
+            until_done(append, path, slot)
+
+
+def append(path, number):
+    with open(path, "ab", 0) as file:
+        file.write(bytes([number]))
+
+
+def increment_in_place(path, lock, unlocks):
+    with open(path, "r+b", 0) as file:
+        lock(file, fcntl.LOCK_EX)
+        os.pwrite(file.fileno(), b"%d" % (int(file.read()) + 1), 0)
+        if unlocks:
+            lock(file, fcntl.LOCK_UN)
+
+
+def increment_by_name(path, lock, unlocks):
+    with open(path, "rb" if lock is fcntl.flock else "r+b", 0) as file:
+        lock(file, fcntl.LOCK_EX)
+        count = int(file.read())
+        path.write_bytes(b"%d" % (count + 1))
+        if unlocks:
+            lock(file, fcntl.LOCK_UN)
+
+
+def count(path, seed, lock):
+    rng = random.Random(seed)
+    for _ in range(CHANGES):
+        increment = rng.choice([increment_in_place, increment_by_name])
+        until_done(increment, path, lock, rng.random() < 0.5)
+
+
+def run_all(calls):
+    with concurrent.futures.ProcessPoolExecutor(len(calls)) as processes:
+        for each in [processes.submit(*call) for call in calls]:
+            each.result()
+
+
+@needs_shared_mappings
+@pytest.mark.parametrize("seed", SEEDS)
+def test_changes_on_two_mounts_add_up_as_on_a_local_disk(here, there, tmp_path, seed):
+    def outcome(*folders):
+        (folders[0] / "file").write_bytes(b"." * SLOTS)
+        run_all([(set_bytes, folders[number % 2] / "file", f"{seed} {number}",
+                  range(number, SLOTS, PROCESSES)) for number in range(PROCESSES)])
+        content = (folders[1] / "file").read_bytes()
+        return content[:SLOTS], sorted(content[SLOTS:])
+
+    assert outcome(here, there) == outcome(tmp_path, tmp_path)
+
+
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_increments_under_a_lock_add_up_as_on_a_local_disk(here, tmp_path, seed, lock):
+    def outcome(path):
+        path.write_bytes(b"0")
+        run_all([(count, path, f"{seed} {number}", lock) for number in range(PROCESSES)])
+        return path.read_bytes()
+
+    assert outcome(here / "count") == outcome(tmp_path / "count") == b"%d" % SLOTS
