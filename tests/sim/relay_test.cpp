@@ -190,7 +190,7 @@ TEST_F(Relays, ALongScanStaysWithTheRelays) {
   const auto from_primary = [&] {
     std::uint64_t blocks = 0;
     for (const auto& [id, sent] : cluster_->servers[0].server()->counters().tenants) {
-      blocks += sent.demand + sent.prefetch;
+      blocks += blocks_worth(sent.demand_bytes + sent.prefetch_bytes);
     }
     return blocks;
   };
