@@ -7,7 +7,7 @@ function(fairfetch_tests name)
   add_executable(${name}_tests ${sources} ${PROJECT_SOURCE_DIR}/tests/check_invariants.cpp)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_tests PRIVATE ${ARGN} ff_base GTest::gmock GTest::gtest_main)
-  fairfetch_precompile(${name}_tests test)
+  fairfetch_batch(${name}_tests)
   if(name STREQUAL sim)
     set(early COST 20)  # Some are long, so they start early.
   endif()

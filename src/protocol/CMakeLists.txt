@@ -1,10 +1,4 @@
 fairfetch_module(protocol ff_base)
 # So that the rules' loops use vector instructions.
-set_source_files_properties(step_rules.cpp PROPERTIES SKIP_PRECOMPILE_HEADERS ON
-  COMPILE_OPTIONS "-O3;-fno-math-errno;-fno-trapping-math")
-# So that the rules' loops use vector instructions.
-set_source_files_properties(step_rules.cpp PROPERTIES SKIP_PRECOMPILE_HEADERS ON
-  COMPILE_OPTIONS "-O3;-fno-math-errno;-fno-trapping-math")
-# So that the rules' loops use vector instructions.
-set_source_files_properties(step_rules.cpp PROPERTIES SKIP_PRECOMPILE_HEADERS ON
+set_source_files_properties(step_rules.cpp PROPERTIES
   COMPILE_OPTIONS "-O3;-fno-math-errno;-fno-trapping-math")
