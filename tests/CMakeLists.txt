@@ -16,6 +16,11 @@ function(fairfetch_tests name)
   endif()
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST
     PROPERTIES LABELS ${name} ${early} ${wide})
+  file(CONFIGURE OUTPUT label_timed.cmake @ONLY CONTENT [[
+    include("@PROJECT_SOURCE_DIR@/cmake/label_timed.cmake")
+    label_timed("@CMAKE_CURRENT_SOURCE_DIR@" "${@name@_tests_TESTS}")]])
+  set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
+    ${CMAKE_CURRENT_BINARY_DIR}/label_timed.cmake)
 endfunction()
 
 file(GLOB lists CONFIGURE_DEPENDS */CMakeLists.txt)

@@ -13,6 +13,6 @@ Wrong guess: that the slowness came in bursts.
 **Fix.** The test is now two, and neither depends on speed.
 - `HintsOfAnotherProcess.KeepAheadOfTheirReader` runs the same engine and workload on the simulator's clock, with a reader that takes 1 to 15 ms for a batch. It allows no miss, where the old one allowed a quarter.
   Two planted bugs are caught: hints that run ahead without limit, and hints that don't see their rows being read.
-- `ReadingCounts.HintsOfAnotherProcessNeedNoFurtherCallAndServeTheReader` shows on real processes what the simulator stands in for: the thread goes on with no further call, and another member of the job hits its rows.
+- `ReadingsTest.HintsOfAnotherProcessNeedNoFurtherCallAndServeTheReader` shows on real processes what the simulator stands in for: the thread goes on with no further call, and another member of the job hits its rows.
 
 **Cost.** None.

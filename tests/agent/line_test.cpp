@@ -5,6 +5,7 @@
 
 #include "agent/courier_rig.h"
 #include "base/clock.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -56,6 +57,8 @@ class LineTest : public testing::Test, public CourierRig {
   FileDescriptor server_;
   std::vector<std::byte> scratch_ = std::vector<std::byte>(kMostFragmentBytes);
 };
+
+TIMED_SUITE(LineTest);
 
 TEST_F(LineTest, PutsAnAnswerTogetherWhereverTheStreamIsCut) {
   for (const std::size_t step : {1, 11, 45, 129, 5000, 19244, 60000}) {

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "bench/loader.h"
+#include "timed.h"
 #include "workload/content.h"
 #include "workload/input_files.h"
 
@@ -47,6 +48,8 @@ class Bench : public InputFiles {
     }
   }
 };
+
+TIMED_SUITE(Bench);
 
 TEST_F(Bench, ReplaysUnderEveryPolicyAndLeavesNothingBehind) {
   const Scenario scenario = two_jobs();

@@ -34,6 +34,8 @@ bool may_raise_priority() {
   return may;
 }
 
+TIMED_SUITE(BusyNode);
+
 TEST(BusyNode, ACrowdedAgentTakesPrecedenceAndLaterGivesItBack) {
   if (!may_raise_priority()) GTEST_SKIP() << "this user may not raise a priority";
   const LocalCluster cluster({.servers = 1,
@@ -66,7 +68,7 @@ TEST(BusyNode, ACrowdedAgentTakesPrecedenceAndLaterGivesItBack) {
 
 using BusyNodeTest = ClusterTest;
 
-TEST_F(BusyNodeTest, AReaderOnTheAgentsCoreMakesWayAndIsWoken) {
+TIMED_TEST_F(BusyNodeTest, AReaderOnTheAgentsCoreMakesWayAndIsWoken) {
   load(create(attach(0), "data", 4), 1);
   const auto job = attach(1);
   const auto region = job.open("data");

@@ -64,7 +64,7 @@ TEST_F(CachedOpensTest, NoThreadGetsAVersionWhoseReplacementHasReturned) {
   EXPECT_THAT([&] { return open(); }, Fails(FF_NOT_FOUND, "no region"));
 }
 
-TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {
+TIMED_TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {
   seal(1);
   ASSERT_TRUE(becomes_cached());
   cluster.kill(Role::kAgent, 1);
@@ -74,7 +74,7 @@ TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {
   EXPECT_TRUE(becomes_cached());
 }
 
-TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
+TIMED_TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
   seal(1);
   std::optional<fairfetch::Region> inherited = open();
   // A thread that is starting may hold a sanitizer's locks, and the child would wait for them.

@@ -29,6 +29,8 @@ struct Shift {
 
 class ShiftedClock : public ClusterTest, public testing::WithParamInterface<Shift> {};
 
+TIMED_SUITE(ShiftedClock);
+
 TEST_P(ShiftedClock, HitsWhileTheLeaseLastsAndNoLonger) {
   if (!Child([] { _exit(shift_clock(1) && shift_clock(2) ? 0 : 1); }).passes()) {
     GTEST_SKIP() << "this process may not enter a time namespace";

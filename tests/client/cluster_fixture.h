@@ -9,7 +9,7 @@
 #include "client/c_api.h"
 #include "fails.h"
 #include "fairfetch/fairfetch.hpp"
-#include "runtime/local/local_cluster.h"
+#include "test_cluster.h"
 
 namespace ff {
 
@@ -65,18 +65,12 @@ class ClusterTest : public testing::Test {
     const CpuOptions server_cpu{.bulk_threads = 1, .spin = false, .demand_threads = 2};
     return {.servers = 3, .nodes = 3, .server_cpu = server_cpu, .agent_cpu = cpu};
   }
-  // Its leases and its patience with a quiet server outlast a busy machine's delays. Otherwise an
-  // answer that comes late is asked for again, and its bytes are counted twice.
-  static LocalOptions patient_cluster() {
-    LocalOptions options = small_cluster();
-    options.slowdown = 20;
-    return options;
-  }
 
   fairfetch::Job attach(std::uint32_t node, ff_job_options options = {}) {
     options.directory = cluster.directory().c_str();
     options.node = node;
     if (options.cache_blocks == 0) options.cache_blocks = 1024;
+    if (options.timeout_ms == 0 && !is_timed()) options.timeout_ms = 60'000;
     return fairfetch::Job(options);
   }
   static fairfetch::Region create(const fairfetch::Job& job, const std::string& name,
@@ -84,7 +78,7 @@ class ClusterTest : public testing::Test {
     return job.create(name, {.size_bytes = blocks * kBlockBytes, .kind = kind});
   }
 
-  LocalCluster cluster;
+  TestCluster cluster;
 };
 
 }  // namespace ff

@@ -14,6 +14,8 @@ namespace {
 
 using CoherenceTest = ClusterTest;
 
+TIMED_SUITE(CoherenceTest);
+
 // Every cache can hold the whole region, so only an invalidation ever removes an old block.
 TEST_F(CoherenceTest, PrefetchingReadersNeverSeeAnOverwrittenBlock) {
   constexpr std::uint64_t kBlocks = 256;

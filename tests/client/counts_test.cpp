@@ -31,7 +31,7 @@ TEST_F(CountsTest, ARangeIsOneReadWhereverItLies) {
   }
 }
 
-TEST_F(CountsTest, HintsThatFindNoRoomCountAsDropped) {
+TIMED_TEST_F(CountsTest, HintsThatFindNoRoomCountAsDropped) {
   const auto job = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 30'000});
   const auto region = create(job, "data", 1, FF_REGION_SEALED);
   region.seal();

@@ -116,6 +116,8 @@ class DaemonMemory : public testing::Test {
   std::optional<LocalCluster> cluster;
 };
 
+TIMED_SUITE(DaemonMemory);
+
 // The reserve grows as far as it is needed, since nothing limits the mappings.
 TEST_F(DaemonMemory, EveryAllocationOfEveryDaemonMayFail) {
   capacity_blocks = 64 * kBlocks;
@@ -182,6 +184,8 @@ class Starved : public DaemonMemory {
   }
 };
 
+TIMED_SUITE(Starved);
+
 TEST_F(Starved, AnAgentRefusesNewJobsAndKeepsItsOwn) {
   start(2);
   const fairfetch::Job job = attach();
@@ -226,6 +230,8 @@ class AtALimit : public DaemonMemory, public testing::WithParamInterface<__rlimi
 
 INSTANTIATE_TEST_SUITE_P(DaemonMemory, AtALimit, testing::Values(RLIMIT_DATA, RLIMIT_AS),
                          [](const auto& each) { return each.index == 0 ? "Data" : "Addresses"; });
+
+TIMED_SUITE(AtALimit);
 
 TEST_P(AtALimit, DaemonsServeWhatNeedsNoMoreAndSave) {
   start(3);

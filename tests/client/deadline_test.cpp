@@ -40,6 +40,8 @@ class DeadlineTest : public ClusterTest {
   fairfetch::Job job = attach(0, {.timeout_ms = kTimeout / kMillisecond});
 };
 
+TIMED_SUITE(DeadlineTest);
+
 TEST_F(DeadlineTest, DetachingWaitsOnceAndTheAgentFinishesLater) {
   ff_job* other = nullptr;
   const ff_job_options options{.directory = cluster.directory().c_str(), .timeout_ms = 2000};

@@ -11,7 +11,7 @@ namespace {
 
 using FrozenClockTest = ClusterTest;
 
-TEST_F(FrozenClockTest, AProgramReadsNothingStale) {
+TIMED_TEST_F(FrozenClockTest, AProgramReadsNothingStale) {
   const auto region = create(attach(0), "data", 1);
   write(region, 0, 1);
   const auto job = attach(1, {.timeout_ms = 5000});

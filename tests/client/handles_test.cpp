@@ -83,6 +83,8 @@ class PendingReads : public ClusterTest {
   std::array<ff_ticket, 4> tickets{};
 };
 
+TIMED_SUITE(PendingReads);
+
 TEST_F(PendingReads, OutlastASeal) {
   region->seal();
   signal_servers(SIGCONT);

@@ -63,6 +63,8 @@ class HeirsTest : public ClusterTest {
   std::optional<fairfetch::Region> region;
 };
 
+TIMED_SUITE(HeirsTest);
+
 TEST_F(HeirsTest, AWorkerKeepsReadingAVersionThatItsParentHasClosed) {
   outlive_parent([&] { EXPECT_EQ(read(*region, 7), 1007); });
   EXPECT_TRUE(comes_to_versions(1));

@@ -75,12 +75,14 @@ class JobLivesTest : public testing::Test {
   }
 
   static constexpr CpuOptions kQuiet{.bulk_threads = 0, .spin = false};
-  LocalCluster cluster{{.servers = 1,
-                        .nodes = 1,
-                        .cache_limit_blocks = kCacheLimit,
-                        .server_cpu = kQuiet,
-                        .agent_cpu = kQuiet}};
+  TestCluster cluster{{.servers = 1,
+                       .nodes = 1,
+                       .cache_limit_blocks = kCacheLimit,
+                       .server_cpu = kQuiet,
+                       .agent_cpu = kQuiet}};
 };
+
+TIMED_SUITE(JobLivesTest);
 
 TEST_F(JobLivesTest, AReturnThatIsCutShortDeletesNothing) {
   const auto job = attach();

@@ -70,7 +70,7 @@ class Node {
   }
 
  private:
-  LocalCluster cluster_;
+  TestCluster cluster_;
 };
 
 TEST(Limits, OneTenantLeavesCacheForOthersAndItsWorkersTakeNone) {
@@ -149,7 +149,7 @@ TEST(Limits, AJobThatTakesAllOfItsTenantsCacheStillHasBuffersUpToALimit) {
 #endif
 
 // The agent has as many places as its limit on open files allows.
-TEST(Limits, LeakedJobsLeavePlacesForOthers) {
+TIMED_TEST(Limits, LeakedJobsLeavePlacesForOthers) {
   Child child([] {
     constexpr rlimit kFew{480, 480};  // 15 for each place, with three couriers.
     ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &kFew), 0);

@@ -23,9 +23,7 @@ std::vector<std::uint64_t> values(const fairfetch::Region& region,
 
 class LongBatchTest : public ClusterTest {
  protected:
-  explicit LongBatchTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {
-    load(written, 0);
-  }
+  LongBatchTest() { load(written, 0); }
 
   fairfetch::Job writer = attach(1);
   fairfetch::Region written = create(writer, "data", kBlocks);
@@ -43,12 +41,7 @@ TEST_F(LongBatchTest, IsRightInAnyOrderWithAnyCache) {
   }
 }
 
-class LongBatchCounts : public LongBatchTest {
- protected:
-  LongBatchCounts() : LongBatchTest(patient_cluster()) {}
-};
-
-TEST_F(LongBatchCounts, FetchesEachBlockOnceAndGuessesOnlyBeyondItsEnd) {
+TEST_F(LongBatchTest, FetchesEachBlockOnceAndGuessesOnlyBeyondItsEnd) {
   constexpr std::uint64_t kRead = 2000;
   for (const ff_prefetch policy : {FF_PREFETCH_AUTO, FF_PREFETCH_READAHEAD}) {
     const auto job = attach(0, {.cache_blocks = 2400, .prefetch = policy});
@@ -64,7 +57,7 @@ TEST_F(LongBatchCounts, FetchesEachBlockOnceAndGuessesOnlyBeyondItsEnd) {
 }
 
 // The writer's batches take the bulk lane, and it reads them back from its own cache.
-TEST_F(LongBatchTest, IsNeverOlderThanAnAcknowledgedBatchWhileAServerDies) {
+TIMED_TEST_F(LongBatchTest, IsNeverOlderThanAnAcknowledgedBatchWhileAServerDies) {
   const auto blocks = first_blocks(kBlocks);
   std::atomic<std::uint64_t> acknowledged = 0;
   const auto read_all = [&](const fairfetch::Region& region) {

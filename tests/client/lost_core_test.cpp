@@ -65,7 +65,7 @@ class LostCoreTest : public testing::Test {
   LocalCluster cluster_{options()};
 };
 
-TEST_F(LostCoreTest, ReadsNeedNoThreadThatPrefetches) {
+TIMED_TEST_F(LostCoreTest, ReadsNeedNoThreadThatPrefetches) {
   const fairfetch::Job reader = attach();
   const fairfetch::Region region = reader.create("data", {.size_bytes = kBlocks * kBlockBytes});
   load(region, 1);

@@ -47,7 +47,7 @@ TEST_F(ManyJobsTest, AParkedJobIsHeardWhenItMissesHintsOrOnlyHits) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return is_cached(region, 4); }));
 }
 
-TEST_F(ManyJobsTest, JobsOfOneNodeSeeEachOthersWritesAcrossAFailover) {
+TIMED_TEST_F(ManyJobsTest, JobsOfOneNodeSeeEachOthersWritesAcrossAFailover) {
   std::vector<fairfetch::Region> regions;
   while (regions.size() < 11) {
     regions.push_back(attach(0, {.timeout_ms = 60'000}).open("data"));

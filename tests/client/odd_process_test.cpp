@@ -18,7 +18,7 @@ class OddProcessTest : public ClusterTest {
   OddProcessTest() { load(create(attach(1), "data", 64), 1000); }
 };
 
-TEST_F(OddProcessTest, ClosedStandardStreamsStayClosed) {
+TIMED_TEST_F(OddProcessTest, ClosedStandardStreamsStayClosed) {
   const auto close_all = [] {
     for (const int stream : {0, 1, 2}) close(stream);
   };
@@ -49,7 +49,7 @@ TEST_F(OddProcessTest, ClosedStandardStreamsStayClosed) {
 }
 
 #ifndef __SANITIZE_THREAD__  // It lets no forked child start a thread.
-TEST_F(OddProcessTest, AThreadAttachesAfterTheFirstHasEnded) {
+TIMED_TEST_F(OddProcessTest, AThreadAttachesAfterTheFirstHasEnded) {
   const std::string long_path = cluster.directory() / std::string(120, 'x');
   std::filesystem::create_directory_symlink(cluster.directory(), long_path);
   const auto work = [&] {
@@ -89,7 +89,7 @@ TEST_F(OddProcessTest, ACancellationWaitsForTheProgramsOwnPoint) {
 }
 
 #ifndef __SANITIZE_ADDRESS__  // Its checks of virtual calls open pipes.
-TEST_F(OddProcessTest, CallsWorkUnderALimitOfNoOpenFiles) {
+TIMED_TEST_F(OddProcessTest, CallsWorkUnderALimitOfNoOpenFiles) {
   EXPECT_TRUE(Child([&] {
                 const auto job = attach(0, {.timeout_ms = 10'000});
                 const rlimit none{};

@@ -65,7 +65,7 @@ TEST_F(PinsTest, APinnedRegionNeedsNoServerWhateverElseIsRead) {
   EXPECT_EQ(job.stats().demand_reads, misses);
 }
 
-TEST_F(PinsTest, AKeptTableReturnsAfterItsAgentAndGoesWithItsRegion) {
+TIMED_TEST_F(PinsTest, AKeptTableReturnsAfterItsAgentAndGoesWithItsRegion) {
   const auto stored = store("table", FF_REGION_SEALED);
   const auto table = job.open("table");
   const auto is_kept = [&] {
@@ -131,7 +131,7 @@ TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
   EXPECT_TRUE(wait_until(30 * kSecond, [&] { return !is_pinned(table); }));
 }
 
-TEST_F(PinsTest, APinOutlastsItsAgent) {
+TIMED_TEST_F(PinsTest, APinOutlastsItsAgent) {
   const auto stored = store("table");
   const auto table = job.open("table");
   table.pin();
@@ -144,7 +144,7 @@ TEST_F(PinsTest, APinOutlastsItsAgent) {
   EXPECT_TRUE(hits_anywhere(table));
 }
 
-TEST_F(PinsTest, ARegionThatWasDeletedWhileTheAgentWasAwayIsNotFound) {
+TIMED_TEST_F(PinsTest, ARegionThatWasDeletedWhileTheAgentWasAwayIsNotFound) {
   const auto stored = store("table");
   const auto table = job.open("table");
   cluster.kill(Role::kAgent, 0);
@@ -175,7 +175,7 @@ TEST_F(PinsTest, ATableCanBePinnedEachTimeThatItHasGrown) {
   }
 }
 
-TEST_F(PinsTest, APinThatFailsChangesNothing) {
+TIMED_TEST_F(PinsTest, APinThatFailsChangesNothing) {
   const auto stored = store("table");
   const auto earlier = job.open("table");
   earlier.pin();
@@ -224,7 +224,7 @@ TEST_F(PinsTest, ACachedOpeningsPinEndsWithTheLastThatMadeIt) {
   EXPECT_FALSE(is_pinned(table));
 }
 
-TEST_F(PinsTest, ACachedOpeningsCloseWaitsForNoAgentToEndItsPin) {
+TIMED_TEST_F(PinsTest, ACachedOpeningsCloseWaitsForNoAgentToEndItsPin) {
   const auto stored = store("table", FF_REGION_SEALED);
   const auto patient = attach(0, {.timeout_ms = 120'000});
   ff_region* opening = nullptr;
@@ -260,7 +260,7 @@ TEST_F(PinsTest, AWorkerThatJoinsAfterASealLearnsOfIt) {
 
 bool has_protection_keys() { return pkey_free(pkey_alloc(0, PKEY_DISABLE_ACCESS)) == 0; }
 
-TEST_F(PinsTest, AStrayWriteInOneProcessSpoilsNothingForAnother) {
+TIMED_TEST_F(PinsTest, AStrayWriteInOneProcessSpoilsNothingForAnother) {
   const auto stored = store("table", FF_REGION_SEALED);
   const auto table = job.open("table");
   const auto words = gather_words(stored, 0);

@@ -72,8 +72,6 @@ bool has_prefetch_thread() {
 
 class ReadingsTest : public ClusterTest {
  protected:
-  explicit ReadingsTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {}
-
   Table store(std::uint64_t row_words, ff_region_kind kind = FF_REGION_SEALED) {
     const std::uint64_t base = ++tables_ << 32;
     const std::string name = std::to_string(tables_);
@@ -135,13 +133,8 @@ TEST_F(ReadingsTest, MorePartsThanAMessageHoldsAreRight) {
   EXPECT_TRUE(call.reads_right());
 }
 
-class ReadingCounts : public ReadingsTest {
- protected:
-  ReadingCounts() : ReadingsTest(patient_cluster()) {}
-};
-
 // The cache is too small to help, and most repeats come long after their row has arrived.
-TEST_F(ReadingCounts, RepeatedIdsMoveOnce) {
+TEST_F(ReadingsTest, RepeatedIdsMoveOnce) {
   job = attach(0, {.cache_blocks = 8, .prefetch = FF_PREFETCH_OFF});
   const Table table = store(16);
   Words ids = draw(50'000, 3200);
@@ -169,7 +162,7 @@ TEST_F(ReadingsTest, BadPartsAreRefusedBeforeAnythingIsRead) {
   refuses([&](ff_rows& part) { part.region = elsewhere.get(); }, FF_INVALID, "one job");
 }
 
-TEST_F(ReadingsTest, AReadingIsAPrefetchThatCountsAsUsedOnlyIfItIsCollected) {
+TIMED_TEST_F(ReadingsTest, AReadingIsAPrefetchThatCountsAsUsedOnlyIfItIsCollected) {
   const Table table = store(32);
   for (const std::uint64_t round : {0, 1}) {
     Words ids(1024);
@@ -192,7 +185,7 @@ TEST_F(ReadingsTest, AReadingIsAPrefetchThatCountsAsUsedOnlyIfItIsCollected) {
   EXPECT_TRUE(wait_until(kPatience, [] { return !has_prefetch_thread(); }));
 }
 
-TEST_F(ReadingsTest, AnyThreadsMayWaitForManyReadingsInAnyOrder) {
+TIMED_TEST_F(ReadingsTest, AnyThreadsMayWaitForManyReadingsInAnyOrder) {
   const Table table = store(16, FF_REGION_SHARED);
   std::vector<Call> calls;
   std::vector<fairfetch::Reading> readings;
@@ -210,7 +203,7 @@ TEST_F(ReadingsTest, AnyThreadsMayWaitForManyReadingsInAnyOrder) {
   backwards();
 }
 
-TEST_F(ReadingsTest, AFreedReadingLeavesItsDataAlone) {
+TIMED_TEST_F(ReadingsTest, AFreedReadingLeavesItsDataAlone) {
   const Table table = store(16);
   const Call dropped = some_of(table, 5000);
   cluster.signal(Role::kAgent, 0, SIGSTOP);
@@ -220,7 +213,7 @@ TEST_F(ReadingsTest, AFreedReadingLeavesItsDataAlone) {
   EXPECT_TRUE(dropped.is_untouched());
 }
 
-TEST_F(ReadingsTest, ReadingsAndHintsOutliveTheirAgent) {
+TIMED_TEST_F(ReadingsTest, ReadingsAndHintsOutliveTheirAgent) {
   const Table table = store(16, FF_REGION_SHARED);
   const Call started = some_of(table, 5000);
   const Call hinted = some_of(table, 5000);
@@ -240,7 +233,7 @@ TEST_F(ReadingsTest, ReadingsAndHintsOutliveTheirAgent) {
   }));
 }
 
-TEST_F(ReadingsTest, AReadingThatNobodyHurriesStillEnds) {
+TIMED_TEST_F(ReadingsTest, AReadingThatNobodyHurriesStillEnds) {
   const Table stored = store(16);
   const Table table{attach(0, {.timeout_ms = 100}).open("1"), 16, stored.base};
   const Call call = some_of(table, 100);
@@ -251,7 +244,7 @@ TEST_F(ReadingsTest, AReadingThatNobodyHurriesStillEnds) {
   cluster.signal(Role::kAgent, 0, SIGCONT);
 }
 
-TEST_F(ReadingsTest, AReadingMayOutliveItsJobAndBeFreedInAChild) {
+TIMED_TEST_F(ReadingsTest, AReadingMayOutliveItsJobAndBeFreedInAChild) {
   store(16);
   ff_job* own = nullptr;
   const ff_job_options options{.directory = cluster.directory().c_str(), .timeout_ms = 1000};
@@ -273,7 +266,7 @@ TEST_F(ReadingsTest, AReadingMayOutliveItsJobAndBeFreedInAChild) {
 }
 
 // How well they keep ahead of the reader depends on its speed, so the simulator judges that.
-TEST_F(ReadingCounts, HintsOfAnotherProcessNeedNoFurtherCallAndServeTheReader) {
+TEST_F(ReadingsTest, HintsOfAnotherProcessNeedNoFurtherCallAndServeTheReader) {
   const std::uint64_t base = store(16).base;
   job = attach(0, {.cache_blocks = 256, .prefetch = FF_PREFETCH_OFF});
   const Table table{job.open("1"), 16, base};
@@ -302,7 +295,7 @@ TEST_F(ReadingCounts, HintsOfAnotherProcessNeedNoFurtherCallAndServeTheReader) {
   }));
 }
 
-TEST_F(ReadingsTest, WorkersThatAreKilledOrStoppedInACallHarmNoOther) {
+TIMED_TEST_F(ReadingsTest, WorkersThatAreKilledOrStoppedInACallHarmNoOther) {
   job = attach(0, {.cache_blocks = 128, .prefetch = FF_PREFETCH_OFF, .timeout_ms = 60'000});
   const Table table = store(16, FF_REGION_SHARED);
   const auto reads_right = [&] { return Call().add(table, draw(3000, 6000)).reads_right(); };

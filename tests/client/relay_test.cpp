@@ -14,7 +14,7 @@ constexpr std::uint64_t kBlocks = kExtentBlocks;
 constexpr std::uint64_t kBase = 1000;
 
 // The links are so slow that the nodes make a crowd however late each one's threads run.
-TEST(Relays, ServeACrowdAndMayDie) {
+TIMED_TEST(Relays, ServeACrowdAndMayDie) {
   const CpuOptions cpu{.bulk_threads = 0, .planner_threads = 0, .spin = false};
   LocalCluster cluster({.servers = kServers,
                         .nodes = kNodes,

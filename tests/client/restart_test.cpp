@@ -37,6 +37,8 @@ class RestartTest : public ClusterTest {
   fairfetch::Job job = attach(0, {.cache_blocks = 64, .timeout_ms = 30'000});
 };
 
+TIMED_SUITE(RestartTest);
+
 TEST_F(RestartTest, EveryKindOfHandleGoesOn) {
   const auto shared = create(job, "shared", 256);
   const auto scratch = create(job, "scratch", 256, FF_REGION_PRIVATE);

@@ -35,8 +35,6 @@ class RowsTest : public ClusterTest {
   static constexpr std::uint64_t kBlocks = 4096;
   static constexpr std::uint64_t kBytes = kBlocks * kBlockBytes;
 
-  explicit RowsTest(const LocalOptions& options = small_cluster()) : ClusterTest(options) {}
-
   // A batch's rows can be found only a moment after its answer, but before any later hint's.
   static void await_cached(const fairfetch::Job& job, const fairfetch::Region& region) {
     region.hint(Offsets{kBytes - kBlockBytes, kBytes - 2 * kBlockBytes}, kBlockBytes / 2);
@@ -61,12 +59,9 @@ class RowsTest : public ClusterTest {
   Random random{1};
 };
 
-class RowCounts : public RowsTest {
- protected:
-  RowCounts() : RowsTest(patient_cluster()) {}
-};
-
 class RowsOfKind : public RowsTest, public testing::WithParamInterface<ff_region_kind> {};
+
+TIMED_SUITE(RowsOfKind);
 
 TEST_P(RowsOfKind, AreRightAtAnyLengthAlignmentAndBatchSize) {
   const auto region = store(attach(0, {.cache_blocks = 128}), GetParam());
@@ -86,7 +81,7 @@ TEST_P(RowsOfKind, AreRightAtAnyLengthAlignmentAndBatchSize) {
 INSTANTIATE_TEST_SUITE_P(Each, RowsOfKind,
                          testing::Values(FF_REGION_SHARED, FF_REGION_SEALED, FF_REGION_PRIVATE));
 
-TEST_F(RowCounts, SparseRowsMoveAndCacheOnlyThemselves) {
+TEST_F(RowsTest, SparseRowsMoveAndCacheOnlyThemselves) {
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.cache_blocks = 128});
   const auto region = job.open("table");
@@ -141,7 +136,7 @@ TEST_F(RowsTest, BlocksAndPiecesTakeTheCacheFromEachOther) {
   EXPECT_TRUE(comes_to_miss_under(50, read_rows));
 }
 
-TEST_F(RowCounts, HintedRowsArriveAsPiecesAndCountAsUsed) {
+TEST_F(RowsTest, HintedRowsArriveAsPiecesAndCountAsUsed) {
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
   const auto region = job.open("table");
@@ -155,7 +150,7 @@ TEST_F(RowCounts, HintedRowsArriveAsPiecesAndCountAsUsed) {
   EXPECT_LT(stats.demand_reads, 20);
 }
 
-TEST_F(RowCounts, CachedPiecesAreHitsEvenOnceReadsProveDense) {
+TEST_F(RowsTest, CachedPiecesAreHitsEvenOnceReadsProveDense) {
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
   const auto region = job.open("table");
@@ -170,7 +165,7 @@ TEST_F(RowCounts, CachedPiecesAreHitsEvenOnceReadsProveDense) {
   EXPECT_EQ(job.stats().fetched_blocks, fetched);
 }
 
-TEST_F(RowCounts, ADeclaredIndexBringsPiecesToAJobThatGathers) {
+TEST_F(RowsTest, ADeclaredIndexBringsPiecesToAJobThatGathers) {
   constexpr std::size_t kIdsInBlock = kBlockBytes / sizeof(std::uint64_t);
   store(attach(0), FF_REGION_SEALED);
   const auto job = attach(1, {.prefetch = FF_PREFETCH_OFF});
@@ -191,7 +186,7 @@ TEST_F(RowCounts, ADeclaredIndexBringsPiecesToAJobThatGathers) {
   EXPECT_LT(stats.fetched_blocks, 40);
 }
 
-TEST_F(RowCounts, RowsThatAreReadAsTheyAreHintedCrossTheLinkOnce) {
+TEST_F(RowsTest, RowsThatAreReadAsTheyAreHintedCrossTheLinkOnce) {
   store(attach(0), FF_REGION_SHARED);
   const auto job = attach(1, {.cache_blocks = 2048, .prefetch = FF_PREFETCH_OFF});
   const auto region = job.open("table");
@@ -237,7 +232,7 @@ TEST_F(RowsTest, NoRowIsOlderThanAnAcknowledgedWrite) {
   is_done = true;
 }
 
-TEST_F(RowsTest, APausedAgentsRowsExpireBeforeAWriteIsAcknowledged) {
+TIMED_TEST_F(RowsTest, APausedAgentsRowsExpireBeforeAWriteIsAcknowledged) {
   const auto region = create(attach(0), "data", 4);
   write(region, 0, 1);
   const auto copy = attach(1, {.timeout_ms = 1000}).open("data");
@@ -266,7 +261,7 @@ TEST_F(RowsTest, RowsOfAClosedRegionAreNotServedAgain) {
   }
 }
 
-TEST_F(RowsTest, HintsThatOutliveTheirHandleBringNoStaleRows) {
+TIMED_TEST_F(RowsTest, HintsThatOutliveTheirHandleBringNoStaleRows) {
   const auto writer = create(attach(0), "data", kBlocks);
   const auto job = attach(1, {.cache_blocks = 64, .prefetch = FF_PREFETCH_OFF});
   Offsets offsets(kBlocks);
@@ -303,7 +298,7 @@ TEST_P(RowsOfKind, OutliveAServer) {
   }
 }
 
-TEST_F(RowsTest, LostAndDeletedRowsAreErrors) {
+TIMED_TEST_F(RowsTest, LostAndDeletedRowsAreErrors) {
   const auto job = attach(0, {.cache_blocks = 64});
   const auto region = store(job, FF_REGION_SHARED);
   const auto read_some = [&] { gathers(region, random_rows(1000, kBytes / 64, 64, random), 64); };

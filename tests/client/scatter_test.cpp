@@ -121,7 +121,7 @@ TEST_F(ScatterTest, AddsToOneRowHappenInTheOrderGiven) {
   EXPECT_EQ(read_all<float>(region)[kBlockBytes / 4 + 2], sum);
 }
 
-TEST_F(ScatterTest, WritersOfOneBlockLoseNothingWhileItsServersAreKilled) {
+TIMED_TEST_F(ScatterTest, WritersOfOneBlockLoseNothingWhileItsServersAreKilled) {
   constexpr std::uint64_t kBlocks = 256;
   const auto region = create(attach(0), "table", kBlocks);
   std::atomic<bool> is_over = false;

@@ -16,7 +16,7 @@ class SealingTest : public ClusterTest {
   fairfetch::Region table = create(job, "table", 8, FF_REGION_SEALED);
 };
 
-TEST_F(SealingTest, ASealIsRefusedWhileAWriteIsStillInTheRing) {
+TIMED_TEST_F(SealingTest, ASealIsRefusedWhileAWriteIsStillInTheRing) {
   cluster.signal(Role::kAgent, 0, SIGSTOP);
   ff_ticket ticket = 0;
   ASSERT_EQ(ff_write_start(table.get(), 0, Stamped(7).words.data(), &ticket), FF_PENDING);
@@ -37,7 +37,7 @@ TEST_F(SealingTest, LoadingGoesOnAfterARefusedSeal) {
   EXPECT_EQ(read(attach(1).open("table"), 0), 7);
 }
 
-TEST_F(SealingTest, LoadingEndsWithASealThatMayHaveTakenEffect) {
+TIMED_TEST_F(SealingTest, LoadingEndsWithASealThatMayHaveTakenEffect) {
   const auto hasty = attach(0, {.timeout_ms = 3000});
   const auto region = create(hasty, "other", 8, FF_REGION_SEALED);
   cluster.signal(Role::kController, 0, SIGSTOP);
@@ -48,7 +48,7 @@ TEST_F(SealingTest, LoadingEndsWithASealThatMayHaveTakenEffect) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return ff_seal(region.get()) == FF_OK; }));
 }
 
-TEST_F(SealingTest, ACrashedAgentsCacheServesOnlyUntilTheNextIsThere) {
+TIMED_TEST_F(SealingTest, ACrashedAgentsCacheServesOnlyUntilTheNextIsThere) {
   load(table, 1000);
   table.seal();
   const auto rows = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 30'000}).open("table");

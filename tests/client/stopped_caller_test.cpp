@@ -12,6 +12,8 @@ constexpr std::chrono::milliseconds kTimeout(6000);
 
 class StoppedCaller : public ClusterTest, public testing::WithParamInterface<bool> {};
 
+TIMED_SUITE(StoppedCaller);
+
 // Its call expires while it is stopped, and its agent either crashes or finds it too late.
 TEST_P(StoppedCaller, StillGetsItsRegion) {
   const Signpost attached;

@@ -65,7 +65,7 @@ TEST_F(ThreadEndTest, AnEndingThreadSharesNothingWithOneThatStarts) {
   EXPECT_EQ(read(attach(1).open("data"), 1), 7);
 }
 
-TEST_F(ThreadEndTest, CallsAtExitTouchNoMemoryThatTheProgramWasGiven) {
+TIMED_TEST_F(ThreadEndTest, CallsAtExitTouchNoMemoryThatTheProgramWasGiven) {
   static std::function<void()> calls;
   calls = [&] {
     const std::array<std::uint64_t, 2> offsets{0, 9 * kBlockBytes};
@@ -106,7 +106,7 @@ TEST_F(ThreadEndTest, CallsFromTheLastRoundOfDestructorsKeepFewChannels) {
 }
 #endif
 
-TEST_F(ThreadEndTest, TicketsEndWithTheirThread) {
+TIMED_TEST_F(ThreadEndTest, TicketsEndWithTheirThread) {
   signal_agent(SIGSTOP);
   for (std::uint32_t thread = 0; thread < 2; ++thread) {
     std::jthread([&] {
@@ -119,7 +119,7 @@ TEST_F(ThreadEndTest, TicketsEndWithTheirThread) {
   EXPECT_EQ(job.stats().writes, 256 + 2 * kTickets);
 }
 
-TEST_F(ThreadEndTest, ASealWaitsForTheWriteOfAnEndedThread) {
+TIMED_TEST_F(ThreadEndTest, ASealWaitsForTheWriteOfAnEndedThread) {
   const auto loading = create(job, "table", 1, FF_REGION_SEALED);
   signal_agent(SIGSTOP);
   std::jthread([&] { start_write(loading, 0); }).join();

@@ -75,6 +75,8 @@ class TimeoutsTest : public ClusterTest {
 
 class RefusedPart : public TimeoutsTest, public testing::WithParamInterface<ff_status> {};
 
+TIMED_SUITE(RefusedPart);
+
 TEST_P(RefusedPart, KeepsABatchFromSayingThatNothingWasWritten) {
   const auto region = create(job, "rows", 40);
   const auto offsets = row_offsets(40);
@@ -92,6 +94,8 @@ TEST_P(RefusedPart, KeepsABatchFromSayingThatNothingWasWritten) {
 
 INSTANTIATE_TEST_SUITE_P(Each, RefusedPart,
                          testing::Values(FF_DATA_LOST, FF_FULL, FF_CORRUPT, FF_NOT_FOUND));
+
+TIMED_SUITE(TimeoutsTest);
 
 TEST_F(TimeoutsTest, AThreadThatComesBackLateLooksAgainBeforeItGivesUp) {
   // An answer for a writable region needs leases, which end while the agent is paused.
@@ -209,7 +213,13 @@ TEST_F(TimeoutsTest, NoMoreBlocksAreUnderWayThanTwoTimeoutsAllow) {
 // The leases last as long as the permit does, so reads of a writable region are posted too.
 class LongLeasesTest : public TimeoutsTest {
  protected:
-  LongLeasesTest() : TimeoutsTest(patient_cluster()) {}
+  LongLeasesTest() : TimeoutsTest(long_leases()) {}
+
+  static LocalOptions long_leases() {
+    LocalOptions options = small_cluster();
+    options.slowdown = 20;
+    return options;
+  }
 
   void pause_under_leases() {
     const auto other = create(wide, "other", 8192);
@@ -226,6 +236,8 @@ class LongLeasesTest : public TimeoutsTest {
   fairfetch::Region writable = create(wide, "writable", 8192);
   std::vector<Stamped> out = std::vector<Stamped>(2048);
 };
+
+TIMED_SUITE(LongLeasesTest);
 
 TEST_F(LongLeasesTest, NoMoreWritableRowsAreUnderWayThanTheirTimeoutsAllow) {
   pause_under_leases();

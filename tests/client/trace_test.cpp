@@ -41,7 +41,7 @@ class TraceTest : public ClusterTest {
   std::string path = canonical(cluster.directory()) / "trace.csv";
 };
 
-TEST_F(TraceTest, IsWholeHoweverTheProcessEnds) {
+TIMED_TEST_F(TraceTest, IsWholeHoweverTheProcessEnds) {
   EXPECT_TRUE(Child([&] {
                 const auto region = create(attach(0), "data", 8);
                 for (int count = 0; count < 200; ++count) read(region, 1);
@@ -51,7 +51,7 @@ TEST_F(TraceTest, IsWholeHoweverTheProcessEnds) {
 }
 
 // `fairfetch run` closes those that it would hand on.
-TEST_F(TraceTest, IsNotHandedToOtherPrograms) {
+TIMED_TEST_F(TraceTest, IsNotHandedToOtherPrograms) {
   const auto job = attach(0);
   EXPECT_FALSE(descriptors().empty());
   for (const int descriptor : descriptors()) EXPECT_EQ(fcntl(descriptor, F_GETFD), FD_CLOEXEC);
@@ -71,7 +71,7 @@ TEST_F(TraceTest, GivesEachRegionANameOfItsOwn) {
   EXPECT_THAT(regions_in(path), ElementsAre("unnamed", "a", "a#2", "a#2#2", "a", "two lines"));
 }
 
-TEST_F(TraceTest, JobsThatHaveGoneKeepTheirNamesWithOneDescriptor) {
+TIMED_TEST_F(TraceTest, JobsThatHaveGoneKeepTheirNamesWithOneDescriptor) {
   for (const char* name : {"a", "b", "c"}) read(create(attach(0), name, 1), 0);
   EXPECT_EQ(descriptors().size(), 1);
   EXPECT_TRUE(Child([&] { read(create(attach(0), "d", 1), 0); }).passes());

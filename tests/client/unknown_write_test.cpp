@@ -10,6 +10,8 @@ namespace {
 
 using UnknownWriteTest = ClusterTest;
 
+TIMED_SUITE(UnknownWriteTest);
+
 TEST_F(UnknownWriteTest, InAPausedAgentsRingNeverReplacesALaterOne) {
   const auto other = attach(1);
   const auto theirs = create(other, "data", 1);
@@ -94,6 +96,8 @@ class LateWriteTest : public ClusterTest {
   const Stamped first{1};
   ff_ticket ticket = 0;
 };
+
+TIMED_SUITE(LateWriteTest);
 
 TEST_F(LateWriteTest, OfAThreadThatHasEndedNeverReplacesALaterOne) {
   strand([&] { std::thread([&] { start_write(); }).join(); }, [&] { write(theirs, 0, 2); });

@@ -7,6 +7,8 @@ namespace {
 
 class WithoutControllersTest : public ClusterTest {};
 
+TIMED_SUITE(WithoutControllersTest);
+
 TEST_F(WithoutControllersTest, WhatAnotherNodeAddedToARegionCanBeUsed) {
   const auto writer = attach(1);
   const auto reader = attach(0);

@@ -27,7 +27,7 @@ class WorkersTest : public ClusterTest {
   fairfetch::Job job = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 30'000});
 };
 
-TEST_F(WorkersTest, AChildThatInheritsSharesTheCacheAndThePrivateRegions) {
+TIMED_TEST_F(WorkersTest, AChildThatInheritsSharesTheCacheAndThePrivateRegions) {
   const auto region = job.open("data");
   const auto scratch = create(job, "scratch", 4, FF_REGION_PRIVATE);
   const auto loading = create(job, "loading", 4, FF_REGION_SEALED);
@@ -72,7 +72,7 @@ TEST_F(WorkersTest, ATokenLeadsToTheJobAndAnIdToTheSameVersion) {
   EXPECT_EQ(stranger.stats().fetched_blocks, 0);
 }
 
-TEST_F(WorkersTest, WorkersThatAreKilledAnywhereHurtNoOtherAndLeaveTheirChannels) {
+TIMED_TEST_F(WorkersTest, WorkersThatAreKilledAnywhereHurtNoOtherAndLeaveTheirChannels) {
   const auto small = attach(0, {.cache_blocks = 32, .timeout_ms = 30'000});
   const auto region = small.open("data");
   const auto scratch = create(small, "scratch", 64, FF_REGION_PRIVATE);
@@ -106,7 +106,7 @@ TEST_F(WorkersTest, WorkersThatAreKilledAnywhereHurtNoOtherAndLeaveTheirChannels
   }));
 }
 
-TEST_F(WorkersTest, AWorkerThatStopsBeforeItRingsHoldsUpNoOther) {
+TIMED_TEST_F(WorkersTest, AWorkerThatStopsBeforeItRingsHoldsUpNoOther) {
   const auto region = job.open("data");
   std::atomic<Listener>& listener = attachment_of(job).rings().demand_listener;
   ASSERT_TRUE(wait_until(kPatience, [&] { return listener == Listener::kAway; }));
@@ -114,7 +114,7 @@ TEST_F(WorkersTest, AWorkerThatStopsBeforeItRingsHoldsUpNoOther) {
   EXPECT_EQ(read(region, 7), 1007);
 }
 
-TEST_F(WorkersTest, AChildHoldsNothingOfADeadParent) {
+TIMED_TEST_F(WorkersTest, AChildHoldsNothingOfADeadParent) {
   const Signpost forked;
   const Signpost done;
   {
@@ -140,7 +140,7 @@ TEST_F(WorkersTest, AChildHoldsNothingOfADeadParent) {
   done.reach();
 }
 
-TEST_F(WorkersTest, AJobOutlivesItsFirstProcessAndItsAgent) {
+TIMED_TEST_F(WorkersTest, AJobOutlivesItsFirstProcessAndItsAgent) {
   const auto worker = fairfetch::Job::join(job.token());
   const auto region = worker.open("data");
   EXPECT_EQ(read(job.open("data"), 1), 1001);

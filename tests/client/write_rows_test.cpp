@@ -118,7 +118,7 @@ TEST_F(WriteRowsTest, ABadPartIsNamedAndNoOtherIsWritten) {
   EXPECT_THAT(ff_last_error(), testing::HasSubstr("table1"));
 }
 
-TEST_F(WriteRowsTest, NoAddIsLostOrRepeatedWhileAServerIsKilled) {
+TIMED_TEST_F(WriteRowsTest, NoAddIsLostOrRepeatedWhileAServerIsKilled) {
   make_tables(26);
   auto killing = std::async(std::launch::async, [&] {
     std::this_thread::sleep_for(std::chrono::milliseconds(30));

@@ -16,6 +16,7 @@
 #include "runtime/http/http_server.h"
 #include "runtime/local/ports.h"
 #include "runtime/net/socket.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -82,6 +83,8 @@ class AdminLimitsTest : public testing::Test {
   const std::string address = ports.reserve();
   AdminServer server{{address, "secret", "test"}};
 };
+
+TIMED_SUITE(AdminLimitsTest);
 
 TEST_F(AdminLimitsTest, EndlessHeadersAreCutOff) {
   start();
@@ -182,6 +185,8 @@ class StrangerTest : public testing::Test {
 
   Nanos timeout_ns = kTimeout;
 };
+
+TIMED_SUITE(StrangerTest);
 
 TEST_F(StrangerTest, AReplysEndlessHeadersAreCutOff) {
   expect_refusal(

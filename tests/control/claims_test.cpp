@@ -81,6 +81,8 @@ auto lists(const std::vector<RegionId>& ids) {
 
 std::vector<Discard> only(const JobRef& job, RegionId region) { return {{job, region}}; }
 
+TIMED_SUITE(NodeClaims);
+
 TEST(NodeClaims, WhatACreateWithNoAnswerLeftGoesAndNothingElseOfItsJob) {
   constexpr JobRef kJob{0, 1, 5};
   testing::StrictMock<MockCatalog> catalog;
@@ -158,6 +160,8 @@ TEST(NodeClaims, ManyProcessesWithManyRegionsKeepNobodyFromOpeningOne) {
   holds.hold(2, start.held[0], {});
   holds.secure({start.held[0]});
 }
+
+TIMED_SUITE(NodeHolds);
 
 TEST(NodeHolds, AnHeirsVersionStaysInTheFileWhenItsParentReturnsWithoutIt) {
   testing::StrictMock<MockCatalog> catalog;
@@ -357,7 +361,7 @@ TEST_F(ClaimsTest, ATenantListsAllItsRegionsHoweverManyMessagesThatTakes) {
   }
 }
 
-TEST_F(ClaimsTest, ReadersKeepTheirVersionsWhileNewOnesArePublished) {
+TIMED_TEST_F(ClaimsTest, ReadersKeepTheirVersionsWhileNewOnesArePublished) {
   up();
   constexpr std::uint64_t kVersions = 30;
   publish(attach(), 0);
@@ -380,7 +384,7 @@ TEST_F(ClaimsTest, ReadersKeepTheirVersionsWhileNewOnesArePublished) {
   EXPECT_EQ(regions(), 1);
 }
 
-TEST_F(ClaimsTest, AVersionThatWasClosedWhileTheControllersWereAwayGoesLater) {
+TIMED_TEST_F(ClaimsTest, AVersionThatWasClosedWhileTheControllersWereAwayGoesLater) {
   up();
   publish(attach(), 100);
   const fairfetch::Job job = attach(1);
@@ -392,7 +396,7 @@ TEST_F(ClaimsTest, AVersionThatWasClosedWhileTheControllersWereAwayGoesLater) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilAnOperatorFreesIt) {
+TIMED_TEST_F(ClaimsTest, AVersionStaysWithAPausedNodeAndWithAVanishedOneUntilAnOperatorFreesIt) {
   up();
   publish(attach(), 100);
   const fairfetch::Region reader = attach(1).open("table");
@@ -439,6 +443,8 @@ class VanishedNodeTest : public ClaimsTest {
   }
 };
 
+TIMED_SUITE(VanishedNodeTest);
+
 TEST_F(VanishedNodeTest, ItsVersionStaysThoughAnotherRegionNeedsItsRoom) {
   const fairfetch::Region reader = vanish(SIGKILL);
   const fairfetch::Job job = attach();
@@ -468,7 +474,7 @@ TEST_F(VanishedNodeTest, OnceItIsBackItHoldsItsVersionAgain) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
-TEST_F(ClaimsTest, AnAgentThatWasPausedForLongKeepsAndFreesVersionsAfterwards) {
+TIMED_TEST_F(ClaimsTest, AnAgentThatWasPausedForLongKeepsAndFreesVersionsAfterwards) {
   up();
   publish(attach(), 100);
   std::optional reader = attach(1).open("table");
@@ -489,7 +495,7 @@ TEST_F(ClaimsTest, AnAgentThatWasPausedForLongKeepsAndFreesVersionsAfterwards) {
   EXPECT_EQ(read(later, 5), 305);
 }
 
-TEST_F(ClaimsTest, APausedAgentThatStaysConnectedKeepsNoLaterVersion) {
+TIMED_TEST_F(ClaimsTest, APausedAgentThatStaysConnectedKeepsNoLaterVersion) {
   up();
   publish(attach(), 100);
   const fairfetch::Region reader = attach(1).open("table");
@@ -507,7 +513,7 @@ TEST_F(ClaimsTest, APausedAgentThatStaysConnectedKeepsNoLaterVersion) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 2; }));
 }
 
-TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
+TIMED_TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
   up();
   publish(attach(), 100);
   const fairfetch::Region reader = attach(1).open("table");
@@ -524,7 +530,7 @@ TEST_F(ClaimsTest, AVersionStaysWithANodeThatOnlyTheServersHear) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
-TEST_F(ClaimsTest, AVanishedNodesVersionCanBeFreedThoughEveryServerIsNewerThanTheController) {
+TIMED_TEST_F(ClaimsTest, AVanishedNodesVersionCanBeFreedThoughEveryServerIsNewerThanTheController) {
   LocalOptions lone = options(directory);
   lone.servers = 1;
   cluster.emplace(lone);
@@ -543,7 +549,7 @@ TEST_F(ClaimsTest, AVanishedNodesVersionCanBeFreedThoughEveryServerIsNewerThanTh
   free_a_versions_room(2 * kFew);
 }
 
-TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
+TIMED_TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
   up();
   publish(attach(), 100);
   const fairfetch::Job job = attach(1);
@@ -563,7 +569,7 @@ TEST_F(ClaimsTest, AProgramKeepsAllItHasHoweverLongItsAgentIsDead) {
   EXPECT_EQ(read(reader, 5), 105);
 }
 
-TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
+TIMED_TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   up();
   publish(attach(), 100);
   std::optional first = attach(1).open("table");
@@ -582,16 +588,16 @@ TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheRollIsLost) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
+TIMED_TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
   EXPECT_EQ(read_after_losing({"agent-1.holds"}), FF_OK);
 }
 
-TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
+TIMED_TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
   EXPECT_EQ(read_after_losing({"agent-1.holds", "agent-1.roll-1"}), FF_OK);
   free_a_versions_room(2 * kFew);
 }
 
-TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {
+TIMED_TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {
   up();
   publish(attach(), 100);
   const fairfetch::Job job = attach(1);
@@ -608,7 +614,7 @@ TEST_F(ClaimsTest, AVersionGoesThatIsClosedByAProgramWhichNeverComesBack) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, ARevokedReaderKeepsNoReplacedVersion) {
+TIMED_TEST_F(ClaimsTest, ARevokedReaderKeepsNoReplacedVersion) {
   up();
   const std::string guest = cluster->add_tenant("guest");
   publish(attach(), 100);
@@ -629,7 +635,7 @@ TEST_F(ClaimsTest, ARevokedReaderKeepsNoReplacedVersion) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, NorDoesItsRevocationFreeOneThatASilentNodeHasOpen) {
+TIMED_TEST_F(ClaimsTest, NorDoesItsRevocationFreeOneThatASilentNodeHasOpen) {
   up();
   const std::string guest = cluster->add_tenant("guest");
   publish(attach(), 100);
@@ -650,7 +656,7 @@ TEST_F(ClaimsTest, NorDoesItsRevocationFreeOneThatASilentNodeHasOpen) {
   EXPECT_EQ(read(own, 5), 105);
 }
 
-TEST_F(ClaimsTest, ADeadAgentsProgramKeepsVersionsThatAreReplacedWhileTheReaperLooks) {
+TIMED_TEST_F(ClaimsTest, ADeadAgentsProgramKeepsVersionsThatAreReplacedWhileTheReaperLooks) {
   constexpr std::size_t kNames = 200;
   up();
   set_reap_after(kMillisecond);
@@ -675,7 +681,7 @@ TEST_F(ClaimsTest, ADeadAgentsProgramKeepsVersionsThatAreReplacedWhileTheReaperL
   cluster->kill(Role::kController, 0);
 }
 
-TEST_F(ClaimsTest, NoControllerDoubtsANodeThatSharesAnothersHost) {
+TIMED_TEST_F(ClaimsTest, NoControllerDoubtsANodeThatSharesAnothersHost) {
   up(3);
   publish(attach(), 100);
   const fairfetch::Region reader = attach(1).open("table");
@@ -695,7 +701,7 @@ TEST_F(ClaimsTest, NoControllerDoubtsANodeThatSharesAnothersHost) {
   EXPECT_THAT([&] { return attach().create("more", {1}); }, Fails(FF_FULL, "quota"));
 }
 
-TEST_F(ClaimsTest, AnIdleProgramKeepsNoVersionOfAnotherTenant) {
+TIMED_TEST_F(ClaimsTest, AnIdleProgramKeepsNoVersionOfAnotherTenant) {
   up();
   const std::string guest = cluster->add_tenant("guest");
   const fairfetch::Job idle({.directory = directory.c_str(),
@@ -714,7 +720,7 @@ TEST_F(ClaimsTest, AnIdleProgramKeepsNoVersionOfAnotherTenant) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
+TIMED_TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
   up();
   OperatorClient(cluster->config())
       .set_tenant("default", {.quota_bytes = (kFew + 2) * kBlockBytes});
@@ -737,7 +743,7 @@ TEST_F(ClaimsTest, ARepeatedCreateGetsTheRoomOfItsOwnFirstTryAndOfNothingElse) {
   for (const auto* region : {&own, &workers, &second}) write(*region, 0, 1);
 }
 
-TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {
+TIMED_TEST_F(ClaimsTest, AnAgentsRestartKeepsItsJobsRegionsAndVersions) {
   up();
   publish(attach(), 100);
   const fairfetch::Job job = attach(1);

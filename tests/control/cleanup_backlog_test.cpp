@@ -43,7 +43,7 @@ class SlowDeleter {
 
 using CleanupBacklogTest = ControlTest;
 
-TEST_F(CleanupBacklogTest, ARevocationDoesNotWaitForIt) {
+TIMED_TEST_F(CleanupBacklogTest, ARevocationDoesNotWaitForIt) {
   LocalOptions slow = options(directory);
   slow.slowdown = 4;
   cluster.emplace(slow);

@@ -55,7 +55,7 @@ class Load {
   std::jthread thread_;
 };
 
-TEST_F(ControlTest, DownAndUpKeepRegionsEvenIfOneServersDiskIsOldOrDamaged) {
+TIMED_TEST_F(ControlTest, DownAndUpKeepRegionsEvenIfOneServersDiskIsOldOrDamaged) {
   up();
   store("a", 100);
   cluster->down();
@@ -92,7 +92,7 @@ TEST_F(ControlTest, EveryMetricHasHelp) {
   }
 }
 
-TEST_F(ControlTest, AfterEveryServerCrashesOldRegionsReadAsLostAndNewOnesWork) {
+TIMED_TEST_F(ControlTest, AfterEveryServerCrashesOldRegionsReadAsLostAndNewOnesWork) {
   up();
   store("old", 100);
   up();
@@ -101,7 +101,7 @@ TEST_F(ControlTest, AfterEveryServerCrashesOldRegionsReadAsLostAndNewOnesWork) {
   EXPECT_GT(status_of(*cluster)["lost_shards"], 0);
 }
 
-TEST_F(ControlTest, ServersJoinDrainAndRestartInTurnUnderLoad) {
+TIMED_TEST_F(ControlTest, ServersJoinDrainAndRestartInTurnUnderLoad) {
   up();
   store("a", 100);
   const Load load(attach(0), attach(1));
@@ -128,7 +128,7 @@ TEST_F(ControlTest, ServersJoinDrainAndRestartInTurnUnderLoad) {
   expect_stored("a", 100);
 }
 
-TEST_F(ControlTest, LosingAnyOneControllerAndEtcdMemberStopsNothing) {
+TIMED_TEST_F(ControlTest, LosingAnyOneControllerAndEtcdMemberStopsNothing) {
   up(3);
   const Load load(attach(0), attach(1));
   for (std::size_t id = 0; id < 3; ++id) {
@@ -143,7 +143,7 @@ TEST_F(ControlTest, LosingAnyOneControllerAndEtcdMemberStopsNothing) {
   }
 }
 
-TEST_F(ControlTest, APausedControllerDoesNoHarmWhenItWakes) {
+TIMED_TEST_F(ControlTest, APausedControllerDoesNoHarmWhenItWakes) {
   up(3);
   store("a", 1);
   const Load load(attach(0), attach(1));
@@ -158,7 +158,7 @@ TEST_F(ControlTest, APausedControllerDoesNoHarmWhenItWakes) {
   expect_stored("a", 2);
 }
 
-TEST_F(ControlTest, OpenRegionsOutliveTheControlPlaneAndAWipedEtcdIsRefused) {
+TIMED_TEST_F(ControlTest, OpenRegionsOutliveTheControlPlaneAndAWipedEtcdIsRefused) {
   up();
   store("a", 100);
   const Load load(attach(0), attach(1));
@@ -186,7 +186,7 @@ TEST_F(ControlTest, OpenRegionsOutliveTheControlPlaneAndAWipedEtcdIsRefused) {
 }
 
 // A late controller has found etcd empty, and hears of the first map before etcd answers again.
-TEST_F(ControlTest, AClusterThatAnotherControllerHasJustFoundedIsNotTakenForWiped) {
+TIMED_TEST_F(ControlTest, AClusterThatAnotherControllerHasJustFoundedIsNotTakenForWiped) {
   up(3);
   const auto for_each = [&](Role role, const auto& act) {
     for (std::size_t id = 0; id < process_count(cluster->config(), role); ++id) act(role, id);
@@ -225,7 +225,7 @@ TEST_F(ControlTest, AClusterThatAnotherControllerHasJustFoundedIsNotTakenForWipe
   }));
 }
 
-TEST_F(ControlTest, AnEtcdThatWentBackInTimeIsRefusedByARunningController) {
+TIMED_TEST_F(ControlTest, AnEtcdThatWentBackInTimeIsRefusedByARunningController) {
   up();
   cluster->kill(Role::kEtcd, 0);
   fs::copy(directory / "etcd/member-0", directory / "old", fs::copy_options::recursive);
@@ -241,7 +241,7 @@ TEST_F(ControlTest, AnEtcdThatWentBackInTimeIsRefusedByARunningController) {
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "etcd has lost"));
 }
 
-TEST_F(ControlTest, AWipedEtcdMemberIsReplacedAndThenCounts) {
+TIMED_TEST_F(ControlTest, AWipedEtcdMemberIsReplacedAndThenCounts) {
   up(3);
   store("a", 100);
   cluster->kill(Role::kEtcd, 1);
@@ -252,7 +252,7 @@ TEST_F(ControlTest, AWipedEtcdMemberIsReplacedAndThenCounts) {
   expect_stored("a", 100);
 }
 
-TEST_F(ControlTest, AnEtcdMemberWithAnOldDiskIsReplacedToo) {
+TIMED_TEST_F(ControlTest, AnEtcdMemberWithAnOldDiskIsReplacedToo) {
   up(3);
   cluster->kill(Role::kEtcd, 1);
   fs::copy(directory / "etcd/member-1", directory / "old", fs::copy_options::recursive);
@@ -266,7 +266,7 @@ TEST_F(ControlTest, AnEtcdMemberWithAnOldDiskIsReplacedToo) {
   expect_stored("a", 100);
 }
 
-TEST_F(ControlTest, OfManyJobsThatCreateAtOnceOneGetsEachName) {
+TIMED_TEST_F(ControlTest, OfManyJobsThatCreateAtOnceOneGetsEachName) {
   up();
   constexpr std::size_t kJobs = 48;
   constexpr std::size_t kNames = 6;
@@ -287,7 +287,7 @@ TEST_F(ControlTest, OfManyJobsThatCreateAtOnceOneGetsEachName) {
   EXPECT_EQ(OperatorClient(cluster->config()).regions(), regions);
 }
 
-TEST_F(ControlTest, PrivateRegionsSurviveAPausedAgentAndGoWithADeadOneAndTheirOwner) {
+TIMED_TEST_F(ControlTest, PrivateRegionsSurviveAPausedAgentAndGoWithADeadOneAndTheirOwner) {
   up();
   ClusterConfig hasty = cluster->config();
   hasty.reap_after_ns = kMillisecond;

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/scratch_directory.h"
-#include "runtime/local/local_cluster.h"
+#include "test_cluster.h"
 
 namespace ff {
 namespace {
@@ -30,14 +30,14 @@ class CommandTest : public testing::Test {
     EXPECT_THAT(output, HasSubstr(reason));
     EXPECT_EQ(std::ranges::count(output, '\n'), 1) << output;
   }
-  [[nodiscard]] LocalCluster start() const {
-    return LocalCluster({.directory = scratch.path() / "state", .job_threads = 1000});
+  [[nodiscard]] TestCluster start() const {
+    return TestCluster({.directory = scratch.path() / "state", .job_threads = 1000});
   }
 
   ScratchDirectory scratch;
 };
 
-TEST_F(CommandTest, ClusterUpAndDownKeepARegionAndLeaveNothingRunning) {
+TIMED_TEST_F(CommandTest, ClusterUpAndDownKeepARegionAndLeaveNothingRunning) {
   expect_refusal("fairfetch status", "there is no cluster");
   expect_refusal("fairfetch cluster up --servers 0", "1 to 1024 servers");
   EXPECT_THAT(run("fairfetch cluster up --servers 1 --nodes 1 --delay-us 5"),
@@ -62,7 +62,7 @@ TEST_F(CommandTest, ClusterUpAndDownKeepARegionAndLeaveNothingRunning) {
 }
 
 TEST_F(CommandTest, PutAndGetCopyAnyLengthAndAFailureChangesNothing) {
-  const LocalCluster cluster = start();
+  const TestCluster cluster = start();
   run("for n in 0 4096 4097 3000000; do for seal in '' '' --seal; do "
       "head -c $n /dev/urandom > in; fairfetch put r in $seal; fairfetch get r out --node 1; "
       "cmp in out; done; done");
@@ -89,7 +89,7 @@ TEST_F(CommandTest, AMistypedCommandNamesItsMistakeAndLosesNothing) {
 }
 
 TEST_F(CommandTest, TenantsShareOnlyWhatIsGranted) {
-  const LocalCluster cluster = start();
+  const TestCluster cluster = start();
   const std::string as_bob = "FAIRFETCH_CREDENTIAL=$(cat key) fairfetch ";
   run("fairfetch tenant add bob --weight 3 > key; echo one > in; fairfetch put r in");
   expect_refusal("fairfetch tenant add bob", "exists");
@@ -108,8 +108,8 @@ TEST_F(CommandTest, TenantsShareOnlyWhatIsGranted) {
   EXPECT_EQ(run("fairfetch region list --json"), "[]\n");
 }
 
-TEST_F(CommandTest, DrainWaitsAndTopNamesWhoIsSilent) {
-  LocalCluster cluster = start();
+TIMED_TEST_F(CommandTest, DrainWaitsAndTopNamesWhoIsSilent) {
+  TestCluster cluster = start();
   EXPECT_THAT(run("seq 99999 > in; fairfetch put r in; fairfetch drain 1"),
               HasSubstr("holds nothing"));
   cluster.kill(Role::kServer, 1);

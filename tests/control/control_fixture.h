@@ -68,7 +68,7 @@ class ControlTest : public testing::Test {
 
   ScratchDirectory scratch;
   const std::filesystem::path directory = scratch.path();
-  std::optional<LocalCluster> cluster;
+  std::optional<TestCluster> cluster;
 };
 
 }  // namespace ff

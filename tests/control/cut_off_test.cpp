@@ -106,6 +106,8 @@ class CutOffTest : public DeploymentTest {
   std::string guest;
 };
 
+TIMED_SUITE(CutOffTest);
+
 TEST_F(CutOffTest, NoCallSucceedsOnceADeletionOrAReplacementHasReturned) {
   const fairfetch::Job owner = attach();
   const fairfetch::Job other = attach(1);
@@ -309,6 +311,8 @@ class PartitionTest : public CutOffTest {
   }
 };
 
+TIMED_SUITE(PartitionTest);
+
 TEST_F(PartitionTest, ARevocationReachesANodeThatHearsOnlyTheServers) {
   show_only_controller_1_to({{Role::kAgent, 1}});
   store("data", 100);
@@ -501,6 +505,8 @@ class UnaskedTest : public PartitionTest {
   std::optional<fairfetch::Region> data;
 };
 
+TIMED_SUITE(UnaskedTest);
+
 TEST_F(UnaskedTest, ARevocationHoldsIfOnlyAServerHasPassedOnTheMap) {
   open_regions(false);
   revoke();
@@ -529,7 +535,7 @@ class PairTest : public CutOffTest {
   PairTest() { servers = 2; }
 };
 
-TEST_F(PairTest, AddedServersDoNotHideThatANodeCanGoOnWithTheOldOnes) {
+TIMED_TEST_F(PairTest, AddedServersDoNotHideThatANodeCanGoOnWithTheOldOnes) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm(attach_as(guest).open("default/table"));

@@ -53,6 +53,8 @@ class DisksTest : public DeploymentTest {
   }
 };
 
+TIMED_SUITE(DisksTest);
+
 TEST_F(DisksTest, AServerThatHasBecomeTooSmallForItsSealedBlocksRefusesToStart) {
   const fairfetch::Region region =
       attach().create("large", {.size_bytes = 16 << 20, .kind = FF_REGION_SEALED});
@@ -339,6 +341,8 @@ class DrainTest : public ControlTest {
     cluster.emplace(four);
   }
 };
+
+TIMED_SUITE(DrainTest);
 
 TEST_F(DrainTest, PutsAllCopiesInOneRackOnlyIfToldToAndStatusThenCountsThem) {
   start_four_servers(2);

@@ -8,7 +8,7 @@ namespace {
 
 using DoubtedRoom = ControlTest;
 
-TEST_F(DoubtedRoom, ADrainThatLacksItSaysHowToFreeIt) {
+TIMED_TEST_F(DoubtedRoom, ADrainThatLacksItSaysHowToFreeIt) {
   up();
   cluster->wait_ready(Role::kServer, cluster->add_server());
   cluster->wait_healthy();

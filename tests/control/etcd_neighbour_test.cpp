@@ -42,6 +42,8 @@ class EtcdNeighbourTest : public ControlTest {
   std::optional<EtcdClient> etcd;
 };
 
+TIMED_SUITE(EtcdNeighbourTest);
+
 TEST_F(EtcdNeighbourTest, ARecordThatIsDeletedIsNoticedWithNoRestart) {
   store("data", 100);
   call("kv/deleterange", key("/fairfetch/regions/0"));

@@ -37,6 +37,8 @@ class EtcdTest : public DeploymentTest {
   std::optional<LocalCluster> second;
 };
 
+TIMED_SUITE(EtcdTest);
+
 TEST_F(EtcdTest, AServerWithAnotherClustersDataIsNamed) {
   up();
   cluster->kill(Role::kServer, 1);
@@ -178,6 +180,8 @@ class FullEtcd : public EtcdTest {
     return job;
   }
 };
+
+TIMED_SUITE(FullEtcd);
 
 TEST_F(FullEtcd, RegionsAreOpenedAfterTheControllersRestart) {
   const fairfetch::Job job = fill_and_kill();

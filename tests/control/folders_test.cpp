@@ -44,7 +44,7 @@ TEST_F(Folders, UpLeavesADeploymentsDaemonsAlone) {
   EXPECT_TRUE(server.is_running());
 }
 
-TEST_F(Folders, NoEtcdIsStartedForAFileThatWasWrittenByHand) {
+TIMED_TEST_F(Folders, NoEtcdIsStartedForAFileThatWasWrittenByHand) {
   write_private_file(directory / "secret", std::string(64, 'a'));
   write_private_file(directory / "cluster.toml", R"(secret_file = "secret"
 etcd = [{endpoint = "unix:none"}]
@@ -56,7 +56,7 @@ node = [{admin = "6", cache_limit = "1GiB"}])");
   attached.kill(Role::kEtcd, 0);
 }
 
-TEST_F(Folders, DaemonsAreFoundWithoutTheirLockFiles) {
+TIMED_TEST_F(Folders, DaemonsAreFoundWithoutTheirLockFiles) {
   up();
   store("a", 100);
   const pid_t etcd = cluster->pid(Role::kEtcd, 0);
@@ -68,7 +68,7 @@ TEST_F(Folders, DaemonsAreFoundWithoutTheirLockFiles) {
   expect_stored("a", 100);
 }
 
-TEST_F(Folders, TheDaemonsOfADeletedClusterHarmNoLaterOne) {
+TIMED_TEST_F(Folders, TheDaemonsOfADeletedClusterHarmNoLaterOne) {
   LocalCluster strays(options(directory));
   const std::array pids{strays.pid(Role::kAgent, 0), strays.pid(Role::kServer, 0)};
   fs::remove_all(directory);
@@ -85,7 +85,7 @@ TEST_F(Folders, TheDaemonsOfADeletedClusterHarmNoLaterOne) {
   EXPECT_EQ(read(attach(0).open("a"), 0), 100);
 }
 
-TEST_F(Folders, AFailedUpDoesNotRaiseTheLeastShape) {
+TIMED_TEST_F(Folders, AFailedUpDoesNotRaiseTheLeastShape) {
   up();
   store("a", 100);
   cluster->down();
@@ -99,7 +99,7 @@ TEST_F(Folders, AFailedUpDoesNotRaiseTheLeastShape) {
   expect_stored("a", 100);
 }
 
-TEST_F(Folders, TwoCommandsDoNotAddOneServerTwice) {
+TIMED_TEST_F(Folders, TwoCommandsDoNotAddOneServerTwice) {
   up();
   LocalCluster late = LocalCluster::attach(directory);
   cluster->add_server();
@@ -108,7 +108,7 @@ TEST_F(Folders, TwoCommandsDoNotAddOneServerTwice) {
   EXPECT_EQ(text_of(directory / "cluster.toml"), file);
 }
 
-TEST_F(Folders, UpKeepsWhatWasEditedInTheClusterFile) {
+TIMED_TEST_F(Folders, UpKeepsWhatWasEditedInTheClusterFile) {
   up();
   cluster->down();
   change_config([](ClusterConfig& config) {
@@ -128,7 +128,7 @@ TEST_F(Folders, UpKeepsWhatWasEditedInTheClusterFile) {
 }
 
 // As when it has read the file, and then waited for an `up` that added a server.
-TEST_F(Folders, ACommandActsOnTheClusterAsItIsOnceItHasItsTurn) {
+TIMED_TEST_F(Folders, ACommandActsOnTheClusterAsItIsOnceItHasItsTurn) {
   up();
   LocalCluster stopper = LocalCluster::attach(directory);
   LocalCluster eraser = LocalCluster::attach(directory);
@@ -141,7 +141,7 @@ TEST_F(Folders, ACommandActsOnTheClusterAsItIsOnceItHasItsTurn) {
   EXPECT_FALSE(has_running_daemon(directory));
 }
 
-TEST_F(Folders, DownFailsIfTheClusterFileLeavesOutARunningServer) {
+TIMED_TEST_F(Folders, DownFailsIfTheClusterFileLeavesOutARunningServer) {
   up();
   const ClusterConfig whole = cluster->config();
   change_config([](ClusterConfig& config) { config.servers.pop_back(); });
@@ -152,7 +152,7 @@ TEST_F(Folders, DownFailsIfTheClusterFileLeavesOutARunningServer) {
 }
 
 // Everything was killed once etcd had the first map, and before anybody had heard of that.
-TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
+TIMED_TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
   up();
   for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
   for (const std::size_t bytes : {sizeof(CommitMark::history), sizeof(CommitMark)}) {
@@ -165,7 +165,7 @@ TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
   expect_stored("a", 100);
 }
 
-TEST_F(Folders, AndOneThatHadStartedOnlyOneMemberOfEtcd) {
+TIMED_TEST_F(Folders, AndOneThatHadStartedOnlyOneMemberOfEtcd) {
   up(3);
   for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
   for (const int id : {0, 1, 2}) {
@@ -190,7 +190,7 @@ TEST_F(Folders, TheMarkHasTheHistoryBeforeTheFoundingCommitCanBeSent) {
   EXPECT_EQ(Provenance(config, 0).mark().history, founding.history);
 }
 
-TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {
+TIMED_TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {
   up();
   OperatorClient(cluster->config()).remove_tenant("default", false);
   cluster->down();
@@ -201,7 +201,7 @@ TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {
 }
 
 // As when the command that replaces it is ended too soon.
-TEST_F(Folders, AnEtcdMemberThatWasLeftWithoutAVoteGetsIt) {
+TIMED_TEST_F(Folders, AnEtcdMemberThatWasLeftWithoutAVoteGetsIt) {
   up(3);
   cluster->kill(Role::kEtcd, 2);
   fs::remove_all(directory / "etcd/member-2");
@@ -280,7 +280,7 @@ TEST_F(Folders, TheUsersOwnClusterIsNeverPassedOver) {
   EXPECT_THAT([&] { return folders.choose(); }, Fails(FF_DENIED, "others can write"));
 }
 
-TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
+TIMED_TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
   const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
   const auto attach_there = [&] {
     return fairfetch::Job({.directory = folders.choose().c_str(), .timeout_ms = 30'000});
@@ -305,7 +305,7 @@ TEST_F(Folders, AClusterInTheEarlierDefaultOneIsFoundAndMoved) {
   EXPECT_EQ(read(attach_there().open("a"), 0), 7);
 }
 
-TEST_F(Folders, AClusterMovesToWhereTheDefaultOneIsLinked) {
+TIMED_TEST_F(Folders, AClusterMovesToWhereTheDefaultOneIsLinked) {
   const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
   cluster.emplace(options(folders.earlier));
   cluster->down();
@@ -316,7 +316,7 @@ TEST_F(Folders, AClusterMovesToWhereTheDefaultOneIsLinked) {
   EXPECT_TRUE(fs::exists(directory / "disk/server-0.data"));
 }
 
-TEST_F(Folders, AnEraseFinishesAMoveThatWasCutShort) {
+TIMED_TEST_F(Folders, AnEraseFinishesAMoveThatWasCutShort) {
   const DefaultFolders folders{{directory / "home"}, directory / "tmp"};
   cluster.emplace(options(folders.earlier));
   cluster->down();

@@ -69,6 +69,8 @@ class Forget : public DeploymentTest {
   }
 };
 
+TIMED_SUITE(Forget);
+
 TEST_F(Forget, TheClusterGoesOnWithoutBothCopiesOfSomeShards) {
   up_with(5);
   store("a", 100);
@@ -142,6 +144,8 @@ TEST_F(Forget, EndsTheWaitAfterAFullStopOneServerAtATime) {
 
 // Whether the server that wakes was paused before the other died.
 class WakingServer : public Forget, public testing::WithParamInterface<bool> {};
+
+TIMED_SUITE(WakingServer);
 
 TEST_P(WakingServer, UndoesNoWriteAndKeepsItsBlocks) {
   up_with(4);

@@ -24,6 +24,8 @@ class Formats : public DeploymentTest {
 
 class SavedCluster : public Formats, public testing::WithParamInterface<std::string> {};
 
+TIMED_SUITE(SavedCluster);
+
 // The release with each format wrote these files, with `put`, `tenant add`, `region grant` and
 // `cluster down`. In "3-admitted" each server was last stopped just as it was admitted, which only
 // its note of owners shows. Never regenerate one.
@@ -46,7 +48,7 @@ INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster,
 
 // A program had also renamed a region, deleted one, and taken a step of Adagrad with gradients
 // of 3.
-TEST_F(Formats, TheFifthKeepsItsGrantsReceiptsAndStates) {
+TIMED_TEST_F(Formats, TheFifthKeepsItsGrantsReceiptsAndStates) {
   put_in_place("5");
   up();
   const Json grants = OperatorClient(cluster->config()).tenants()[0]["grants"];
@@ -75,7 +77,7 @@ TEST_F(Formats, EarlierControllersCannotReadTheHead) {
 }
 
 // They list no controllers.
-TEST_F(Formats, EarlierRecordsNeedNoAdoptionIfAServerIsWhereItWas) {
+TIMED_TEST_F(Formats, EarlierRecordsNeedNoAdoptionIfAServerIsWhereItWas) {
   up();
   store("a", 100);
   forget_mark();
@@ -100,7 +102,7 @@ TEST_F(Formats, EarlierRecordsNeedNoAdoptionIfAServerIsWhereItWas) {
   expect_stored("a", 100);
 }
 
-TEST_F(Formats, RecordsOfALaterOneAreRefusedAndLeftAlone) {
+TIMED_TEST_F(Formats, RecordsOfALaterOneAreRefusedAndLeftAlone) {
   up();
   forget_mark();
   Json records = back_up();

@@ -92,6 +92,8 @@ class LateCallTest : public DeploymentTest {
   Json held;
 };
 
+TIMED_SUITE(LateCallTest);
+
 TEST_F(LateCallTest, ADeleteThatHasFailedSparesALaterRegion) {
   up();
   store("data", 100);
@@ -254,6 +256,8 @@ class HungController {
   std::latch released_{1};
   AdminServer server_;
 };
+
+TIMED_SUITE(ControllerClient);
 
 TEST(ControllerClient, AChangeWithNoAnswerHasExpiredAndIsSettledElsewhere) {
   PortReservations ports;

@@ -66,7 +66,7 @@ class DeafenedController : Machine, MapStore {
 using LostLastWord = DeploymentTest;
 
 // `status` would hide a wrong verdict on one host, where it finds the saved file.
-TEST_F(LostLastWord, AStopIsNotTakenForACrash) {
+TIMED_TEST_F(LostLastWord, AStopIsNotTakenForACrash) {
   up();
   kill_daemons(*cluster);
   change_config([](ClusterConfig& config) { config.timing.suspect_ns = 60 * kSecond; });

@@ -31,6 +31,8 @@ TEST(Renumbering, GivesWhatALaterProposalWouldHaveBeen) {
 
 using MapKeeperTest = ControlTest;
 
+TIMED_SUITE(MapKeeperTest);
+
 TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
   up();
   store("first", 100);

@@ -65,6 +65,8 @@ class MissingDisks : public DeploymentTest {
   Disks disks;
 };
 
+TIMED_SUITE(MissingDisks);
+
 TEST_F(MissingDisks, TheDataIsBackAtTheNextStart) {
   start_without_disks(3);
   restart_with_disks();

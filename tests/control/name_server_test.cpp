@@ -55,6 +55,8 @@ class SilentNameServer : public testing::Test {
   const std::string named = "host.invalid" + bound.substr(bound.find(':'));
 };
 
+TIMED_SUITE(SilentNameServer);
+
 TEST_F(SilentNameServer, HoldsNoAdminCallPastItsTimeout) {
   const auto call = [&] { std::ignore = admin_call(named, "secret", "/", {}, kSecond / 10); };
   expect_to_end_in_silence([&] { EXPECT_THAT(call, Fails(FF_UNAVAILABLE, "name server")); });

@@ -69,7 +69,7 @@ class NamesAtRest : public NamesTest {
   void SetUp() override { up_with_no_failover(); }
 };
 
-TEST_F(NamesAtRest, OpeningCommitsNothingAndNoChangeOfARegionMakesAMap) {
+TIMED_TEST_F(NamesAtRest, OpeningCommitsNothingAndNoChangeOfARegionMakesAMap) {
   const fairfetch::Job job = attach();
   const Json epoch = status_of(*cluster)["epoch"];
   seal(job, "file", 1);
@@ -85,7 +85,7 @@ TEST_F(NamesAtRest, OpeningCommitsNothingAndNoChangeOfARegionMakesAMap) {
   cluster->signal(Role::kAgent, 1, SIGCONT);
 }
 
-TEST_F(NamesTest, ANodeThatWasPausedOpensTheLatestVersion) {
+TIMED_TEST_F(NamesTest, ANodeThatWasPausedOpensTheLatestVersion) {
   const fairfetch::Job job = attach();
   const fairfetch::Job other = attach(1);
   seal(job, "file", 1);
@@ -96,7 +96,7 @@ TEST_F(NamesTest, ANodeThatWasPausedOpensTheLatestVersion) {
   EXPECT_EQ(read(other.open("file"), 0), 2);
 }
 
-TEST_F(NamesTest, ManyVersionsThatAreReplacedWhileTheAgentIsDeadStayOpen) {
+TIMED_TEST_F(NamesTest, ManyVersionsThatAreReplacedWhileTheAgentIsDeadStayOpen) {
   const fairfetch::Job job = attach();
   const fairfetch::Job other = attach(1);
   std::vector<fairfetch::Region> open;
@@ -172,7 +172,7 @@ TEST_F(NamesTest, ManyRegionsOpenAtOnceHoweverLongTheirDescriptions) {
   std::filesystem::create_directories(directory);
   write_private_file(directory / "cluster.toml", config_text(wide));
   write_private_file(directory / "secret", wide.secret);
-  up_with_no_failover();
+  up();
   ASSERT_EQ(cluster->config().shards, wide.shards);
   const fairfetch::Job job = attach();
   std::ignore = job.create("part", {.size_bytes = 1, .pinned = 1});
@@ -182,7 +182,7 @@ TEST_F(NamesTest, ManyRegionsOpenAtOnceHoweverLongTheirDescriptions) {
   EXPECT_EQ(ff_region_id(regions.back()), job.open("part").id());
 }
 
-TEST_F(NamesTest, ADeletedRegionIsNotFoundAfterItsAgentHasRestarted) {
+TIMED_TEST_F(NamesTest, ADeletedRegionIsNotFoundAfterItsAgentHasRestarted) {
   const fairfetch::Job job = attach();
   const auto region = job.create("table", {1, FF_REGION_SEALED});
   region.seal();

@@ -105,6 +105,8 @@ class OldState : public DeploymentTest {
   std::unique_ptr<fairfetch::Region> own;
 };
 
+TIMED_SUITE(OldState);
+
 TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
   roll_back({0});
   const Json records = back_up();
@@ -159,6 +161,8 @@ class TwoHistories : public OldState {
 
   Json longer;
 };
+
+TIMED_SUITE(TwoHistories);
 
 TEST_F(TwoHistories, AServersSaveDisprovesTheLonger) {
   stop_daemons();
@@ -237,6 +241,8 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
 
 // The host of a server that was added after the backup is missed at the restore.
 class MissedHost : public OldState, public testing::WithParamInterface<bool> {};
+
+TIMED_SUITE(MissedHost);
 
 TEST_P(MissedHost, IsMendedByEmptyingItsServer) {
   const bool is_heard_first = GetParam();
@@ -648,6 +654,8 @@ class OldMarks : public OldState {
     for (const ServerId id : {0, 1, 2}) cluster->start(Role::kServer, id);
   }
 };
+
+TIMED_SUITE(OldMarks);
 
 TEST_F(OldMarks, AControllerThatMissedACommitAsksTheOthers) {
   forget_in_servers();

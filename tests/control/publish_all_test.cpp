@@ -76,7 +76,7 @@ class PublishAllTest : public ControlTest {
   std::optional<EtcdRelay> relay;
 };
 
-TEST_F(PublishAllTest, LookupsShowAnIntentWholeWhileEtcdTakesNoneOfItsSteps) {
+TIMED_TEST_F(PublishAllTest, LookupsShowAnIntentWholeWhileEtcdTakesNoneOfItsSteps) {
   interrupt_an_intent();
   expect_second_generation();
   relay.value().follow({});
@@ -84,7 +84,7 @@ TEST_F(PublishAllTest, LookupsShowAnIntentWholeWhileEtcdTakesNoneOfItsSteps) {
   expect_second_generation();
 }
 
-TEST_F(PublishAllTest, TheNextControllerFinishesAKilledOnesIntent) {
+TIMED_TEST_F(PublishAllTest, TheNextControllerFinishesAKilledOnesIntent) {
   interrupt_an_intent();
   cluster->kill(Role::kController, 0);
   restart(Role::kController, 0);
@@ -92,7 +92,7 @@ TEST_F(PublishAllTest, TheNextControllerFinishesAKilledOnesIntent) {
   store("later", 100);
 }
 
-TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHalfWay) {
+TIMED_TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHalfWay) {
   up();
   publish_all(stage(attach(), 1, /*replace=*/1));
   relay.emplace(*cluster);

@@ -70,7 +70,7 @@ TEST_F(RepeatsTest, AGrantDoesNotUndoALaterRevocation) {
   EXPECT_EQ(operators.tenants().at(0).at("grants").size(), 0);
 }
 
-TEST_F(RepeatsTest, ARivalCreationIsRefusedTheNameAndNotTheRoom) {
+TIMED_TEST_F(RepeatsTest, ARivalCreationIsRefusedTheNameAndNotTheRoom) {
   up();
   OperatorClient(cluster->config()).set_tenant("default", {.quota_bytes = kBlockBytes});
   const auto create = [&](std::uint64_t request) {
@@ -102,7 +102,7 @@ TEST_F(RepeatsTest, AnyNumberOfOpenVersionsFollowARenamingAndOutlastAnUnlink) {
 }
 
 // Until its steps are taken, the versions that it has yet to move look like a deleted name's.
-TEST_F(RepeatsTest, NoVersionIsSweptIfAnIntentLandsWhileItsAnnouncementIsOutwaited) {
+TIMED_TEST_F(RepeatsTest, NoVersionIsSweptIfAnIntentLandsWhileItsAnnouncementIsOutwaited) {
   up();
   const fairfetch::Job job = attach();
   std::vector<fairfetch::Region> versions = versions_beyond(3, job);

@@ -19,7 +19,7 @@ void expect_values(const fairfetch::Region& region, std::uint64_t base) {
   }
 }
 
-TEST(NoRoom, IsReportedAndHealsWhenTheServersReturn) {
+TIMED_TEST(NoRoom, IsReportedAndHealsWhenTheServersReturn) {
   constexpr CpuOptions kQuiet{.bulk_threads = 0, .spin = false};
   const ScratchDirectory scratch;
   const LocalOptions options{.directory = scratch.path(),

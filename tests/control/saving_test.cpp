@@ -42,6 +42,8 @@ class Saving : public DeploymentTest {
   LocalOptions pair = options(directory);
 };
 
+TIMED_SUITE(Saving);
+
 // The file may outlast a crash, and would then be believed.
 TEST_F(Saving, AServerWhoseFileMayBeInPlaceTakesNoMoreWrites) {
   cluster.emplace(pair);

@@ -13,7 +13,7 @@ namespace {
 void sleep_ns(Nanos time) { std::this_thread::sleep_for(std::chrono::nanoseconds(time)); }
 
 // Each call waits in its queue for twice as long as a first try lasts.
-TEST(BusyController, IsWaitedForUntilTheCallersDeadline) {
+TIMED_TEST(BusyController, IsWaitedForUntilTheCallersDeadline) {
   PortReservations ports;
   ClusterConfig config;
   config.secret = "secret";
@@ -30,7 +30,7 @@ TEST(BusyController, IsWaitedForUntilTheCallersDeadline) {
 
 using LaggingController = DeploymentTest;
 
-TEST_F(LaggingController, ReadsEtcdBeforeItGivesAStatus) {
+TIMED_TEST_F(LaggingController, ReadsEtcdBeforeItGivesAStatus) {
   up(3);
   const ControllerClient first(cluster->config());
   for (std::uint64_t count = 1; count <= 5; ++count) {
@@ -49,7 +49,7 @@ TEST_F(LaggingController, ReadsEtcdBeforeItGivesAStatus) {
 
 using SlowEtcd = DeploymentTest;
 
-TEST_F(SlowEtcd, IsNotGivenUpOnAgainAfterEachCommit) {
+TIMED_TEST_F(SlowEtcd, IsNotGivenUpOnAgainAfterEachCommit) {
   up();
   EtcdRelay relay(*cluster);
   cluster->kill(Role::kController, 0);

@@ -8,6 +8,8 @@ namespace {
 
 using SlowSuspicion = DeploymentTest;
 
+TIMED_SUITE(SlowSuspicion);
+
 // The controller waits that long for the servers before it answers.
 TEST_F(SlowSuspicion, ARegionCanBeDeletedWhileEveryServerIsPaused) {
   up();

@@ -82,6 +82,8 @@ class Successors : public DeploymentTest {
   Launcher launcher{moved, false};
 };
 
+TIMED_SUITE(Successors);
+
 TEST_F(Successors, ALongerLeaseOfAPredecessorIsWaitedOut) {
   LocalOptions slow = options(directory);
   slow.servers = 2;

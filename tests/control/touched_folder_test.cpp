@@ -7,7 +7,7 @@ namespace {
 
 using TouchedFolder = DeploymentTest;
 
-TEST_F(TouchedFolder, TheNextControllerStillReplacesADeadServer) {
+TIMED_TEST_F(TouchedFolder, TheNextControllerStillReplacesADeadServer) {
   up();
   store("a", 100);
   std::filesystem::permissions(directory / "run" / "controller-0.tripwire",

@@ -13,6 +13,8 @@ namespace {
 
 using TrialCopy = DeploymentTest;
 
+TIMED_SUITE(TrialCopy);
+
 TEST_F(TrialCopy, ReachesNoLiveServer) {
   up();
   store("a", 100);
@@ -86,6 +88,8 @@ class CopyOnTheLiveEtcd : public DeploymentTest {
   }
 };
 
+TIMED_SUITE(CopyOnTheLiveEtcd);
+
 TEST_F(CopyOnTheLiveEtcd, ChangesNothingWithItsOwnSecret) { expect_refusal(true, false); }
 
 TEST_F(CopyOnTheLiveEtcd, NorWithTheSameSecret) { expect_refusal(false, false); }
@@ -102,6 +106,8 @@ class Adoption : public DeploymentTest {
 
   PortReservations ports;
 };
+
+TIMED_SUITE(Adoption);
 
 TEST_F(Adoption, LetsAClusterMoveAndChangeItsSecret) {
   up();

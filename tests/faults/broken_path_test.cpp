@@ -7,7 +7,7 @@
 namespace ff {
 namespace {
 
-TEST(BrokenPath, CallsSucceedWhileAServerIsCutFromItsPeersOrTheAgents) {
+TIMED_TEST(BrokenPath, CallsSucceedWhileAServerIsCutFromItsPeersOrTheAgents) {
   constexpr std::uint64_t kBlocks = 1024;
   constexpr CpuOptions kQuiet{.bulk_threads = 0, .spin = false};
   Relay relay;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/drills/drill_report.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -11,6 +12,8 @@ double figure(const CaseResult& result, std::string_view key) {
   const auto found = std::ranges::find(result.figures, key, &Figure::key);
   return found == result.figures.end() ? -1 : found->value;
 }
+
+TIMED_SUITE(FaultDrill);
 
 // A server is killed, cut off with a node and paused, an agent is killed, and then a server, a
 // controller and an etcd member at once.

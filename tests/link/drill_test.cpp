@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "bench/drills/drill_report.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -37,6 +38,8 @@ TEST(DrillReport, GivesTheWorstCaseAndFailsOnlyOnAPromise) {
               testing::ElementsAre(HasSubstr("p99_ratio"), HasSubstr("link_utilization")));
 }
 
+TIMED_SUITE(FloodDrill);
+
 TEST(FloodDrill, ChecksItsReadsAndKeepsItsEvidence) {
   const std::filesystem::path record = testing::TempDir() + "flood-" + std::to_string(getpid());
   std::filesystem::create_directories(record);
@@ -50,6 +53,8 @@ TEST(FloodDrill, ChecksItsReadsAndKeepsItsEvidence) {
   EXPECT_THAT(read_file(record / "links.csv"), HasSubstr("\nserver-0,"));
   std::filesystem::remove_all(record);
 }
+
+TIMED_SUITE(ShareDrill);
 
 TEST(ShareDrill, CatchesALinkThatIgnoresWeights) {
   const CaseResult result = share_cases()[0].run({.unprotected = true, .slowdown = kSlowdown});

@@ -63,10 +63,10 @@ class LocalTest : public testing::Test {
   const fs::path directory = scratch.path();
   LocalOptions options{
       .directory = directory, .servers = 2, .nodes = 1, .server_cpu = kQuiet, .agent_cpu = kQuiet};
-  std::optional<LocalCluster> cluster;
+  std::optional<TestCluster> cluster;
 };
 
-TEST_F(LocalTest, ServersThatCannotSaveKeepTheirBlocksAndTheStopCanBeTriedAgain) {
+TIMED_TEST_F(LocalTest, ServersThatCannotSaveKeepTheirBlocksAndTheStopCanBeTriedAgain) {
   up();
   store(100);
   for (const ServerId id : {0, 1}) limit_files(cluster->pid(Role::kServer, id), 0);
@@ -84,7 +84,7 @@ TEST_F(LocalTest, ServersThatCannotSaveKeepTheirBlocksAndTheStopCanBeTriedAgain)
   expect_stored(5000);
 }
 
-TEST_F(LocalTest, FailedSavesUnderLoadLoseNoWriteAndServeNoOldOne) {
+TIMED_TEST_F(LocalTest, FailedSavesUnderLoadLoseNoWriteAndServeNoOldOne) {
   options.nodes = 2;
   up();
   store(0);
@@ -114,7 +114,7 @@ TEST_F(LocalTest, FailedSavesUnderLoadLoseNoWriteAndServeNoOldOne) {
   expect_stored(base);
 }
 
-TEST_F(LocalTest, UnreadableSavedDataStopsTheStartAndSoundFilesThenOpen) {
+TIMED_TEST_F(LocalTest, UnreadableSavedDataStopsTheStartAndSoundFilesThenOpen) {
   up();
   store(100);
   cluster->down();
@@ -128,7 +128,7 @@ TEST_F(LocalTest, UnreadableSavedDataStopsTheStartAndSoundFilesThenOpen) {
   expect_stored(100);
 }
 
-TEST_F(LocalTest, AStopThatWasCutShortIsMadeWhole) {
+TIMED_TEST_F(LocalTest, AStopThatWasCutShortIsMadeWhole) {
   options.servers = 3;
   up();
   store(100);
@@ -151,7 +151,7 @@ TEST_F(LocalTest, APortThatAnotherProgramTakesIsGivenUp) {
   store(1);
 }
 
-TEST_F(LocalTest, NoOtherClusterIsGivenAStoppedDaemonsPorts) {
+TIMED_TEST_F(LocalTest, NoOtherClusterIsGivenAStoppedDaemonsPorts) {
   options.detached = true;
   up();
   cluster.reset();  // And its reservations with it.
@@ -195,7 +195,7 @@ TEST_F(LocalTest, EtcdIgnoresTheShellsProxyAndSettings) {
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
-TEST_F(LocalTest, ADaemonThatEndsIsExplainedFromThisRunAlone) {
+TIMED_TEST_F(LocalTest, ADaemonThatEndsIsExplainedFromThisRunAlone) {
   up();
   cluster->stop(Role::kAgent, 0);
   {
@@ -255,7 +255,7 @@ TEST_F(LocalTest, NoClusterIsFoundedAmongFilesThatErasingItWouldDelete) {
   EXPECT_NO_THROW(up());
 }
 
-TEST_F(LocalTest, ServersAndAgentsLogAFailureAndItsRepair) {
+TIMED_TEST_F(LocalTest, ServersAndAgentsLogAFailureAndItsRepair) {
   options.servers = 3;
   up();
   store(100);

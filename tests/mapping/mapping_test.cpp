@@ -16,7 +16,7 @@
 #include "known_issue.h"
 #include "mapping/pager.h"
 #include "protocol/agent_pulse.h"
-#include "runtime/local/local_cluster.h"
+#include "test_cluster.h"
 
 namespace {
 
@@ -79,7 +79,7 @@ class MappingTest : public ::testing::Test {
     if (kind == FF_REGION_SEALED) region.seal();
   }
 
-  LocalCluster cluster_{{.servers = 3, .nodes = 1, .slowdown = 4}};
+  TestCluster cluster_{{.servers = 3, .nodes = 1, .slowdown = is_timed() ? 4 : 1}};
   ff_job_options options_{.directory = cluster_.directory().c_str(), .cache_blocks = kLocalPages};
 };
 
@@ -112,7 +112,7 @@ TEST_F(MappingTest, APrivateRegionStartsAsZerosAndStoresOnlyWhatChanged) {
   EXPECT_EQ(mapping.stats().written_pages, kPages);
 }
 
-TEST_F(MappingTest, NoWriteIsLostWhileAServerDies) {
+TIMED_TEST_F(MappingTest, NoWriteIsLostWhileAServerDies) {
   constexpr std::size_t kThreads = 3;
   constexpr std::size_t kAdditions = 1500;
   const auto mapping = fairfetch::map_private(kPages * kBlockBytes, options_);
@@ -144,7 +144,7 @@ TEST_F(MappingTest, PagesThatTheProgramDropsOrReplacesReadAsZeros) {
   EXPECT_TRUE(counts_up(words.last(2 * kPart), 2 * kPart + 1));
 }
 
-TEST_F(MappingTest, ALackOfDescriptorsIsAnErrorAtEveryStep) {
+TIMED_TEST_F(MappingTest, ALackOfDescriptorsIsAnErrorAtEveryStep) {
   create("words", FF_REGION_SEALED);
   rlimit before{};
   ::getrlimit(RLIMIT_NOFILE, &before);
@@ -184,7 +184,7 @@ TEST_F(MappingTest, ThreadsOfOtherJobsDontCountAgainstItsOwn) {
   EXPECT_EQ(ff_read(region.get(), 0, block.data()), FF_OK);
 }
 
-TEST_F(MappingTest, MarkersThatNobodyReadsAreDroppedOldestFirst) {
+TIMED_TEST_F(MappingTest, MarkersThatNobodyReadsAreDroppedOldestFirst) {
   using namespace paging;
   constexpr PageIndex kMarkers = 200;
   create("words", FF_REGION_SEALED);
@@ -219,7 +219,7 @@ TEST_F(MappingTest, RefusesASharedRegionAndTooSmallACap) {
               ThrowsMessage<fairfetch::Error>(HasSubstr("2 MiB or more")));
 }
 
-TEST_F(MappingTest, WaitsInFullForAnAgentThatWentWhileItWasIdle) {
+TIMED_TEST_F(MappingTest, WaitsInFullForAnAgentThatWentWhileItWasIdle) {
   create("words", FF_REGION_SEALED);
   options_.prefetch = FF_PREFETCH_READAHEAD;
   options_.timeout_ms = 60'000;
@@ -249,7 +249,7 @@ TEST_F(MappingTest, AForkedChildInheritsIt) {
   expect_known_issue([&] { EXPECT_EQ(status, 0) << "the child can't read it"; });
 }
 
-TEST_F(MappingTest, EndsTheProgramWithASignalOnceTheAgentIsDead) {
+TIMED_TEST_F(MappingTest, EndsTheProgramWithASignalOnceTheAgentIsDead) {
   // The child starts afresh, with a cluster of its own: TSan allows no threads after a bare fork.
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   const auto read_without_agent = [&] {

@@ -9,6 +9,7 @@
 #include "base/clock.h"
 #include "base/memory_map.h"
 #include "base/parallel.h"
+#include "timed.h"
 
 namespace ff::paging {
 namespace {
@@ -79,6 +80,8 @@ class WakerTest : public testing::Test {
                        reinterpret_cast<std::uintptr_t>(memory_.data())};
   Waker waker_{userfault_};
 };
+
+TIMED_SUITE(WakerTest);
 
 TEST_F(WakerTest, FollowsAThreadToItsCore) {
   EXPECT_EQ(read_all(), kPages);

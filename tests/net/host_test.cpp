@@ -8,6 +8,7 @@
 #include "protocol/codec.h"
 #include "runtime/net/connector.h"
 #include "server/frame_pool.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -43,6 +44,8 @@ class HostTest : public testing::TestWithParam<int> {
 };
 
 INSTANTIATE_TEST_SUITE_P(BulkThreads, HostTest, testing::Values(0, 2));
+
+TIMED_SUITE(HostTest);
 
 // Far more than the sockets hold, lent from one buffer that is overwritten after each recall.
 TEST_P(HostTest, EachLaneDeliversEverythingInOrderAndLentBlocksAreIntact) {

@@ -8,6 +8,7 @@
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_server.h"
 #include "runtime/net/knock.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -21,6 +22,8 @@ class Incarnations : public testing::Test {
   const HostOptions server_{
       .listen = address_, .incarnation = 7, .secret = kSecret, .cpu = dialler_.cpu};
 };
+
+TIMED_SUITE(Incarnations);
 
 TEST_F(Incarnations, AServerHearsNobodyWhoWantsAnother) {
   Peer server(server_);

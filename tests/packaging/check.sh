@@ -83,7 +83,7 @@ examples=prefix/share/doc/fairfetch/examples
 
 # use COMMAND PYTHON starts a cluster with one installation, and runs a job on it.
 use() {
-  "$1" cluster up --servers 2 --nodes 1 --slowdown 4 >/dev/null
+  "$1" cluster up --servers 2 --nodes 1 --slowdown 50 >/dev/null
   "$2" -c 'import fairfetch, numpy; fairfetch.Job().store("vectors", numpy.load("vectors.npy"))'
   "$2" $examples/embedding_lookup.py vectors bags.npy pooled.npy
   cmp expected.npy pooled.npy

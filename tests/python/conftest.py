@@ -1,14 +1,31 @@
 import os
 from typing import Iterator
 
+import harness
 import pytest
-from harness import local_cluster
 from mounts import mounted
+
+
+def pytest_configure(config):
+    config.addinivalue_line("markers", "timed: it is about faults or time, and has real timers")
+
+
+def is_timed(test):
+    return test.get_closest_marker("timed") is not None
+
+
+def pytest_collection_finish(session):
+    harness.is_run_timed = any(map(is_timed, session.items))
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_runtest_setup(item):
+    harness.is_test_timed = is_timed(item)
 
 
 @pytest.fixture(scope="session", autouse=True)
 def cluster() -> Iterator[None]:
-    with local_cluster():
+    with harness.local_cluster():
         yield
 
 

@@ -10,14 +10,30 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any, Iterator, Optional
 
 SOURCE = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("FAIRFETCH_PREFIX", SOURCE / "build" / "release")) / "bin"
 FAIRFETCH = BIN / "fairfetch"
 
+# Leases last 25 s, and a server may be silent for 15 s. tests/test_cluster.h has the same.
+PATIENT_SLOWDOWN = 50
+# Whether the running test, and any test of this run, has the mark `timed`. conftest.py sets them.
+is_test_timed = is_run_timed = True
+
+
+def expect_timed() -> None:
+    """On a patient cluster, the failover that a fault test is about might never happen."""
+    assert is_test_timed, "a test that makes a fault or sets timers needs @pytest.mark.timed"
+
 
 def attempt(*command: object, **options: Any) -> "subprocess.CompletedProcess[str]":
+    if command[1:3] in (("cluster", "stop"), ("cluster", "down")):
+        expect_timed()
+    return run_to_end(*command, **options)
+
+
+def run_to_end(*command: object, **options: Any) -> "subprocess.CompletedProcess[str]":
     words = [str(word) for word in command]
     return subprocess.run(words, capture_output=True, text=True, timeout=200, **options)
 
@@ -29,8 +45,15 @@ def output(*command: object, **options: Any) -> str:
 
 
 @contextlib.contextmanager
-def local_cluster(*options: object, slowdown: int = 4, servers: int = 2) -> Iterator[None]:
-    """Points $FAIRFETCH_DIR at a new cluster."""
+def local_cluster(
+    *options: object, slowdown: Optional[int] = None, servers: int = 2
+) -> Iterator[None]:
+    """Points $FAIRFETCH_DIR at a new cluster. It is patient unless the run has a timed test,
+    since tests share clusters."""
+    if slowdown is None:
+        slowdown = 4 if is_run_timed else PATIENT_SLOWDOWN
+    else:
+        expect_timed()
     before = os.environ.copy()
     with tempfile.TemporaryDirectory() as directory:
         os.environ["FAIRFETCH_DIR"] = directory
@@ -39,8 +62,8 @@ def local_cluster(*options: object, slowdown: int = 4, servers: int = 2) -> Iter
             output(FAIRFETCH, "cluster", "up", *sizes, *options)
             yield
         finally:
-            attempt(FAIRFETCH, "cluster", "down")
-            attempt(FAIRFETCH, "cluster", "down", "--erase")  # Not all is in the folder.
+            run_to_end(FAIRFETCH, "cluster", "down")
+            run_to_end(FAIRFETCH, "cluster", "down", "--erase")  # Not all is in the folder.
             os.environ.clear()
             os.environ.update(before)
 
@@ -71,6 +94,7 @@ def first(role: str) -> int:
 
 def pause(pid: int) -> None:
     """Returns once all of its threads have stopped."""
+    expect_timed()
     os.kill(pid, signal.SIGSTOP)
 
     def has_stopped(task):
@@ -105,6 +129,7 @@ def is_first_agent_stopping() -> bool:
 
 def kill_all(role: str) -> None:
     """Kills this cluster's processes of one role."""
+    expect_timed()
     for process in json.loads(output(FAIRFETCH, "status", "--json"))["processes"]:
         if process["role"] == role:
             os.kill(process["pid"], signal.SIGKILL)

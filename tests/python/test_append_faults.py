@@ -12,6 +12,7 @@ from numpy.testing import assert_array_equal
 import fairfetch
 from fairfetch import Status, _appends
 
+pytestmark = pytest.mark.timed
 ROWS = np.arange(1, 6001, dtype=np.int64).reshape(-1, 3)
 
 

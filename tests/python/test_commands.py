@@ -48,6 +48,7 @@ def test_the_whole_file_is_the_secret(tmp_path, form, is_right):
     assert (attempt(FAIRFETCH, "tenant", "list", "--config", config).returncode == 0) == is_right
 
 
+@pytest.mark.timed
 def test_older_notes_of_owners_divert_no_save():
     with local_cluster():
         output(FAIRFETCH, "put", "word", "-", input="word")
@@ -61,6 +62,7 @@ def test_older_notes_of_owners_divert_no_save():
         assert not list(folder.glob("*.stray"))
 
 
+@pytest.mark.timed
 def test_down_fails_if_running_daemons_have_lost_their_cluster_file(tmp_path):
     with local_cluster():
         config = Path(os.environ["FAIRFETCH_DIR"]) / "cluster.toml"
@@ -70,6 +72,7 @@ def test_down_fails_if_running_daemons_have_lost_their_cluster_file(tmp_path):
         assert status != 0
 
 
+@pytest.mark.timed
 def test_up_keeps_an_edited_secret_file_and_jitter():
     with local_cluster("--delay-us", 5):
         config = Path(os.environ["FAIRFETCH_DIR"]) / "cluster.toml"
@@ -86,6 +89,7 @@ def test_up_keeps_an_edited_secret_file_and_jitter():
         assert output(FAIRFETCH, "get", "kept", "-") == "text"
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("verb", ["up", "down"])
 def test_a_local_cluster_refuses_another_directory(tmp_path, verb):
     with local_cluster():
@@ -110,6 +114,7 @@ def test_two_puts_at_once_leave_one_file(tmp_path):
         assert len(set(output(FAIRFETCH, "get", "contested", "-"))) == 1
 
 
+@pytest.mark.timed
 def test_a_put_that_is_killed_leaves_the_old_file(tmp_path):
     for letter in "ab":
         (tmp_path / letter).write_text(letter * (32 << 20))
@@ -121,6 +126,7 @@ def test_a_put_that_is_killed_leaves_the_old_file(tmp_path):
         assert len(set(output(FAIRFETCH, "get", "data", "-"))) == 1
 
 
+@pytest.mark.timed
 def test_status_gives_the_age_of_each_servers_scrubbing():
     def ages():
         servers = json.loads(output(FAIRFETCH, "status", "--json"))["servers"]

@@ -92,6 +92,7 @@ def test_put_takes_a_file_that_misstates_its_size(shell):
     assert shell(f"fairfetch put cores {path}; fairfetch get cores -") == path.read_text()
 
 
+@pytest.mark.timed
 def test_get_outlives_a_hangup_under_nohup(shell):
     shell("head -c 8M /dev/zero | fairfetch put long -")
     with subprocess.Popen(["nohup", FAIRFETCH, "get", "long", "-"], stdout=subprocess.PIPE) as get:
@@ -101,6 +102,7 @@ def test_get_outlives_a_hangup_under_nohup(shell):
     assert get.returncode == 0
 
 
+@pytest.mark.timed
 def test_the_packages_command_dies_of_a_broken_pipe(shell):
     reader, writer = os.pipe()
     os.close(reader)

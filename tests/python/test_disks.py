@@ -14,6 +14,7 @@ import pytest
 from harness import FAIRFETCH, attempt, first, kill_all, local_cluster, output, pause, wait_for
 from mounts import mounted
 
+pytestmark = pytest.mark.timed
 MIB = 1 << 20
 
 

@@ -8,8 +8,10 @@ from pathlib import Path
 
 import fairfetch
 import numpy as np
+import pytest
 from harness import FAIRFETCH, attempt, comes_true, kill_all, local_cluster, output, wait_for
 
+pytestmark = pytest.mark.timed
 MIB = 1 << 20
 
 

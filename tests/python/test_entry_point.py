@@ -63,6 +63,7 @@ def test_the_program_ignores_the_signals_that_the_caller_did(launcher: str, igno
     assert wheels == plain
 
 
+@pytest.mark.timed
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python forgets the first action")
 def test_it_ignores_sigpipe_if_the_caller_did() -> None:
     assert signal.getsignal(signal.SIGPIPE) == signal.SIG_IGN

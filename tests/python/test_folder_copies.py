@@ -50,6 +50,7 @@ def test_what_cannot_be_copied_stops_all(source, tmp_path, spoil, words):
     assert not (tmp_path / "copy").exists()
 
 
+@pytest.mark.timed
 def test_killed_copies_can_be_run_again(source, tmp_path):
     copy = tmp_path / "copy"
     with fairfetch.Job() as job, subprocess.Popen([FAIRFETCH, "put", "killed", source]) as put:

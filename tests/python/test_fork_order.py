@@ -3,11 +3,15 @@
 import subprocess
 import sys
 
+import pytest
+
+pytestmark = pytest.mark.timed
 PROGRAM = """
 import os, time
 os.register_at_fork(after_in_child=lambda: time.sleep(0.5))  # Runs before the package's hook.
 import fairfetch
 import numpy as np
+import pytest
 
 job = fairfetch.Job()
 fairfetch.Job().store("fork-order", np.ones((4, 4)))

@@ -312,6 +312,7 @@ head() if sys.argv[1] == "last" else None
 """
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("when", ["last", "in_a_handler"])
 def test_a_program_may_end_while_pyarrow_reads_ahead(job, when):
     content = io.BytesIO()
@@ -341,6 +342,7 @@ raise SystemExit(1)
 """
 
 
+@pytest.mark.timed
 def test_the_end_does_not_wait_for_ever_for_a_daemon_threads_work(job):
     put(job, b"any")
     output(sys.executable, "-c", BUSY_DAEMON)

@@ -186,6 +186,7 @@ def test_duckdbs_export_has_its_scripts(files):
     assert b"sales" in files.cat("out/schema.sql") and b"sales" in files.cat("out/load.sql")
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("statement", [
     "copy (select 1) to 'fairfetch://a/out.csv.gz'",
     "copy (select 1) to 'fairfetch://a/out.csv.zst'",

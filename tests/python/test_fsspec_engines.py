@@ -44,6 +44,7 @@ def ask_pyarrow(folder):
     return len(column), pyarrow.compute.sum(column).as_py()
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("victim", ["mount", "agent", "server"])
 def test_a_query_is_right_or_fails_when_a_process_is_killed(victim):
     def keep_asking(ask):
@@ -104,6 +105,7 @@ rows.sum("a")
 """
 
 
+@pytest.mark.timed
 @pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it waits with the GIL")
 def test_duckdbs_method_unites_files_by_name():
     """DuckDB's other thread opens its file only once the main one waits for it."""

@@ -434,6 +434,7 @@ def test_a_tables_errors_reach_the_caller(job, threads):
         graph.walk(np.arange(5000), 3)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("threads", [1, 3])
 def test_ctrl_c_ends_a_long_call(request, threads):
     """Every step goes through a whole list, so it would take hours. The timer needs the GIL."""
@@ -446,6 +447,7 @@ def test_ctrl_c_ends_a_long_call(request, threads):
         graph.walk(np.zeros(1000, int), 10_000, p=1e20)
 
 
+@pytest.mark.timed
 def test_python_may_end_during_a_call():
     program = """if True:
         import threading, time, numpy as np, fairfetch

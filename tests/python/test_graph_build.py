@@ -132,6 +132,7 @@ def test_the_name_changes_hands_last(job):
     assert Graph.open(job, "graph").edge_count == 5000 and old.walk([0], 1).tolist() == [[0, 1]]
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("stage", ["reading", "merging", "summing weights"])
 def test_a_killed_build_leaves_nothing(stage):
     program = f"""if True:

@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 from harness import FAIRFETCH, local_cluster, output
 
+pytestmark = pytest.mark.timed
+
 
 @pytest.fixture(scope="module", autouse=True)
 def cluster():

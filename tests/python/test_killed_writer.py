@@ -9,7 +9,9 @@ from pathlib import Path
 from harness import first, wait_for
 
 import fairfetch
+import pytest
 
+pytestmark = pytest.mark.timed
 # The alarm ends it while it waits for its agent.
 WRITER = """
 import signal, fairfetch

@@ -17,6 +17,7 @@ from mounts import mounted
 
 import fairfetch
 
+pytestmark = pytest.mark.timed
 SLOWDOWN = 16  # After half a lease, a map brings the news by way of the servers.
 
 

@@ -57,6 +57,7 @@ def test_a_job_and_its_regions_may_be_collected_together():
 CLOSES = ["region.close()", "del region", "del region, file", "job.close()"]
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("close", CLOSES)
 def test_ctrl_c_during_a_close_is_raised(close):
     # The close can't end before the signal, since the agent is stopped until then.
@@ -124,6 +125,7 @@ def test_a_deep_copy_lasts_until_its_pickle_is_opened():
         assert pickle.loads(pickle.dumps(copy.deepcopy(table)))[8] == 8
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("is_copied_by_worker", [True, False])
 def test_a_deep_copy_outlasts_the_worker_that_sends_it(is_copied_by_worker):
     def work(given):
@@ -143,6 +145,7 @@ def test_a_deep_copy_outlasts_the_worker_that_sends_it(is_copied_by_worker):
         assert results.get()[8] == 80
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("ending", ["job.close()", "os.kill(os.getpid(), signal.SIGKILL)"])
 def test_a_deep_copy_outlasts_the_process_that_attached(ending):
     program = START + f"""
@@ -221,6 +224,7 @@ def test_a_lookup_works_in_a_finalizer_that_runs_after_modules_are_emptied():
         assert job.table("total")[0] == 5
 
 
+@pytest.mark.timed
 def test_an_agent_keeps_nothing_of_removed_tenants():
     folder, descriptors = Path(os.environ["FAIRFETCH_DIR"]), Path(f"/proc/{first('agent')}/fd")
 
@@ -237,6 +241,7 @@ def test_an_agent_keeps_nothing_of_removed_tenants():
     wait_for(lambda: kept() == before)
 
 
+@pytest.mark.timed
 def test_an_idle_thread_keeps_no_descriptor_of_an_agent_that_has_gone():
     with fairfetch.Job() as job, ThreadPoolExecutor(1) as idle:
         table = job.store("idle", np.ones(9))

@@ -8,6 +8,8 @@ from harness import FAIRFETCH, attempt, local_cluster, output
 from test_run import RUN
 from test_run import pytestmark as needs_run
 
+pytestmark = pytest.mark.timed
+
 
 def running():
     result = attempt(FAIRFETCH, "status", "--json")

@@ -13,6 +13,8 @@ import pytest
 from harness import FAIRFETCH, attempt, first, has_a_block_waiting, is_first_agent_stopping
 from harness import local_cluster, output, pause, wait_for
 
+pytestmark = pytest.mark.timed
+
 
 @pytest.fixture
 def folder():

@@ -49,6 +49,7 @@ def test_errors_come_in_their_turn() -> None:
         fairfetch.Lookahead([], {"table": 0})
 
 
+@pytest.mark.timed
 def test_the_rows_are_fetched_before_they_are_read() -> None:
     def are_fetched() -> bool:
         with fairfetch.Job(prefetch="off") as job:

@@ -8,6 +8,7 @@ from test_disks_after_losses import crash_servers
 
 import fairfetch
 
+pytestmark = pytest.mark.timed
 ROWS = np.arange(1, 30_001, dtype="f4").reshape(-1, 10)
 
 

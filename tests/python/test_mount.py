@@ -246,6 +246,7 @@ def test_a_replaced_credential_opens_no_file_that_it_has_opened_before():
         assert error_of(os.stat, folder / "file") == errno.EACCES
 
 
+@pytest.mark.timed
 def test_it_outlasts_its_agent_and_lost_data_is_an_error():
     def restart(*daemon):
         wait_for(lambda: attempt(FAIRFETCH, "cluster", "start", *daemon).returncode == 0)
@@ -266,6 +267,7 @@ def test_it_outlasts_its_agent_and_lost_data_is_an_error():
             assert error_of(os.pread, file.fileno(), 100, 19 << 20) == errno.EIO
 
 
+@pytest.mark.timed
 def test_it_takes_the_place_of_a_killed_mount_that_has_stayed():
     with mounted() as (folder, process):
         with open(f"/proc/{process.pid}/task/{process.pid}/children") as children:
@@ -279,6 +281,7 @@ def test_it_takes_the_place_of_a_killed_mount_that_has_stayed():
         assert second.returncode == 0
 
 
+@pytest.mark.timed
 def test_its_ends(tmp_path):
     with mounted() as (folder, process):
         stranger = attempt("ls", folder, user=65534) if os.getuid() == 0 else None

@@ -10,6 +10,8 @@ import pytest
 from harness import kill_all, local_cluster, wait_for
 from mounts import mounted, needs_shared_mappings, start_agent
 
+pytestmark = pytest.mark.timed
+
 
 def start_writer(path):
     """It has written a part, and exits with the file open once its input ends."""

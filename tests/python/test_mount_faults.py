@@ -16,6 +16,7 @@ import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
 from mounts import error_of, mounted, needs_shared_mappings, unshared
 
+pytestmark = pytest.mark.timed
 MIB = 1 << 20
 
 

@@ -31,6 +31,7 @@ def locker(path, call, *calls):
             process.kill()
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
 def test_a_lock_holds_through_versions_and_names_until_its_owner_ends(here, there, lock):
     (here / "lock").touch()
@@ -48,6 +49,7 @@ def is_locked(path):
     return attempt("flock", "-n", "-E", "7", path, "true").returncode == 7
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("is_rewritten", [False, True])
 @pytest.mark.parametrize("moved", ["folder", "folder/lock"])
 def test_a_lock_holds_through_another_nodes_renaming(here, there, moved, is_rewritten):
@@ -60,6 +62,7 @@ def test_a_lock_holds_through_another_nodes_renaming(here, there, moved, is_rewr
         assert is_locked(here / "folder/lock".replace(moved, "moved"))
 
 
+@pytest.mark.timed
 def test_a_lock_holds_when_another_node_moves_its_file_over_an_open_one(here, there):
     for name in "lock", "other":
         (here / name).touch()
@@ -135,6 +138,7 @@ def test_more_wait_for_a_lock_than_the_mount_has_threads(here):
     assert (here / "count").read_text() == "40"
 
 
+@pytest.mark.timed
 def test_one_that_waits_can_be_killed(here):
     with open(here / "lock", "wb") as file:
         fcntl.flock(file, AT_ONCE)
@@ -144,6 +148,7 @@ def test_one_that_waits_can_be_killed(here):
         fcntl.flock(file, AT_ONCE)
 
 
+@pytest.mark.timed
 def test_one_of_two_that_wait_for_each_other_is_told(here):
     with open(here / "lock", "wb") as file:
         fcntl.lockf(file, AT_ONCE, 1, 0)

@@ -118,6 +118,7 @@ def test_files_that_are_saved_in_it_meanwhile_go_along(here, there):
     assert os.listdir(there) == [str(moves)] and sorted(os.listdir(there / str(moves))) == NAMES
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("is_file", [False, True])
 def test_it_outlasts_an_agent_that_is_killed_during_the_call(is_file):
     def rename():
@@ -167,6 +168,7 @@ def renaming_in_doubt(folder, new_name):
             start_agent(0)
 
 
+@pytest.mark.timed
 def test_its_repeat_takes_no_other_folder_of_that_name():
     with local_cluster(), mounted(0) as (here, _), mounted(1) as (there, _):
         mail = there / "mail"
@@ -177,6 +179,7 @@ def test_its_repeat_takes_no_other_folder_of_that_name():
         assert sorted(os.listdir(mail)) == (["archive", "inbox"] if is_renamed else ["batch"])
 
 
+@pytest.mark.timed
 def test_a_killed_caller_leaves_no_open_file_behind():
     with local_cluster(), mounted() as (root, _):
         (root / "runs/going").mkdir(parents=True)

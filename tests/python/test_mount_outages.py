@@ -14,6 +14,8 @@ import pytest
 from harness import FAIRFETCH, attempt, kill_all, local_cluster, wait_for
 from mounts import mounted, start_agent
 
+pytestmark = pytest.mark.timed
+
 
 @pytest.fixture
 def outage(tmp_path):

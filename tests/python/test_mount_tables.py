@@ -47,6 +47,7 @@ def test_a_mapping_of_one_is_refused(here, job, mode):
     assert np.load(here / "table").tolist() == [7, 1, 2]
 
 
+@pytest.mark.timed
 @needs_shared_mappings
 def test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one(here, job, tmp_path):
     job.store(f"{here.name}/table", np.arange(3), writable=True)

@@ -5,9 +5,11 @@ import json
 import os
 import signal
 
+import pytest
 from harness import FAIRFETCH, local_cluster, output, pause, wait_for
 from mounts import mounted
 
+pytestmark = pytest.mark.timed
 MIB = 1 << 20
 
 

@@ -4,6 +4,8 @@ from harness import kill_all, local_cluster, output
 from mounts import mounted, start_agent, unshared
 from test_mount_ended_writers import start_writer
 
+pytestmark = pytest.mark.timed
+
 
 def test_an_unseen_program_that_exits_in_an_outage_is_let_go_and_keeps_its_bytes():
     with local_cluster(), mounted(before=unshared("--pid", "--fork")) as (folder, process):

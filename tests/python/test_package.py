@@ -201,6 +201,7 @@ def test_a_table_of_bare_rows_sees_writes_from_another_node(job: fairfetch.Job) 
         job.table("bare", np.int32, [3])
 
 
+@pytest.mark.timed
 def test_a_declared_index_has_its_rows_fetched() -> None:
     with fairfetch.Job(prefetch="off") as job:
         rows = job.create("rows", 8 << 20, "private")
@@ -283,6 +284,7 @@ def test_a_view_keeps_a_private_mapping_alive() -> None:
     assert_array_equal(view, VECTORS)
 
 
+@pytest.mark.timed
 def test_a_forked_child_never_reads_a_mapping_as_zeros(table: fairfetch.Table) -> None:
     script = (
         "import fairfetch, os; array = fairfetch.map_sealed('vectors').array\n"

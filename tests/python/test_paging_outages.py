@@ -14,6 +14,8 @@ from test_run import FAR_PROGRAM, RUN, start_waiting
 from test_run import pytestmark as needs_privilege
 from test_same_result import needs_plain_build
 
+pytestmark = pytest.mark.timed
+
 
 @contextlib.contextmanager
 def mapping_program(case: str) -> "Iterator[subprocess.Popen[bytes]]":

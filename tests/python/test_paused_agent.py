@@ -14,6 +14,8 @@ from harness import pause, wait_for
 
 import fairfetch
 
+pytestmark = pytest.mark.timed
+
 
 def test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile():
     agent = first("agent")

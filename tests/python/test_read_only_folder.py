@@ -4,9 +4,12 @@ import os
 import shutil
 import subprocess
 
+import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output, wait_for
 from mounts import unshared
 from test_disks_after_losses import crash_servers, folder
+
+pytestmark = pytest.mark.timed
 
 
 def server_command(number, *before):

@@ -152,6 +152,7 @@ async def await_all(started):
     await asyncio.wait_for(asyncio.gather(*map(asyncio.wrap_future, started)), 60)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize(
     "wait",
     [
@@ -186,6 +187,7 @@ def test_a_future_outlasts_its_job_and_may_be_dropped(stored):
     assert_same(future.result(), ARRAYS["wide"][ids])
 
 
+@pytest.mark.timed
 def test_a_future_that_nobody_waits_for_is_a_prefetch(stored):
     with fairfetch.Job(prefetch="off") as fresh:
         future = fresh.table("wide").take_async(np.arange(0, 50_000, 100))

@@ -10,6 +10,7 @@ import time
 import pytest
 from harness import FAIRFETCH, SOURCE, attempt, output
 
+pytestmark = pytest.mark.timed
 MANUAL = (SOURCE / "docs" / "operations.md").read_text()
 HOSTS = 1, 2, 3
 # Has the manual's certificate signed by an intermediate authority, as a company's would be.

@@ -13,6 +13,7 @@ from harness import FAIRFETCH, local_cluster, output, wait_for
 
 import fairfetch
 
+pytestmark = pytest.mark.timed
 OLD, NEW = np.arange(1000), -np.arange(4_000_000)
 
 

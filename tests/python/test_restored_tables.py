@@ -14,6 +14,7 @@ import fairfetch
 from fairfetch._row_steps import Method, Step, Terms, take
 from fairfetch.table import gather
 
+pytestmark = pytest.mark.timed
 USES = {
     "row": lambda table: table[15],
     "slice": lambda table: table[14:16],

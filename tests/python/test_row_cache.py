@@ -70,6 +70,7 @@ def test_runs_of_values_pass_over_the_padding_of_longer_rows(width: int, is_pinn
         assert_array_equal(flat[ids], values)
 
 
+@pytest.mark.timed
 def test_tables_of_short_rows_are_kept_in_turn_beside_features() -> None:
     """Each would fill more than the cache as rows, so it can only stop missing if it is kept."""
     count, size = 1_720_000, 8 << 20
@@ -153,6 +154,7 @@ def too_much(*case: int, reason: str) -> object:
     return pytest.param(*case, marks=mark)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize(
     "threads, row_bytes, local_mib",
     [

@@ -191,6 +191,7 @@ def test_so_does_the_library_that_an_emulated_program_loads(tmp_path: Path) -> N
     assert read_counts(tmp_path / "counts.json")["written_pages"] < 25_000
 
 
+@pytest.mark.timed
 def test_a_full_cluster_ends_every_process() -> None:
     with local_cluster("--capacity", "256M"):
         result = attempt(*RUN, "--", FAR_PROGRAM, "greedy_workers")
@@ -204,6 +205,7 @@ def test_the_output_ends_when_the_program_closes_it() -> None:
         assert process.stdout and process.stdout.read() == b"early\n"
 
 
+@pytest.mark.timed
 def test_a_signal_to_the_group_comes_once() -> None:
     script = "trap 'echo caught' ALRM; kill -ALRM 0; sleep 0.3"
     assert output(*RUN, "--", "sh", "-c", script, start_new_session=True) == "caught\n"
@@ -266,6 +268,7 @@ def test_the_first_process_of_a_container_does_not_wait_for_its_pager() -> None:
     assert (result.returncode, result.stdout) == (1, "") and "--fork" in result.stderr
 
 
+@pytest.mark.timed
 def test_the_pager_outlasts_a_signal_to_every_process_of_a_service() -> None:
     with start_waiting() as process:
         for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGINT, signal.SIGTSTP):
@@ -284,12 +287,14 @@ def test_the_pager_waits_for_a_descendant_that_has_no_link(tmp_path: Path) -> No
     assert read_counts(counts)["written_pages"] > 200
 
 
+@pytest.mark.timed
 def test_the_program_ends_with_the_pager() -> None:
     with start_waiting() as process:
         os.kill(pager_of(process), signal.SIGKILL)
         assert process.stderr and b"the pager has gone" in process.stderr.read()
 
 
+@pytest.mark.timed
 def test_busy_processes_all_end_with_the_pager() -> None:
     script = 'for i in 1 2 3 4; do (while "$0" forks; do echo; done) & done; wait'
     command = [*RUN, "--", BIN / "confine", "container", "sh", "-c", script, FAR_PROGRAM]
@@ -299,6 +304,7 @@ def test_busy_processes_all_end_with_the_pager() -> None:
         process.communicate(timeout=60)  # The pipe ends with the last of them.
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("role", ["agent", "server"])
 def test_lost_memory_is_a_signal_and_a_message(role: str) -> None:
     with local_cluster(), start_waiting() as process:

@@ -13,7 +13,10 @@ from signal import SIGCONT, SIGHUP, SIGINT, SIGRTMAX, SIGSTOP, SIGTSTP, SIGUSR1
 from typing import Iterator
 
 import pytest
-from test_run import FAR_PROGRAM, RUN, pager_of, pytestmark  # noqa: F401
+from test_run import FAR_PROGRAM, RUN, pager_of
+from test_run import pytestmark as needs_privilege
+
+pytestmark = [needs_privilege, pytest.mark.timed]
 
 
 class Job:

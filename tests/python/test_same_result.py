@@ -103,6 +103,7 @@ def test_so_it_is_on_a_mapping(prefix: list[object], case: str) -> None:
     output(*prefix, BIN / "mapping_program", case)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("case", ["unfenced_move", "unfenced_locked_growth"])
 def test_without_a_filter_a_move_of_a_mapping_ends_the_program(case: str) -> None:
     if IS_FENCED:

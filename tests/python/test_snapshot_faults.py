@@ -12,10 +12,12 @@ import time
 from typing import NamedTuple
 
 import numpy as np
+import pytest
 from harness import FAIRFETCH, attempt, first, local_cluster, output
 
 import fairfetch
 
+pytestmark = pytest.mark.timed
 ROWS, TEAMS, MOST_STEPS = 6000, 3, 1 << 18
 FORK = multiprocessing.get_context("fork")
 

@@ -1,9 +1,12 @@
 """Snapshots lie in their source's group, which must borrow room for them."""
 
 import numpy as np
+import pytest
 from harness import local_cluster
 
 import fairfetch
+
+pytestmark = pytest.mark.timed
 
 
 def test_snapshots_that_were_admitted_wait_for_shards_to_move():

@@ -11,6 +11,7 @@ from harness import FAIRFETCH, output
 
 import fairfetch
 
+pytestmark = pytest.mark.timed
 LONGEST_TIMEOUT_MS = 600_000  # A claim that nobody ends lasts as long.
 
 

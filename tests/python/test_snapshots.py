@@ -107,6 +107,7 @@ def test_it_counts_towards_the_quota():
         job.snapshot({"d": two})
 
 
+@pytest.mark.timed
 def test_a_step_under_way_holds_up_snapshots_and_no_writer(job):
     job.store("table", np.zeros((9000, 8)), writable=True)
     with fairfetch.Job(node=1, timeout_ms=1500) as other:
@@ -122,6 +123,7 @@ def test_a_step_under_way_holds_up_snapshots_and_no_writer(job):
     assert job.snapshot({"copy": own})[0][[0, 1, 8999]].all()
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize("is_in_the_job", [False, True])
 def test_a_killed_program_holds_up_no_snapshot(job, is_in_the_job):
     table = job.store("table", np.zeros((10, 8)), writable=True)
@@ -172,6 +174,7 @@ def test_one_whose_copy_cannot_be_opened_changes_no_name(job, writable):
     assert list(job.entries()) == before
 
 
+@pytest.mark.timed
 def test_a_restore_that_is_killed_changes_all_its_names_or_none(job):
     def restore():
         job.snapshot(dict(zip(live, saved)), writable=True, replace=True)
@@ -189,6 +192,7 @@ def test_a_restore_that_is_killed_changes_all_its_names_or_none(job):
     assert not set(before) & set(job.entries("model/"))
 
 
+@pytest.mark.timed
 def test_a_signal_ends_one_that_waits(job):
     def stay_in_a_step():
         with job.step():

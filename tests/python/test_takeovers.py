@@ -10,6 +10,9 @@ from pathlib import Path
 from harness import FAIRFETCH, local_cluster, output, pause
 
 import fairfetch
+import pytest
+
+pytestmark = pytest.mark.timed
 
 
 def kill_everything():

@@ -115,6 +115,7 @@ def test_training_hints_nothing_that_its_own_update_would_void(
     assert hinted == [sealed, sealed, trained]
 
 
+@pytest.mark.timed
 def test_a_hint_fetches_the_rows(job: fairfetch.Job) -> None:
     far, deadline = EmbeddingBag(store(job, torch.ones(ROWS, WIDTH))), time.monotonic() + 60
     while job.stats().prefetched_blocks == 0:
@@ -175,6 +176,7 @@ def test_processes_that_train_together_lose_no_update(job: fairfetch.Job, method
     assert torch.equal(as_tensor(far.table[:]), counts[:, None].expand(ROWS, WIDTH))
 
 
+@pytest.mark.timed
 def test_a_program_outlives_its_agent_and_a_server(job: fairfetch.Job) -> None:
     def restart_agents() -> None:
         kill_all("agent")

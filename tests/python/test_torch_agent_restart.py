@@ -8,6 +8,8 @@ from harness import FAIRFETCH, local_cluster, output
 import fairfetch
 from fairfetch.torch import Adam, Embedding
 
+pytestmark = pytest.mark.timed
+
 
 @pytest.fixture(scope="session", autouse=True)
 def cluster():

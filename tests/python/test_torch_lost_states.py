@@ -9,6 +9,8 @@ from test_torch_optimizers import Pair
 
 import fairfetch.torch as far
 
+pytestmark = pytest.mark.timed
+
 
 def test_a_checkpoint_replaces_a_lost_state(job):  # noqa: F811
     cases = (far.Adam, (2100, 1023)), (far.Adagrad, (999, 100)), (far.RowWiseAdagrad, (5000, 3))

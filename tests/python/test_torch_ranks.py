@@ -369,6 +369,7 @@ def wrap_a_model_that_was_made_of_rows(rank):
         distributed.broadcast(as_tensor(table[rank]), 0)
 
 
+@pytest.mark.timed
 @pytest.mark.parametrize(
     "check",
     [

@@ -145,6 +145,7 @@ def test_other_writes_are_refused(job, statement):  # noqa: F811
     assert torch.all(weight == -1) and np.all(table[:] == -1)
 
 
+@pytest.mark.timed
 def test_no_pointer_changes_a_state(far):
     array = as_array(far.state_dict()["weight"]).view(np.uint8)
     if (worker := os.fork()) == 0:
@@ -154,6 +155,7 @@ def test_no_pointer_changes_a_state(far):
     assert os.WTERMSIG(os.waitpid(worker, 0)[1]) == signal.SIGSEGV
 
 
+@pytest.mark.timed
 def test_a_write_to_raw_storage_is_stored_or_refused(job):  # noqa: F811
     module = Embedding(store(job, torch.ones(ROWS, WIDTH)))
     if (worker := os.fork()) == 0:

@@ -18,6 +18,7 @@ from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
 import fairfetch
 from fairfetch.torch import Adagrad, Embedding, RowWiseAdagrad
 
+pytestmark = pytest.mark.timed
 KINDS = {"row-wise": RowWiseAdagrad, "plain": Adagrad}
 ROWS, WIDTH, TRAINERS = 8000, 32, 4
 BEGUN, ACKNOWLEDGED = 0, 1

@@ -13,6 +13,7 @@ import fairfetch.torch as far
 from fairfetch._abi import lib
 from fairfetch.table import update
 
+pytestmark = pytest.mark.timed
 IDS = torch.tensor([0])
 LONG = 2048  # Such rows span blocks.
 

@@ -19,6 +19,8 @@ from harness import FAIRFETCH, attempt, first, local_cluster, output, pause, wai
 from harness import is_first_agent_stopping
 from test_same_result import needs_plain_build
 
+pytestmark = pytest.mark.timed
+
 
 @contextlib.contextmanager
 def running(*arguments, **options):

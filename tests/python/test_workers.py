@@ -104,6 +104,7 @@ def test_a_pickle_outlives_its_job_and_holds_no_secret() -> None:
         pickle.loads(saved)
 
 
+@pytest.mark.timed
 def test_tables_and_sealed_mappings_outlive_the_agent() -> None:
     rows = np.arange(1 << 21).reshape(-1, 16)
     with fairfetch.Job(local_bytes=1 << 20, timeout_ms=60_000) as job:
@@ -149,6 +150,7 @@ def test_a_job_that_is_detaching_is_neither_inherited_nor_joined(
     assert joined[0].stats().reads == 0
 
 
+@pytest.mark.timed
 def test_an_unpin_does_not_fail_for_another_threads_close() -> None:
     names = [f"deleted/{number}" for number in range(300)]
     with local_cluster(), fairfetch.Job(timeout_ms=60_000) as job, fairfetch.Job() as other:

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/scratch_directory.h"
 #include "stub_host.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -36,6 +37,8 @@ class SilentHost final : public StubHost {
 
   std::mutex mutex_;
 };
+
+TIMED_SUITE(Salvager);
 
 // The sample is server 1's, from incarnation 77. Leases are so long that no wait for one ends.
 TEST(Salvager, DoesNotWaitForAShardThatAnotherServerHasGivenBack) {
@@ -118,6 +121,8 @@ class ReplacedServer : public testing::Test {
   std::unique_ptr<Server> old_;
   ClusterMap map_;
 };
+
+TIMED_SUITE(ReplacedServer);
 
 TEST_F(ReplacedServer, KeepsItsBlocksAndItsSaveGivesThemBack) {
   replace_and_reset();

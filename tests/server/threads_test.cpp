@@ -9,6 +9,7 @@
 #include "net/peer.h"
 #include "runtime/server/server_hosts.h"
 #include "server/gathers.h"
+#include "timed.h"
 
 namespace ff {
 namespace {
@@ -183,6 +184,8 @@ class ServerThreads : public testing::Test {
   Written written_;
   Caller agent_{address_, std::nullopt};
 };
+
+TIMED_SUITE(ServerThreads);
 
 TEST_F(ServerThreads, ReadersSeeOnlyWholeCurrentRowsAndAreInvalidated) {
   std::vector<std::jthread> readers;

@@ -86,6 +86,8 @@ class EachInTurn : public ShortageTest, public testing::WithParamInterface<bool>
 INSTANTIATE_TEST_SUITE_P(Shortage, EachInTurn, testing::Bool(),
                          [](const auto& each) { return each.param ? "Lasting" : "Brief"; });
 
+TIMED_SUITE(EachInTurn);
+
 TEST_P(EachInTurn, AWriteThatIsRefusedAtARestartNeverLands) {
   in_turn([&](Shortage& shortage) {
     const auto [job, own] = next_program_after_restart();
@@ -249,7 +251,7 @@ TEST_P(EachInTurn, AJobsWholeLifeLeavesNothingBehind) {
 
 // A sanitizer's own mappings can't live with a limit.
 #if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)
-TEST_F(ShortageTest, AProgramWithNoRoomForASecondCacheReturns) {
+TIMED_TEST_F(ShortageTest, AProgramWithNoRoomForASecondCacheReturns) {
   const auto job = attach(0, {.cache_blocks = 131'072});
   const auto own = create(job, "own", 1, FF_REGION_PRIVATE);
   write(own, 0, 1);
