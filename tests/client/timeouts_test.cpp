@@ -255,24 +255,17 @@ TEST_F(LongLeasesTest, NoMoreWritableBlocksAreUnderWayThanTwoTimeoutsAllow) {
 // The test answers for the paused agent, so that later writes start just before earlier ones fail.
 TEST_F(TimeoutsTest, AFailedBatchDoesNotWaitOutASecondTimeout) {
   constexpr Nanos kBatchTimeout = 2 * kSecond;
-  create(job, "batch", 512);
-  const auto timed = [&] {
-    cluster.signal(Role::kAgent, 0, SIGCONT);
-    const auto writer = attach(0, {.timeout_ms = kBatchTimeout / kMillisecond});
-    const auto region = writer.open("batch");
-    pause_agent();
-    const Nanos start = clock_now();
-    const std::jthread late_answers([&] {
-      sleep(kBatchTimeout * 9 / 10);
-      // A batch has eight writes in flight, and takes their tickets from the top.
-      for (auto& ticket : std::span(attachment_of(writer).channel(0).tickets).last(4)) {
-        ticket = FF_OK;
-      }
-    });
-    EXPECT_THAT([&] { load(region, 1); }, Fails(FF_WRITE_UNKNOWN, "Other blocks"));
-    return clock_now() - start;
-  };
-  EXPECT_TRUE(ever_takes_less(kBatchTimeout * 19 / 10, timed));
+  const auto writer = attach(0, {.timeout_ms = kBatchTimeout / kMillisecond});
+  const auto region = create(writer, "batch", 512);
+  pause_agent();
+  const Nanos start = clock_now();
+  const std::jthread late_answers([&] {
+    sleep(kBatchTimeout * 9 / 10);
+    // A batch has eight writes in flight, and takes their tickets from the top.
+    for (auto& ticket : std::span(attachment_of(writer).channel(0).tickets).last(4)) ticket = FF_OK;
+  });
+  EXPECT_THAT([&] { load(region, 1); }, Fails(FF_WRITE_UNKNOWN, "Other blocks"));
+  EXPECT_LT(clock_now() - start, kBatchTimeout * 19 / 10);
 }
 
 TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {

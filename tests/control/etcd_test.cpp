@@ -99,7 +99,7 @@ TEST_F(EtcdTest, AClusterKnowsItselfAfterItsSecretChangesOrItsMarkIsLost) {
 
 // Creating a region changes no map, so the backup is at the servers' epoch.
 TEST_F(EtcdTest, ABackupThatLacksARegionIsRefusedUnderLiveOrSavedServers) {
-  up_with_no_failover();
+  up();
   const Json backup = back_up();
   store("a", 100);
   forget_mark();
@@ -230,7 +230,7 @@ TEST_F(EtcdTest, EachFailureHasItsOwnWords) {
 }
 
 TEST_F(EtcdTest, JobsThatComeAndGoLeaveNoHistoryAndRewriteNoMap) {
-  up_with_no_failover();
+  up();
   const auto map_writes = [&] {
     return etcd("kv/range", {{"key", absl::Base64Escape("/fairfetch/map")}})["kvs"][0]["version"];
   };
