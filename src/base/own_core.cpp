@@ -33,7 +33,7 @@ bool use_name(int (*call)(int, const sockaddr*, socklen_t), const FileDescriptor
 cpu_set_t without(Name which, cpu_set_t cores) {
   const FileDescriptor asker = make_socket();
   for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && use_name(connect, asker, core, which)) CPU_CLR(core, &cores);
+    if (CPU_ISSET(core, &cores) && use_name(::connect, asker, core, which)) CPU_CLR(core, &cores);
   }
   return cores;
 }
@@ -90,7 +90,7 @@ void OwnCore::claim(int first) {
   if (sched_getaffinity(0, sizeof allowed_, &allowed_) != 0) return;
   for (int step = 0; step < CPU_SETSIZE; ++step) {
     const int core = (std::max(first, 0) + step) % CPU_SETSIZE;
-    if (!CPU_ISSET(core, &allowed_) || !use_name(bind, holder, core, Name::kClaimed)) continue;
+    if (!CPU_ISSET(core, &allowed_) || !use_name(::bind, holder, core, Name::kClaimed)) continue;
     only_ = {};
     CPU_SET(core, &only_);
     if (sched_setaffinity(0, sizeof only_, &only_) != 0) return;
@@ -98,7 +98,7 @@ void OwnCore::claim(int first) {
     claimed_core = core;
     if (rank_ == Rank::kSingleReads) {
       sign_ = make_socket();
-      use_name(bind, sign_, core, Name::kForSingleReads);
+      use_name(::bind, sign_, core, Name::kForSingleReads);
     }
     return;
   }

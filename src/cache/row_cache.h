@@ -6,6 +6,8 @@
 
 namespace ff {
 
+inline constexpr auto kRelaxed = std::memory_order_relaxed;
+
 struct RowCache {
   RowCache(const CacheLayout& whole, std::byte* memory);
 

@@ -3,8 +3,6 @@
 namespace ff {
 namespace {
 
-constexpr auto kRelaxed = std::memory_order_relaxed;
-
 // A note has so many times, and the clock goes round once in four caches' worth of misses.
 constexpr unsigned kTimes = 64;
 constexpr std::size_t kTicksPerCache = 16;

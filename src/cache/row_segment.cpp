@@ -5,7 +5,6 @@
 namespace ff {
 namespace {
 
-constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr std::uint64_t kOneChange = 1ULL << 32;
 
 std::size_t number_of(SegmentKind kind) { return static_cast<std::size_t>(kind) % kSegmentKinds; }

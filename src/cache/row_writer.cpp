@@ -7,7 +7,6 @@ namespace ff {
 namespace {
 
 using enum SegmentKind;
-constexpr auto kRelaxed = std::memory_order_relaxed;
 
 // So many segments are tried before a search gives up, since others hold them.
 constexpr int kMostTries = 16;

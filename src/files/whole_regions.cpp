@@ -10,15 +10,15 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kBatchBlocks = 256;
-constexpr std::size_t kBatchBytes = kBatchBlocks * kBlockBytes;
-constexpr std::uint64_t kHintedBytes = 4 * kBatchBytes;  // Ahead of the batch that is being read.
+constexpr std::size_t kCopyBlocks = 256;
+constexpr std::size_t kCopyBytes = kCopyBlocks * kBlockBytes;
+constexpr std::uint64_t kHintedBytes = 4 * kCopyBytes;  // Ahead of the batch that is being read.
 // One thread has too few writes in flight, and none while it reads the file.
 constexpr std::size_t kMaxWriters = 4;
 constexpr std::size_t kCoresPerWriter = 4;
 
 std::span<std::byte> batch_buffer() {
-  thread_local std::vector<std::byte> buffer(kBatchBytes);
+  thread_local std::vector<std::byte> buffer(kCopyBytes);
   return buffer;
 }
 
@@ -28,8 +28,8 @@ void load_region(const fairfetch::Region& region, const ByteSource& source) {
   const ff_region_info info = region.info();
   const ByteLayout layout(region.block_bytes(), region.first_block_bytes());
   const auto load_batch = [&](std::size_t number) {
-    const std::uint64_t first = number * kBatchBlocks;
-    std::vector<std::uint64_t> blocks(std::min(kBatchBlocks, info.blocks - first));
+    const std::uint64_t first = number * kCopyBlocks;
+    std::vector<std::uint64_t> blocks(std::min(kCopyBlocks, info.blocks - first));
     std::iota(blocks.begin(), blocks.end(), first);
     // Where the bytes of the batch's i-th block begin, while they have no padding.
     const auto place = [&](std::size_t i) {
@@ -45,7 +45,7 @@ void load_region(const fairfetch::Region& region, const ByteSource& source) {
     }
     region.write(blocks, buffer);
   };
-  const std::size_t batches = (info.blocks + kBatchBlocks - 1) / kBatchBlocks;
+  const std::size_t batches = (info.blocks + kCopyBlocks - 1) / kCopyBlocks;
   if (batches == 1) return load_batch(0);
   parallel_for(batches, std::clamp<std::size_t>(usable_cores() / kCoresPerWriter, 1, kMaxWriters),
                load_batch);
@@ -69,13 +69,13 @@ std::uint64_t unload_region(const fairfetch::Region& region,
     region.refresh_to(UINT64_MAX);
   }
   const std::uint64_t size = region.info().size_bytes;
-  for (std::uint64_t offset = head, hinted = head + kBatchBytes; offset < size;
-       offset += kBatchBytes) {
+  for (std::uint64_t offset = head, hinted = head + kCopyBytes; offset < size;
+       offset += kCopyBytes) {
     throw_if_interrupted();
-    for (; hinted < size && hinted <= offset + kHintedBytes; hinted += kBatchBytes) {
-      region.hint({&hinted, 1}, std::min(kBatchBytes, size - hinted));
+    for (; hinted < size && hinted <= offset + kHintedBytes; hinted += kCopyBytes) {
+      region.hint({&hinted, 1}, std::min(kCopyBytes, size - hinted));
     }
-    copy(offset, std::min(kBatchBytes, size - offset));
+    copy(offset, std::min(kCopyBytes, size - offset));
   }
   return size;
 }

@@ -4,8 +4,8 @@ namespace ff {
 namespace {
 
 // Both are for a cursor that has matched for long. A young one is given less rope.
-constexpr std::uint32_t kMaxWindow = 32;  // Entries that it may skip.
-constexpr std::uint32_t kMaxStrays = 32;  // Fetches in a row that it may fail to match.
+constexpr std::uint32_t kMaxSkipped = 32;  // Entries that it may skip.
+constexpr std::uint32_t kMaxStrays = 32;   // Fetches in a row that it may fail to match.
 
 }  // namespace
 
@@ -72,7 +72,7 @@ ReplaySource::Cursor* ReplaySource::match(Lane& lane, const Event& event, Arbite
 }
 
 bool ReplaySource::advance(Cursor& cursor, const Event& event, Arbiter& arbiter) {
-  const std::uint32_t window = std::min<std::uint32_t>(4 + 2 * cursor.path.length, kMaxWindow);
+  const std::uint32_t window = std::min<std::uint32_t>(4 + 2 * cursor.path.length, kMaxSkipped);
   Position position = cursor.head;
   const std::uint32_t steps = history_.seek(position, event.address, window);
   if (steps == 0) return false;

@@ -3,7 +3,7 @@
 namespace ff {
 namespace {
 
-constexpr std::uint32_t kZoneBlocks = 32;  // Also the widest gap.
+constexpr std::uint32_t kSweptZoneBlocks = 32;  // Also the widest gap.
 constexpr std::uint32_t kMaxIdleTicks = 1024;
 
 Guess step_after(std::uint32_t length, const Area& area) {
@@ -13,8 +13,8 @@ Guess step_after(std::uint32_t length, const Area& area) {
 }  // namespace
 
 void SweepSource::expect(const Event& event) {
-  sweeps_.expect(hash_of(event.address / kZoneBlocks));
-  sweeps_.expect(hash_of(event.address / kZoneBlocks - 1));
+  sweeps_.expect(hash_of(event.address / kSweptZoneBlocks));
+  sweeps_.expect(hash_of(event.address / kSweptZoneBlocks - 1));
 }
 
 void SweepSource::observe(Event& event, Arbiter& arbiter) {
@@ -42,7 +42,7 @@ void SweepSource::observe(Event& event, Arbiter& arbiter) {
     event.explained = event.explained || sweep.path.ahead > 4;
   }
 
-  Sweep& slot = sweeps_[hash_of(event.address / kZoneBlocks)];
+  Sweep& slot = sweeps_[hash_of(event.address / kSweptZoneBlocks)];
   // Stray reads don't displace a sweep that is under way.
   if (slot.path.length <= sweep.path.length + 4 || event.tick - slot.tick > kMaxIdleTicks / 8) {
     slot = sweep;
@@ -50,10 +50,10 @@ void SweepSource::observe(Event& event, Arbiter& arbiter) {
 }
 
 SweepSource::Sweep* SweepSource::find(const Event& event) {
-  for (const Address near : {event.address, event.address - kZoneBlocks}) {
-    Sweep& sweep = sweeps_[hash_of(near / kZoneBlocks)];
-    if (sweep.head / kZoneBlocks != near / kZoneBlocks || !event.area.contains(sweep.head) ||
-        event.tick - sweep.tick > kMaxIdleTicks) {
+  for (const Address near : {event.address, event.address - kSweptZoneBlocks}) {
+    Sweep& sweep = sweeps_[hash_of(near / kSweptZoneBlocks)];
+    if (sweep.head / kSweptZoneBlocks != near / kSweptZoneBlocks ||
+        !event.area.contains(sweep.head) || event.tick - sweep.tick > kMaxIdleTicks) {
       continue;
     }
     if (event.address > sweep.head || sweep.path.length >= 4) return &sweep;

@@ -5,7 +5,7 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kPiecesAtOnce = 256;
+constexpr std::size_t kHintedAtOnce = 256;
 constexpr std::uint32_t kRememberedMisses = 16384;
 // A window has so many samples, and so many legs or more.
 constexpr std::size_t kWindowSamples = 128;
@@ -117,7 +117,7 @@ void RowHints::start_leg(std::size_t bytes, LeaseClock clock) {
   leg.fetch.reset(desk_, Urgency::kPrefetch, Fetch::Need::kOptional);
   while (inbox_.oldest() != nullptr && leg.fetch.bytes() < bytes &&
          position_ - leg.first_position < kRememberedMisses &&
-         misses_.has_room(kPiecesAtOnce, flying_.front().first_miss)) {
+         misses_.has_room(kHintedAtOnce, flying_.front().first_miss)) {
     look_up(leg, bytes - leg.fetch.bytes());
   }
   leg.end_position = position_;
@@ -138,9 +138,9 @@ void RowHints::look_up(Leg& leg, std::size_t bytes) {
   const std::size_t piece_bytes =
       has_short_rows ? std::clamp<std::size_t>(rows.part().row_bytes, 1, kBlockBytes) : kBlockBytes;
 
-  std::array<Piece, kPiecesAtOnce> room;
-  std::array<Excerpt, kPiecesAtOnce> excerpts;
-  std::array<RowPlace, kPiecesAtOnce> places;
+  std::array<Piece, kHintedAtOnce> room;
+  std::array<Excerpt, kHintedAtOnce> excerpts;
+  std::array<RowPlace, kHintedAtOnce> places;
   auto pieces = std::span(room).first(std::min(bytes / piece_bytes + 2, room.size()));
   pieces = pieces.first(cutter.cut(pieces, excerpts.data()));
   misses_.make_room(pieces.size());

@@ -4,7 +4,7 @@ namespace ff::sim {
 namespace {
 
 // A program notices its agent's end only after a while.
-constexpr Nanos kLookNs = 20 * kMillisecond;
+constexpr Nanos kReadingLookNs = 20 * kMillisecond;
 
 OwnedPart with_own_region(RowPart part) {
   const auto region = std::make_shared<const RegionInfo>(*part.region);
@@ -147,8 +147,8 @@ ff_status Library::step(Call& call) {
   if (!attachment_.agent_is_alive()) return FF_UNAVAILABLE;
   if (now >= deadline) return FF_TIMEOUT;
   call.sleep(host_, due);
-  call.until =
-      std::min({call.until, now + kLookNs, now < call.awaited_at ? call.awaited_at : deadline});
+  call.until = std::min(
+      {call.until, now + kReadingLookNs, now < call.awaited_at ? call.awaited_at : deadline});
   return FF_PENDING;
 }
 

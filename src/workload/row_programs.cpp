@@ -9,7 +9,7 @@
 namespace ff {
 namespace {
 
-using Source = std::function<RowBatch()>;
+using BatchSource = std::function<RowBatch()>;
 
 // Ranks, scattered over the table as hashed ids are.
 class Ranking {
@@ -37,7 +37,7 @@ class Ranking {
   Ids by_rank_;
 };
 
-Source serve(const RowProgram& program, const Ranking& ranking, Random& random) {
+BatchSource serve(const RowProgram& program, const Ranking& ranking, Random& random) {
   constexpr std::uint64_t kReadsPerNewcomer = 4096;
   return [&, reads = std::uint64_t{0}]() mutable {
     RowBatch batch(program.batch);
@@ -49,7 +49,7 @@ Source serve(const RowProgram& program, const Ranking& ranking, Random& random) 
   };
 }
 
-Source train(const RowProgram& program, const Ranking& ranking, Random& random) {
+BatchSource train(const RowProgram& program, const Ranking& ranking, Random& random) {
   constexpr std::uint64_t kFeatures = 8;
   constexpr std::uint64_t kEpochs = 2;
   const std::uint64_t samples = program.reads / kFeatures / kEpochs + 1;
@@ -66,7 +66,7 @@ Source train(const RowProgram& program, const Ranking& ranking, Random& random) 
   };
 }
 
-Source sample(const RowProgram& program, const Ranking& ranking, Random& random) {
+BatchSource sample(const RowProgram& program, const Ranking& ranking, Random& random) {
   static constexpr std::array<std::size_t, 2> kFanOuts{10, 5};
   return [&, frontier = RowBatch(), hop = kFanOuts.size()]() mutable {
     RowBatch batch;
@@ -86,7 +86,7 @@ Source sample(const RowProgram& program, const Ranking& ranking, Random& random)
   };
 }
 
-Source walk(const RowProgram& program, const Ranking& ranking, Random& random) {
+BatchSource walk(const RowProgram& program, const Ranking& ranking, Random& random) {
   constexpr double kRestartChance = 0.05;
   RowBatch starts(program.batch);
   for (std::uint64_t& vertex : starts) vertex = random.below(program.rows);
@@ -99,7 +99,7 @@ Source walk(const RowProgram& program, const Ranking& ranking, Random& random) {
   };
 }
 
-Source scan(const RowProgram& program, const Ranking& /*ranking*/, Random& /*random*/) {
+BatchSource scan(const RowProgram& program, const Ranking& /*ranking*/, Random& /*random*/) {
   return [&, reads = std::uint64_t{0}]() mutable {
     RowBatch batch(program.batch);
     for (std::uint64_t& row : batch) row = reads++ % program.rows;
@@ -122,7 +122,7 @@ std::vector<RowBatch> row_batches(const RowProgram& program) {
   }
   const Ranking ranking(program);
   Random random(program.seed + 1 + program.query_seed);
-  const Source next = found->second(program, ranking, random);
+  const BatchSource next = found->second(program, ranking, random);
   std::vector<RowBatch> batches;
   for (std::uint64_t reads = 0; reads < program.reads; reads += batches.back().size()) {
     batches.push_back(next());

@@ -10,9 +10,9 @@
 namespace ff {
 namespace {
 
-constexpr std::uint32_t kPages = 1000;
+constexpr std::uint32_t kKeptPages = 1000;
 constexpr RegionId kTable = 1;
-constexpr RegionId kOther = 2;
+constexpr RegionId kOtherTable = 2;
 constexpr RegionId kFeatures = 3;
 
 class KeptTablesTest : public testing::Test {
@@ -48,14 +48,14 @@ class KeptTablesTest : public testing::Test {
     return misses;
   }
   void read_features(double caches) {
-    for (auto left = static_cast<int>(caches * kPages * 4); left > 0; --left) {
+    for (auto left = static_cast<int>(caches * kKeptPages * 4); left > 0; --left) {
       reader.hits(kFeatures, {next_feature++, 0, 1024});
       rig.lend();
     }
   }
   std::size_t kept(RegionId region) const { return rig.rows.pinned(region).size(); }
 
-  RowRig rig{kPages};
+  RowRig rig{kKeptPages};
   RowReader reader{rig, 0};
   Random random{1};
   std::uint32_t next_feature = 0;
@@ -83,9 +83,9 @@ TEST_F(KeptTablesTest, RowsThatWereCachedBeforeStillHit) {
 
 TEST_F(KeptTablesTest, NoScanHotSpotOrLargeTableIsKept) {
   for (std::uint32_t block = 0; block < 800; ++block) note(kTable, scattered(64, block + 1, block));
-  for (int batch = 0; batch < 200; ++batch) note(kOther, scattered(100, 700, 500));
+  for (int batch = 0; batch < 200; ++batch) note(kOtherTable, scattered(100, 700, 500));
   for (int batch = 0; batch < 200; ++batch) note(kFeatures, scattered(100, 900));
-  EXPECT_EQ(kept(kTable) + kept(kOther) + kept(kFeatures), 0);
+  EXPECT_EQ(kept(kTable) + kept(kOtherTable) + kept(kFeatures), 0);
 }
 
 TEST_F(KeptTablesTest, ARegionIsKeptUpToTheLastOfItsTablesThatFits) {
@@ -105,32 +105,32 @@ TEST_F(KeptTablesTest, AFewHotRowsDoNotKeepTheirTable) {
     read_features(0.5);
   }
   EXPECT_EQ(kept(kTable), 0);
-  EXPECT_GT(rig.rows.room_bytes(), kPages * kBlockBytes * 9 / 10);
+  EXPECT_GT(rig.rows.room_bytes(), kKeptPages * kBlockBytes * 9 / 10);
 }
 
 TEST_F(KeptTablesTest, AnIdleTableGivesWayToBlocksOrToAnotherTable) {
   read(kTable, 10'000, 700);
   for (int round = 0; round < 30; ++round) {
-    read(kOther, 2000, 700);
+    read(kOtherTable, 2000, 700);
     read(kTable, 500, 700);
   }
-  EXPECT_EQ(kept(kOther), 0);
-  read(kOther, 60'000, 700);
+  EXPECT_EQ(kept(kOtherTable), 0);
+  read(kOtherTable, 60'000, 700);
   EXPECT_EQ(kept(kTable), 0);
-  EXPECT_NE(kept(kOther), 0);
-  for (std::uint32_t block = 0; block < 4 * kPages; ++block) rig.read_block({kFeatures, block});
-  EXPECT_EQ(kept(kOther), 0);
+  EXPECT_NE(kept(kOtherTable), 0);
+  for (std::uint32_t block = 0; block < 4 * kKeptPages; ++block) rig.read_block({kFeatures, block});
+  EXPECT_EQ(kept(kOtherTable), 0);
 }
 
 TEST_F(KeptTablesTest, APinComesFirstAndIsNeverLetGo) {
-  for (const RegionId pinned : {kOther, kTable}) {
+  for (const RegionId pinned : {kOtherTable, kTable}) {
     read(kTable, 10'000, 700);
-    EXPECT_THROW(rig.pin(pinned, kPages), Error);
+    EXPECT_THROW(rig.pin(pinned, kKeptPages), Error);
     ASSERT_NE(kept(kTable), 0);
     rig.pin(pinned, 600);
     read(kTable, 10'000, 700);
     read_features(5);
-    EXPECT_EQ(kept(kTable) + kept(kOther), 600);
+    EXPECT_EQ(kept(kTable) + kept(kOtherTable), 600);
     rig.pages.unpin(pinned);
   }
 }

@@ -6,10 +6,10 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kPages = 100;
-constexpr std::uint32_t kFit = kPages * kBlockBytes / row_record_bytes(64);
-constexpr RegionId kRegion = 1;
-constexpr RegionId kOther = 2;
+constexpr std::size_t kPolicyPages = 100;
+constexpr std::uint32_t kFit = kPolicyPages * kBlockBytes / row_record_bytes(64);
+constexpr RegionId kFirstRegion = 1;
+constexpr RegionId kSecondRegion = 2;
 
 class RowPolicyTest : public testing::Test {
  protected:
@@ -20,7 +20,7 @@ class RowPolicyTest : public testing::Test {
     for (Piece& piece : pieces) piece = {first++, 0, length};
     return pieces;
   }
-  std::size_t count_cached(std::span<const Piece> pieces, RegionId region = kRegion) const {
+  std::size_t count_cached(std::span<const Piece> pieces, RegionId region = kFirstRegion) const {
     return RowHits(rig, region, pieces, RowLookup::Purpose::kPeek).count();
   }
 
@@ -32,7 +32,7 @@ class RowPolicyTest : public testing::Test {
     Traffic traffic;
     while (count-- > 0) {
       const Piece piece{static_cast<std::uint32_t>(first + random.below(among)), 0, 64};
-      if (reader.hits(kRegion, piece)) continue;
+      if (reader.hits(kFirstRegion, piece)) continue;
       ++traffic.misses;
       traffic.added += count_cached({&piece, 1});
       rig.lend();
@@ -42,55 +42,56 @@ class RowPolicyTest : public testing::Test {
   std::size_t read_blocks(std::size_t count, std::uint32_t among) {
     std::size_t misses = 0;
     while (count-- > 0) {
-      misses += rig.read_block({kOther, static_cast<std::uint32_t>(random.below(among))}) ? 1 : 0;
+      misses +=
+          rig.read_block({kSecondRegion, static_cast<std::uint32_t>(random.below(among))}) ? 1 : 0;
     }
     return misses;
   }
 
-  RowRig rig{kPages};
+  RowRig rig{kPolicyPages};
   RowReader reader{rig, 0};
   Random random{1};
 };
 
 TEST_F(RowPolicyTest, FillsItsPagesWithShortRowsAfterALongOne) {
-  reader.hits(kRegion, {1'000'000, 0, 4000});
-  reader.read(kRegion, rows(0, 3 * kFit, 64));
+  reader.hits(kFirstRegion, {1'000'000, 0, 4000});
+  reader.read(kFirstRegion, rows(0, 3 * kFit, 64));
   EXPECT_GT(count_cached(rows(0, 3 * kFit, 64)), kFit * 9 / 10);
 }
 
 TEST_F(RowPolicyTest, TheIndexGrowsOnlyForShortRowsAndLosesNoHint) {
-  const RowRig large(10 * kPages);
+  const RowRig large(10 * kPolicyPages);
   RowReader own(large, 0);
   const auto index_part = [&] {
-    return 10 * kPages * kBlockBytes / sizeof(RowBucket) /
+    return 10 * kPolicyPages * kBlockBytes / sizeof(RowBucket) /
            large.rows.homes_in_use(large.rows.state->index_size);
   };
-  own.hint(kOther, rows(0, 1, 64));
-  own.hint(kRegion, rows(0, 1000, 512));
+  own.hint(kSecondRegion, rows(0, 1, 64));
+  own.hint(kFirstRegion, rows(0, 1000, 512));
   EXPECT_GT(index_part(), 25);
-  EXPECT_EQ(own.read(kOther, rows(0, 1, 64)), 0);
+  EXPECT_EQ(own.read(kSecondRegion, rows(0, 1, 64)), 0);
   for (std::uint32_t first = 0; first < 15'000; first += 100)
-    own.read(kOther, rows(first, 100, 64));
+    own.read(kSecondRegion, rows(first, 100, 64));
   EXPECT_LT(index_part(), 7);
-  EXPECT_EQ(own.read(kRegion, rows(0, 1000, 512)), 0);
+  EXPECT_EQ(own.read(kFirstRegion, rows(0, 1000, 512)), 0);
   const auto table = rows(0, 6 * kFit, 64);
-  for (int pass = 0; pass < 3; ++pass) own.read(kOther, table);
-  EXPECT_EQ(own.read(kOther, table), 0);
+  for (int pass = 0; pass < 3; ++pass) own.read(kSecondRegion, table);
+  EXPECT_EQ(own.read(kSecondRegion, table), 0);
   EXPECT_EQ(own.wrong, 0);
 }
 
 TEST_F(RowPolicyTest, FindsAllOfATableThatFits) {
   const auto table = rows(0, kFit * 95 / 100, 64);
-  reader.read(kRegion, table);
+  reader.read(kFirstRegion, table);
   EXPECT_EQ(count_cached(table), table.size());
 }
 
 TEST_F(RowPolicyTest, KeepsRowsThatAreReadThroughAFloodOfOthers) {
   const auto hot = rows(0, 200, 256);
   for (std::uint32_t first = 200; first < 20'000; first += 1000) {
-    reader.read(kRegion, hot);
+    reader.read(kFirstRegion, hot);
     for (const Piece piece : rows(first, 1000, 256)) {
-      while (count_cached({&piece, 1}) == 0) reader.hits(kRegion, piece);
+      while (count_cached({&piece, 1}) == 0) reader.hits(kFirstRegion, piece);
     }
   }
   EXPECT_GT(count_cached(hot), 170);
@@ -114,10 +115,10 @@ TEST_F(RowPolicyTest, AFullCacheLearnsANewWorkingSetInAboutOneMissEach) {
 TEST_F(RowPolicyTest, HintedRowsThatAreReadOncePushNoShortOnesOut) {
   constexpr std::uint32_t kBatch = 20;
   std::size_t misses = 0;
-  reader.hint(kOther, rows(0, kBatch, 512));
+  reader.hint(kSecondRegion, rows(0, kBatch, 512));
   for (std::uint32_t first = 0; first < 40'000; first += kBatch) {
-    reader.hint(kOther, rows(first + kBatch, kBatch, 512));
-    ASSERT_EQ(reader.read(kOther, rows(first, kBatch, 512)), 0);
+    reader.hint(kSecondRegion, rows(first + kBatch, kBatch, 512));
+    ASSERT_EQ(reader.read(kSecondRegion, rows(first, kBatch, 512)), 0);
     const Traffic traffic = read_uniformly(kBatch, kFit / 2);
     misses += first >= 30'000 ? traffic.misses : 0;
   }
@@ -127,10 +128,10 @@ TEST_F(RowPolicyTest, HintedRowsThatAreReadOncePushNoShortOnesOut) {
 TEST_F(RowPolicyTest, EachHintedByteIsReportedOnceAsUsedOrAsWasted) {
   constexpr std::uint32_t kRows = 30'000;
   for (std::uint32_t first = 0; first < kRows; first += 100) {
-    reader.hint(kRegion, rows(first, 100, 128));
-    for (int again = 0; again < 2; ++again) reader.read(kRegion, rows(first, 30, 128));
+    reader.hint(kFirstRegion, rows(first, 100, 128));
+    for (int again = 0; again < 2; ++again) reader.read(kFirstRegion, rows(first, 30, 128));
   }
-  const RowHits waiting(rig, kRegion, rows(0, kRows, 128), RowLookup::Purpose::kPeek);
+  const RowHits waiting(rig, kFirstRegion, rows(0, kRows, 128), RowLookup::Purpose::kPeek);
   EXPECT_EQ(reader.used_bytes, kRows * 128 * 3 / 10);
   EXPECT_EQ(reader.used_bytes + rig.rows.take_wasted_bytes() + waiting.unread_bytes(),
             reader.hinted_bytes);
@@ -140,26 +141,26 @@ TEST_F(RowPolicyTest, AWindowOfHintsStaysUntilItIsRead) {
   read_uniformly(4 * kFit, 2 * kFit);
   const std::uint32_t window = rig.rows.hint_window_bytes() / 64;
   for (std::uint32_t first = 0; first < 4 * kFit; first += window) {
-    reader.hint(kRegion, rows(first, window, 64));
-    ASSERT_EQ(reader.read(kRegion, rows(first, window, 64)), 0);
+    reader.hint(kFirstRegion, rows(first, window, 64));
+    ASSERT_EQ(reader.read(kFirstRegion, rows(first, window, 64)), 0);
   }
 }
 
 TEST_F(RowPolicyTest, RowsThatAreWrittenAfterEachReadTakeNoRoomUntilThatEnds) {
   const auto cold = rows(0, kFit / 2, 64);
   const auto trained = rows(0, 50, 512);
-  reader.read(kOther, cold);
+  reader.read(kSecondRegion, cold);
   const auto train = [&] {
-    reader.read(kRegion, trained);
-    for (const Piece piece : trained) rig.write({kRegion, piece.block});
+    reader.read(kFirstRegion, trained);
+    for (const Piece piece : trained) rig.write({kFirstRegion, piece.block});
   };
   train();
   const std::uint64_t reuses = rig.rows.state->reuses;
   for (int step = 0; step < 100; ++step) train();
   EXPECT_LE(rig.rows.state->reuses, reuses + 1);
-  for (int pass = 0; pass < 2; ++pass) reader.read(kRegion, trained);
+  for (int pass = 0; pass < 2; ++pass) reader.read(kFirstRegion, trained);
   EXPECT_EQ(count_cached(trained), trained.size());
-  EXPECT_EQ(count_cached(cold, kOther), cold.size());
+  EXPECT_EQ(count_cached(cold, kSecondRegion), cold.size());
 }
 
 class RewrittenRowsTest : public RowPolicyTest {
@@ -173,11 +174,11 @@ class RewrittenRowsTest : public RowPolicyTest {
     return pieces;
   }
   void write_all() {
-    for (std::uint32_t block = 0; block < kBlocks; ++block) rig.write({kRegion, block});
+    for (std::uint32_t block = 0; block < kBlocks; ++block) rig.write({kFirstRegion, block});
   }
   void train() {
     for (int step = 0; step < 3; ++step) {
-      reader.read(kRegion, column(0));
+      reader.read(kFirstRegion, column(0));
       write_all();
     }
   }
@@ -185,35 +186,35 @@ class RewrittenRowsTest : public RowPolicyTest {
 
 TEST_F(RewrittenRowsTest, MostAreNotCachedUntilTheWritesEnd) {
   train();
-  reader.read(kRegion, column(1));
+  reader.read(kFirstRegion, column(1));
   EXPECT_LT(count_cached(column(1)), kBlocks / 6);
   std::size_t misses = 0;
-  for (int pass = 0; pass < 40; ++pass) misses += reader.read(kRegion, column(1));
+  for (int pass = 0; pass < 40; ++pass) misses += reader.read(kFirstRegion, column(1));
   EXPECT_LE(misses, 4096 + kBlocks);
   EXPECT_EQ(count_cached(column(1)), kBlocks);
 }
 
 TEST_F(RewrittenRowsTest, RowsOfOtherBlocksAndHintedRowsAreCachedAtOnce) {
   train();
-  reader.read(kRegion, rows(kBlocks, 200, 64));
+  reader.read(kFirstRegion, rows(kBlocks, 200, 64));
   EXPECT_EQ(count_cached(rows(kBlocks, 200, 64)), 200);
-  reader.hint(kRegion, column(1));
+  reader.hint(kFirstRegion, column(1));
   EXPECT_EQ(count_cached(column(1)), kBlocks);
 }
 
 TEST_F(RewrittenRowsTest, ThoseThatAreReadBetweenTheirWritesMissOnceForEach) {
   for (int step = 0; step < 20; ++step) {
-    ASSERT_EQ(reader.read(kRegion, column(0)), kBlocks);
-    ASSERT_EQ(reader.read(kRegion, column(0)), 0);
+    ASSERT_EQ(reader.read(kFirstRegion, column(0)), kBlocks);
+    ASSERT_EQ(reader.read(kFirstRegion, column(0)), 0);
     write_all();
   }
 }
 
 TEST_F(RowPolicyTest, ARowThatIsReadBetweenItsWritesMissesOnceForEach) {
   for (int step = 0; step < 100; ++step) {
-    ASSERT_FALSE(reader.hits(kRegion, {0, 0, 64}));
-    ASSERT_TRUE(reader.hits(kRegion, {0, 0, 64}));
-    rig.write({kRegion, 0});
+    ASSERT_FALSE(reader.hits(kFirstRegion, {0, 0, 64}));
+    ASSERT_TRUE(reader.hits(kFirstRegion, {0, 0, 64}));
+    rig.write({kFirstRegion, 0});
   }
 }
 
@@ -229,11 +230,11 @@ TEST_F(RowPolicyTest, PagesMoveToTheSideThatGainsAndBack) {
 }
 
 TEST_F(RowPolicyTest, AScanOfBlocksTakesFewPagesFromRows) {
-  RowRig large(40 * kPages);  // Blocks need most of a small one for their prefetches.
+  RowRig large(40 * kPolicyPages);  // Blocks need most of a small one for their prefetches.
   const auto table = rows(0, 10 * kFit, 256);
-  RowReader(large, 0).read(kRegion, table);
-  for (std::uint32_t block = 0; block < 10'000; ++block) large.read_block({kOther, block});
-  EXPECT_GT(RowHits(large, kRegion, table).count(), table.size() * 9 / 10);
+  RowReader(large, 0).read(kFirstRegion, table);
+  for (std::uint32_t block = 0; block < 10'000; ++block) large.read_block({kSecondRegion, block});
+  EXPECT_GT(RowHits(large, kFirstRegion, table).count(), table.size() * 9 / 10);
 }
 
 TEST_F(RowPolicyTest, APinTakesPagesFromBothSidesAndOutlastsTheirTraffic) {

@@ -12,7 +12,7 @@ namespace ff {
 namespace {
 
 // Short blocks and a small cache, so that the workers spend their time changing it.
-constexpr std::size_t kPages = 256;
+constexpr std::size_t kStressedPages = 256;
 constexpr std::size_t kPageBytes = 128;
 constexpr Seat kWorkers = 4;
 constexpr RegionId kPinned = 2;
@@ -97,7 +97,7 @@ class RowStressTest : public testing::Test {
     });
   }
 
-  RowRig rig{kPages, kPageBytes};
+  RowRig rig{kStressedPages, kPageBytes};
   RowReader own_reader{rig, kWorkers};
   MemoryMap tallies = RowRig::inherited((kWorkers + 1) * sizeof(Tally));
   std::array<pid_t, kWorkers> workers{};
@@ -140,7 +140,7 @@ TEST_F(RowStressTest, WhatKilledProcessesHeldComesBackWithTheirSeats) {
   EXPECT_EQ(held_segments(), 0);
 
   rig.pages.unpin(kPinned);
-  std::vector<Piece> table(kPages * kPageBytes / row_record_bytes(48) * 8 / 10);
+  std::vector<Piece> table(kStressedPages * kPageBytes / row_record_bytes(48) * 8 / 10);
   for (std::uint32_t row = 0; Piece & piece : table) piece = {row++, 0, 48};
   for (int step = 0; step < 30'000; ++step) {
     own_reader.hits(4, table[random.below(table.size())]);

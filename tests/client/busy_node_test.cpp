@@ -6,12 +6,11 @@
 
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 void pin(pid_t thread, int core) {
   cpu_set_t only{};

@@ -4,12 +4,11 @@
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class HeirsTest : public ClusterTest {
  protected:

@@ -10,12 +10,12 @@
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
 
-constexpr Nanos kPatience = 30 * kSecond;
 constexpr std::uint64_t kCacheLimit = 4096;
 
 class JobLivesTest : public testing::Test {

@@ -1,13 +1,12 @@
 // A node whose jobs are parked, or have much to reclaim.
 #include <nlohmann/json.hpp>
 
+#include "client/patience.h"
 #include "cluster_fixture.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class ManyJobsTest : public ClusterTest {
  protected:

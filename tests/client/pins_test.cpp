@@ -12,7 +12,7 @@
 namespace ff {
 namespace {
 
-constexpr std::uint64_t kBlocks = 600;  // Two such regions don't fit in a job's cache.
+constexpr std::uint64_t kPinnedBlocks = 600;  // Two such regions don't fit in a job's cache.
 
 // One of each block.
 std::vector<std::uint64_t> gather_words(const fairfetch::Region& region, std::uint64_t within) {
@@ -26,7 +26,7 @@ std::vector<std::uint64_t> gather_words(const fairfetch::Region& region, std::ui
 class PinsTest : public ClusterTest {
  protected:
   fairfetch::Region store(const std::string& name, ff_region_kind kind = FF_REGION_SHARED) const {
-    fairfetch::Region region = create(writer, name, kBlocks, kind);
+    fairfetch::Region region = create(writer, name, kPinnedBlocks, kind);
     load(region, 0);
     if (kind == FF_REGION_SEALED) region.seal();
     return region;
@@ -61,7 +61,7 @@ TEST_F(PinsTest, APinnedRegionNeedsNoServerWhateverElseIsRead) {
   load(other, 0);
   for (std::uint64_t at = 0; at < kBlockBytes; at += 128) gather_words(other, at);
   const std::uint64_t misses = job.stats().demand_reads;
-  EXPECT_EQ(gather_words(table, 1000), first_blocks(kBlocks));
+  EXPECT_EQ(gather_words(table, 1000), first_blocks(kPinnedBlocks));
   EXPECT_EQ(job.stats().demand_reads, misses);
 }
 
@@ -69,7 +69,8 @@ TIMED_TEST_F(PinsTest, AKeptTableReturnsAfterItsAgentAndGoesWithItsRegion) {
   const auto stored = store("table", FF_REGION_SEALED);
   const auto table = job.open("table");
   const auto is_kept = [&] {
-    EXPECT_EQ(gather_words(table, within = (within + 64) % kBlockBytes), first_blocks(kBlocks));
+    EXPECT_EQ(gather_words(table, within = (within + 64) % kBlockBytes),
+              first_blocks(kPinnedBlocks));
     return is_pinned(table);
   };
   ASSERT_TRUE(wait_until(30 * kSecond, is_kept));
@@ -87,7 +88,7 @@ TEST_F(PinsTest, APinnedRegionShowsEveryAcknowledgedWrite) {
   const auto stored = store("table");
   const auto table = job.open("table");
   table.pin();
-  std::vector<std::uint64_t> expected = first_blocks(kBlocks);
+  std::vector<std::uint64_t> expected = first_blocks(kPinnedBlocks);
   Random random(1);
   for (int step = 0; step < 200; ++step) {
     const std::uint64_t block = random.below(20);
@@ -110,7 +111,7 @@ TEST_F(PinsTest, APinLastsUntilEachHandleThatMadeItHasLetGo) {
   second.reset();
   other.pin();
   EXPECT_FALSE(is_pinned(first));
-  EXPECT_EQ(gather_words(first, 8), first_blocks(kBlocks));
+  EXPECT_EQ(gather_words(first, 8), first_blocks(kPinnedBlocks));
 }
 
 TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
@@ -125,7 +126,7 @@ TEST_F(PinsTest, AWorkersPinServesTheJobAndEndsWithTheWorker) {
   });
   pinned.await();
   const std::uint64_t misses = job.stats().demand_reads;
-  EXPECT_EQ(gather_words(table, 1000), first_blocks(kBlocks));
+  EXPECT_EQ(gather_words(table, 1000), first_blocks(kPinnedBlocks));
   EXPECT_EQ(job.stats().demand_reads, misses);
   worker.reset();
   EXPECT_TRUE(wait_until(30 * kSecond, [&] { return !is_pinned(table); }));
@@ -158,12 +159,12 @@ TEST_F(PinsTest, WhatAPinnedRegionGrowsByCanBeReadAndPinned) {
   const auto stored = store("table");
   const auto table = job.open("table");
   table.pin();
-  table.grow((kBlocks + 300) * kBlockBytes);
+  table.grow((kPinnedBlocks + 300) * kBlockBytes);
   load(table, 0);
-  EXPECT_EQ(gather_words(table, 8), first_blocks(kBlocks + 300));
+  EXPECT_EQ(gather_words(table, 8), first_blocks(kPinnedBlocks + 300));
   table.pin();
-  EXPECT_EQ(attachment_of(job).rows().pinned(table.get()->handle->id).size(), kBlocks + 300);
-  EXPECT_EQ(gather_words(table, 800), first_blocks(kBlocks + 300));
+  EXPECT_EQ(attachment_of(job).rows().pinned(table.get()->handle->id).size(), kPinnedBlocks + 300);
+  EXPECT_EQ(gather_words(table, 800), first_blocks(kPinnedBlocks + 300));
 }
 
 TEST_F(PinsTest, ATableCanBePinnedEachTimeThatItHasGrown) {
@@ -194,20 +195,20 @@ TEST_F(PinsTest, AForkedWorkerLeavesAGrownTablesPinAsItIs) {
   const auto stored = store("table");
   const auto table = job.open("table");
   table.pin();
-  table.grow((kBlocks + 1) * kBlockBytes);
+  table.grow((kPinnedBlocks + 1) * kBlockBytes);
   EXPECT_TRUE(Child([&] {
                 job.inherit();
                 EXPECT_EQ(read(table, 3), 3);
               }).passes());
-  EXPECT_EQ(filled_blocks(table), kBlocks);
+  EXPECT_EQ(filled_blocks(table), kPinnedBlocks);
 }
 
 TEST_F(PinsTest, APinOutlastsItsRegionsSeal) {
-  auto table = create(job, "table", kBlocks, FF_REGION_SEALED);
+  auto table = create(job, "table", kPinnedBlocks, FF_REGION_SEALED);
   load(table, 0);
   table.pin();
   table.seal();
-  EXPECT_EQ(filled_blocks(table), kBlocks);
+  EXPECT_EQ(filled_blocks(table), kPinnedBlocks);
 }
 
 TEST_F(PinsTest, ACachedOpeningsPinEndsWithTheLastThatMadeIt) {
@@ -244,7 +245,7 @@ TIMED_TEST_F(PinsTest, ACachedOpeningsCloseWaitsForNoAgentToEndItsPin) {
 }
 
 TEST_F(PinsTest, AWorkerThatJoinsAfterASealLearnsOfIt) {
-  auto table = create(job, "table", kBlocks, FF_REGION_SEALED);
+  auto table = create(job, "table", kPinnedBlocks, FF_REGION_SEALED);
   load(table, 0);
   const Signpost sealed;
   Child worker([&] {

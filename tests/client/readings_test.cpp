@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "fairfetch/rows.hpp"
 #include "runtime/control/wait_until.h"
 
@@ -13,7 +14,6 @@ namespace {
 
 using Words = std::vector<std::uint64_t>;
 
-constexpr Nanos kPatience = 30 * kSecond;
 constexpr std::uint64_t kWords = 1 << 19;
 constexpr std::uint64_t kHeaderWords = 16;
 

@@ -8,13 +8,12 @@
 #include "client/absences.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "control/etcd_relay.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class RestartTest : public ClusterTest {
  protected:

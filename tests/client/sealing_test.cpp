@@ -3,12 +3,11 @@
 #include <thread>
 
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class SealingTest : public ClusterTest {
  protected:

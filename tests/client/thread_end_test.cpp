@@ -5,12 +5,11 @@
 
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class ThreadEndTest : public ClusterTest {
  protected:

@@ -5,14 +5,13 @@
 #include "base/clock.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "client/stand_in_courier.h"
 #include "protocol/agent_pulse.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class TimeoutsTest : public ClusterTest {
  protected:

@@ -9,12 +9,11 @@
 #include "client/c_api.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
+#include "client/patience.h"
 #include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {
-
-constexpr Nanos kPatience = 30 * kSecond;
 
 class WorkersTest : public ClusterTest {
  protected:

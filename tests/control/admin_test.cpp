@@ -16,7 +16,7 @@ namespace {
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr Nanos kTimeout = 20 * kSecond;
+constexpr Nanos kCallTimeout = 20 * kSecond;
 constexpr const char* kCredential = "the tenant's credential";
 
 httplib::Client client_of(const std::string& address) {
@@ -103,7 +103,7 @@ std::string challenge_of(const std::string& address) {
 class AdminTest : public testing::Test {
  protected:
   static Json echo(const std::string& to) {
-    return admin_call(to, "secret", "/echo", kCredential, kTimeout);
+    return admin_call(to, "secret", "/echo", kCredential, kCallTimeout);
   }
 
   PortReservations ports;
@@ -114,17 +114,19 @@ class AdminTest : public testing::Test {
 
 TEST_F(AdminTest, CallsCarryAnyBytesAndErrors) {
   const Json request{{"name", std::string("\xff\0x", 3)}};
-  EXPECT_EQ(admin_call(address, "secret", "/echo", request, kTimeout), request);
-  EXPECT_THAT([&] { admin_call(address, "secret", "/fail", {}, kTimeout); },
+  EXPECT_EQ(admin_call(address, "secret", "/echo", request, kCallTimeout), request);
+  EXPECT_THAT([&] { admin_call(address, "secret", "/fail", {}, kCallTimeout); },
               Fails(FF_FULL, "no room"));
   EXPECT_THAT(
-      [&] { admin_call(address, "secret", "/echo", std::string(kMaxRequestBytes, 'x'), kTimeout); },
+      [&] {
+        admin_call(address, "secret", "/echo", std::string(kMaxRequestBytes, 'x'), kCallTimeout);
+      },
       Fails(FF_LIMIT, "too large"));
   EXPECT_THAT([&] { AdminServer({address}); }, Fails(FF_UNAVAILABLE, "in use"));
 }
 
 TEST_F(AdminTest, AWrongSecretOrASecondCopyOfARequestRunsNothing) {
-  EXPECT_THAT([&] { admin_call(address, "other", "/echo", {}, kTimeout); },
+  EXPECT_THAT([&] { admin_call(address, "other", "/echo", {}, kCallTimeout); },
               Fails(FF_DENIED, "secret"));
   httplib::Client client = client_of(address);
   std::string text;

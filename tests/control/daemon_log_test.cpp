@@ -21,7 +21,7 @@ TEST(DaemonLog, DropsAndCountsLinesWhileItsReaderStalls) {
   // The log's thread takes this, and is then stuck in it.
   spdlog::info(std::string(fcntl(writer.get(), F_GETPIPE_SZ) + line.size(), 'x'));
   std::string text(100, ' ');
-  ASSERT_GT(read(reader.get(), text.data(), text.size()), 0);
+  ASSERT_GT(::read(reader.get(), text.data(), text.size()), 0);
   EXPECT_THAT(text, HasSubstr("[info] xxx"));
   for (std::size_t bytes = 0; bytes < 8 * DaemonLog::kMaxWaitingBytes; bytes += line.size()) {
     spdlog::info(line);
@@ -30,7 +30,7 @@ TEST(DaemonLog, DropsAndCountsLinesWhileItsReaderStalls) {
   const auto read_until = [&](std::string_view end) {
     std::array<char, 65536> part{};
     while (!text.ends_with(end)) {
-      const ssize_t count = read(reader.get(), part.data(), part.size());
+      const ssize_t count = ::read(reader.get(), part.data(), part.size());
       ASSERT_GT(count, 0);
       text.append(part.data(), count);
     }

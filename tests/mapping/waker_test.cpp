@@ -14,7 +14,7 @@
 namespace ff::paging {
 namespace {
 
-constexpr PageIndex kPages = 2000;
+constexpr PageIndex kWakerPages = 2000;
 
 void pin(int core) {
   cpu_set_t only{};
@@ -39,12 +39,12 @@ class WakerTest : public testing::Test {
  protected:
   // Serves a thread on `core_` that reads every page, and returns how many had the right byte.
   PageIndex read_all() {
-    userfault_.watch(0, kPages);
+    userfault_.watch(0, kWakerPages);
     std::atomic<PageIndex> right = 0;
     std::atomic<bool> is_done = false;
     const std::jthread program([&] {
       pin(core_);
-      for (PageIndex page = 0; page < kPages; ++page) {
+      for (PageIndex page = 0; page < kWakerPages; ++page) {
         right += memory_.data()[page * kBlockBytes] == static_cast<std::byte>(page) ? 1 : 0;
       }
       is_done = true;
@@ -59,7 +59,7 @@ class WakerTest : public testing::Test {
       }
       waker_.advance(clock_now());
     }
-    userfault_.unwatch(0, kPages);  // Unmapping them would wait to be read of.
+    userfault_.unwatch(0, kWakerPages);  // Unmapping them would wait to be read of.
     return right;
   }
 
@@ -75,7 +75,7 @@ class WakerTest : public testing::Test {
   }
 
   const int core_ = ::sched_getcpu();
-  MemoryMap memory_{kPages * kBlockBytes};
+  MemoryMap memory_{kWakerPages * kBlockBytes};
   Userfault userfault_{Userfault::open(Userfault::Scope::kWhatIsAllowed),
                        reinterpret_cast<std::uintptr_t>(memory_.data())};
   Waker waker_{userfault_};
@@ -84,13 +84,13 @@ class WakerTest : public testing::Test {
 TIMED_SUITE(WakerTest);
 
 TEST_F(WakerTest, FollowsAThreadToItsCore) {
-  EXPECT_EQ(read_all(), kPages);
+  EXPECT_EQ(read_all(), kWakerPages);
   EXPECT_TRUE(follows_a_later_fault());
 }
 
 TEST_F(WakerTest, LeavesTheCoreOnceTheFaultsAreOver) {
   if (usable_cores() < 2) GTEST_SKIP() << "there is nowhere else to go";
-  EXPECT_EQ(read_all(), kPages);
+  EXPECT_EQ(read_all(), kWakerPages);
   ASSERT_TRUE(follows_a_later_fault());
   waker_.leave_core();
   EXPECT_FALSE(has_idle_thread_on(core_));
@@ -102,7 +102,7 @@ TEST_F(WakerTest, WakesAThreadWhoseCoreIsNeverIdle) {
     while (!stop.stop_requested()) {
     }
   });
-  EXPECT_EQ(read_all(), kPages);
+  EXPECT_EQ(read_all(), kWakerPages);
 }
 
 }  // namespace

@@ -5,8 +5,8 @@
 namespace ff {
 namespace {
 
-constexpr RegionId kTable = 1;
-constexpr RegionId kState = 2;
+constexpr RegionId kCutTable = 1;
+constexpr RegionId kCutState = 2;
 constexpr RegionId kCopy = 3;
 
 class Cutting : public testing::Test, protected LoneServer {
@@ -18,8 +18,8 @@ class Cutting : public testing::Test, protected LoneServer {
                       .turn = ++turn_,
                       .map_epoch = 1,
                       .shards = {0},
-                      .marked = {kTable, kState},
-                      .copies = {{kState, copy}}});
+                      .marked = {kCutTable, kCutState},
+                      .copies = {{kCutState, copy}}});
     run_for();
   }
   Bytes copied(std::uint32_t number) {
@@ -34,28 +34,28 @@ class Cutting : public testing::Test, protected LoneServer {
 };
 
 TEST_F(Cutting, CopiesABlockAsItWasAtTheLastMark) {
-  write({kState, 0}, 1);
+  write({kCutState, 0}, 1);
   order(CutStep::kMark);
-  write({kState, 0}, 2);
+  write({kCutState, 0}, 2);
   order(CutStep::kMark);
-  write({kState, 0}, 3);
-  write({kState, 1}, 3);
+  write({kCutState, 0}, 3);
+  write({kCutState, 1}, 3);
   order(CutStep::kCopy);
   EXPECT_EQ(copied(0)[0], std::byte{2});
   EXPECT_EQ(copied(1)[0], std::byte{0});
 }
 
 TEST_F(Cutting, GivesTheCopyOfAStateWhatAFailedStepOwedIt) {
-  write({kState, 0}, 1);
-  DebtHead head{.sequence = 1, .state = kState, .length = 4, .offset = kBlockBytes - 2};
+  write({kCutState, 0}, 1);
+  DebtHead head{.sequence = 1, .state = kCutState, .length = 4, .offset = kBlockBytes - 2};
   std::vector<std::uint8_t> debt(sizeof head + head.length, 7);
   std::memcpy(debt.data(), &head, sizeof head);
   head.crc = Debt{head, std::as_bytes(std::span(debt))}.checksum();
   std::memcpy(debt.data(), &head, sizeof head);
   const std::array<std::byte, kBlockBytes> rows{};
-  ASSERT_TRUE(server.restore(0, {.key = {kTable, 0},
+  ASSERT_TRUE(server.restore(0, {.key = {kCutTable, 0},
                                  .version = {1, 1},
-                                 .crc = checksum({kTable, 0}, rows),
+                                 .crc = checksum({kCutTable, 0}, rows),
                                  .data = rows,
                                  .debts = debt}));
   order(CutStep::kMark);

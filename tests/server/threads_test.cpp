@@ -17,7 +17,7 @@ namespace {
 constexpr CpuOptions kSleeping{.bulk_threads = 0, .spin = false};
 constexpr std::size_t kRowBytes = 192;  // So that neighbours share a sector.
 constexpr std::size_t kBlockRows = 4;
-constexpr std::size_t kBlocks = 12;
+constexpr std::size_t kThreadBlocks = 12;
 constexpr std::uint32_t kBlockStride = 2 * kExtentBlocks + 1;  // Each has an extent to itself.
 constexpr RegionId kRegions = 24;
 constexpr int kWritesPerRegion = 150;
@@ -77,8 +77,9 @@ using Row = std::array<Word, kRowBytes / sizeof(Word)>;
 class ServerThreads : public testing::Test {
  protected:
   struct RegionRecord {
-    std::array<std::atomic<std::uint32_t>, kBlocks * kBlockRows> acknowledged{};
-    std::array<std::atomic<std::uint64_t>, kBlocks> stamps{};  // Each one's last invalidation.
+    std::array<std::atomic<std::uint32_t>, kThreadBlocks * kBlockRows> acknowledged{};
+    std::array<std::atomic<std::uint64_t>, kThreadBlocks>
+        stamps{};  // Each one's last invalidation.
   };
   struct Seen {
     std::uint32_t write = 0;
@@ -132,7 +133,7 @@ class ServerThreads : public testing::Test {
     const RegionId region = region_;
     RegionRecord& record = regions_.at(region);
     std::vector<RoutedPiece> pieces;
-    std::array<std::uint32_t, kBlocks * kBlockRows> least{};
+    std::array<std::uint32_t, kThreadBlocks * kBlockRows> least{};
     for (std::size_t row = 0; row < least.size(); ++row) {
       least[row] = record.acknowledged[row];
       const auto old = kept.find({region, row});
@@ -171,7 +172,7 @@ class ServerThreads : public testing::Test {
                       .incarnation = kIncarnation,
                       .cpu = {.spin = false},
                       .contended = HostOptions::Contended::kSending}};
-  Server server_{{.entry = {.incarnation = kIncarnation, .capacity_blocks = 2 * kBlocks},
+  Server server_{{.entry = {.incarnation = kIncarnation, .capacity_blocks = 2 * kThreadBlocks},
                   .timing = {.lease_ns = 1000 * kSecond}},
                  hosts_.main()};
   std::array<RegionRecord, kRegions + 1> regions_;
@@ -202,7 +203,7 @@ TEST_F(ServerThreads, ReadersSeeOnlyWholeCurrentRowsAndAreInvalidated) {
   Random random(1);
   while (region_ < kRegions && !HasFailure()) {
     for (int count = 0; count < kWritesPerRegion; ++count) {
-      write(random.below(kBlocks * kBlockRows));
+      write(random.below(kThreadBlocks * kBlockRows));
       if (count == kWritesPerRegion / 2) change_map();
     }
     ++region_;

@@ -7,8 +7,6 @@
 namespace ff::sim {
 namespace {
 
-using Answer = ScriptedCluster::Answer;
-
 constexpr std::uint64_t kCapacity = 128;
 
 // Four servers, whose two regions fill two copies' worth of three and a half.
@@ -30,7 +28,8 @@ class FullCluster : public testing::Test {
   }
   void expect_all(RegionId region, std::uint64_t value) {
     for (std::uint32_t index = 0; index < kBlocks; ++index) {
-      ASSERT_EQ(cluster_.read(key(region, index)), (Answer{FF_OK, value})) << index;
+      ASSERT_EQ(cluster_.read(key(region, index)), (ScriptedCluster::Answer{FF_OK, value}))
+          << index;
     }
   }
   std::size_t without_room() {
@@ -103,7 +102,7 @@ TEST_F(FullCluster, TakesOverwritesWhereThereAreTwoCopiesAndSendsNoOthers) {
     const bool has_two =
         cluster_.map().shards[region.shard_of(block.block, 64)].backup != kNoServer;
     EXPECT_EQ(cluster_.write(block, 2), has_two ? FF_OK : FF_TIMEOUT);
-    EXPECT_EQ(cluster_.read(block), (Answer{FF_OK, has_two ? 2U : 1U}));
+    EXPECT_EQ(cluster_.read(block), (ScriptedCluster::Answer{FF_OK, has_two ? 2U : 1U}));
   }
 }
 
@@ -146,7 +145,7 @@ TEST(FullBackup, HasNewBlocksRefusedAndLeavesThemReadable) {
   while (cluster.write(key, 1) == FF_OK) ++key.block;
   EXPECT_GE(key.block, kCapacity * 9 / 10);
   EXPECT_EQ(cluster.write(later, 1), FF_FULL);
-  EXPECT_EQ(cluster.read(key), (Answer{FF_OK, 0}));
+  EXPECT_EQ(cluster.read(key), (ScriptedCluster::Answer{FF_OK, 0}));
   EXPECT_EQ(cluster.write({key.region, 0}, 2), FF_OK);
   cluster.delete_region(key.region);
   cluster.wait(200 * kMillisecond);

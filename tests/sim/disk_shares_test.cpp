@@ -10,13 +10,13 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::uint32_t kBlocks = 80 * kExtentBlocks;
+constexpr std::uint32_t kSharedBlocks = 80 * kExtentBlocks;
 
 // Each disk has room for its share, and none for every file.
 class TightDisks : public testing::Test, protected DiskSite {
  protected:
   TightDisks() : DiskSite(4, /*seed=*/1, /*shard_count=*/64) {
-    store(kBlocks);
+    store(kSharedBlocks);
     require(sync().is_done(), "no sync");
     std::size_t total = 0;
     for (ServerHost& server : servers) total += server.disk().used_bytes();
@@ -45,7 +45,7 @@ TEST_F(TightDisks, ThatFillUpWhileAServerIsDownAreFreedOnceItIsBack) {
 
 TEST_F(TightDisks, ThatFillUpForAFailingOneSeldomTryAgainAndAreFreedOnceItIsMended) {
   servers[0].disk().is_read_only = true;
-  const RegionInfo more = store(kBlocks);
+  const RegionInfo more = store(kSharedBlocks);
   wait(60 * kSecond);
   const Epoch epoch = map().epoch;
   wait(30 * kSecond);
@@ -82,7 +82,7 @@ class StallingKeeper : public testing::Test, protected DiskSite {
     EXPECT_EQ(map().epoch, epoch);
   }
 
-  const RegionInfo region = store(kBlocks);
+  const RegionInfo region = store(kSharedBlocks);
 };
 
 TEST_F(StallingKeeper, CanBeDrained) {
@@ -103,7 +103,7 @@ TEST_F(StallingKeeper, ComesBackToTakeTheFilesOfOneThatIsDrained) {
 TEST_F(StallingKeeper, ComesBackToStandInForAFailingDisk) {
   stall_until_out();
   servers[0].disk().is_read_only = true;
-  store(kBlocks);
+  store(kSharedBlocks);
   stall();
   EXPECT_EQ(sync(kSecond).obstacle, "");
   expect_rest();
@@ -120,10 +120,10 @@ TEST_F(StallingKeeper, IsAskedForWhatNoOtherHas) {
 
 TEST(CutOffKeeper, CanBeDrained) {
   DiskSite site(4);
-  const RegionInfo region = site.store(kBlocks);
+  const RegionInfo region = site.store(kSharedBlocks);
   ASSERT_EQ(site.sync().obstacle, "");
   set_cut(site.nodes[0].host(), site.servers[3].host(), true);
-  site.store(kBlocks, RegionKind::kShared);
+  site.store(kSharedBlocks, RegionKind::kShared);
   site.control.edit([](ClusterMap& next) { next.servers[3].draining = true; });
   site.wait(10 * kSecond);
   ASSERT_FALSE(site.map().servers[3].up);

@@ -9,16 +9,17 @@
 namespace ff::sim {
 namespace {
 
-constexpr std::uint32_t kBlocks = 16384;
+constexpr std::uint32_t kOverloadBlocks = 16384;
 
 // Returns how many of the reads that follow a server's death fail.
 int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond) {
-  ClusterOptions options{.servers = 4, .nodes = 1, .shards = 32, .capacity_blocks = 2 * kBlocks};
+  ClusterOptions options{
+      .servers = 4, .nodes = 1, .shards = 32, .capacity_blocks = 2 * kOverloadBlocks};
   options.server_costs = {.message_ns = kMillisecond};
   ScriptedCluster cluster(options);
-  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, kBlocks));
+  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, kOverloadBlocks));
   std::vector<std::uint32_t> blocks(256);
-  for (std::uint32_t first = 0; first < kBlocks; first += blocks.size()) {
+  for (std::uint32_t first = 0; first < kOverloadBlocks; first += blocks.size()) {
     std::iota(blocks.begin(), blocks.end(), first);
     EXPECT_EQ(job.await(job.start_write(blocks, {1})).status, FF_OK);
   }
@@ -31,7 +32,7 @@ int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond)
   cluster.servers[1].stop(true);
 
   std::vector<ScriptedJob::Ticket> reads;
-  for (std::uint32_t block = 0; block < kBlocks; block += 4 * kExtentBlocks) {
+  for (std::uint32_t block = 0; block < kOverloadBlocks; block += 4 * kExtentBlocks) {
     reads.push_back(job.start_read(block));
   }
   return static_cast<int>(std::ranges::count_if(reads, [&](ScriptedJob::Ticket read) {

@@ -12,13 +12,13 @@ namespace {
 constexpr Nanos kTimeoutNs = 10 * kSecond;
 constexpr std::size_t kServers = 24;
 constexpr std::size_t kNodes = 120;
-constexpr std::uint32_t kBlocks = 256;
+constexpr std::uint32_t kRelayedBlocks = 256;
 constexpr RegionId kRegion = 1;
 
 // Reads a range of blocks, one at a time.
 struct Scanner : JobPort {
   Scanner(NodeHost& node, TenantId tenant)
-      : host(node.host()), job(node, tenant, 4 * kBlocks, FF_PREFETCH_OFF, *this) {}
+      : host(node.host()), job(node, tenant, 4 * kRelayedBlocks, FF_PREFETCH_OFF, *this) {}
 
   void complete(std::uint64_t token, ff_status status, Bytes data) override {
     const BlockKey key{kRegion, static_cast<std::uint32_t>(token)};
@@ -45,7 +45,7 @@ struct Scanner : JobPort {
   Host& host;
   Attachment job;
   std::uint32_t next = 0;
-  std::uint32_t end = kBlocks;
+  std::uint32_t end = kRelayedBlocks;
   Nanos asked_at = kNever;
   std::vector<Nanos> waits_ns;
   ff_status last_status = FF_OK;
@@ -57,7 +57,7 @@ class Relays : public testing::Test {
   struct Setup {
     std::size_t nodes = kNodes;
     std::size_t servers = kServers;
-    std::uint64_t blocks = kBlocks;
+    std::uint64_t blocks = kRelayedBlocks;
     bool sealed = true;
     bool is_one_tenant = false;
   };
@@ -131,7 +131,7 @@ class Relays : public testing::Test {
   }
 
   // What the scans need of two links.
-  static constexpr Nanos kTwoLinksNs = kNodes * kBlocks * kBlockBytes * 8 / 25 / 2;
+  static constexpr Nanos kTwoLinksNs = kNodes * kRelayedBlocks * kBlockBytes * 8 / 25 / 2;
   std::optional<Cluster> cluster_;
   RegionInfo region_;
   std::deque<Scanner> scanners_;
@@ -182,7 +182,7 @@ TEST_F(Relays, AScatteredCrowdThatFallsIntoStepLeavesItsSpot) {
 }
 
 TEST_F(Relays, ALongScanStaysWithTheRelays) {
-  constexpr std::uint32_t kLongBlocks = 8 * kBlocks;
+  constexpr std::uint32_t kLongBlocks = 8 * kRelayedBlocks;
   constexpr std::size_t kScanners = 60;
   start({.nodes = kScanners, .blocks = kLongBlocks});
   hint();
@@ -198,7 +198,7 @@ TEST_F(Relays, ALongScanStaysWithTheRelays) {
   // One after another, so that no extent looks crowded.
   for (Scanner& scanner : scanners_) {
     while (scanner.end < kLongBlocks) {
-      scanner.end += kBlocks;
+      scanner.end += kRelayedBlocks;
       scanner.hint();
       scan();
     }
@@ -209,7 +209,7 @@ TEST_F(Relays, ALongScanStaysWithTheRelays) {
 
 TEST_F(Relays, ALoneReaderWaitsOnlyOnceForASilentRelay) {
   start({});
-  cluster_->servers[inner_relay(kBlocks / 4)].host().set_paused(true);
+  cluster_->servers[inner_relay(kRelayedBlocks / 4)].host().set_paused(true);
   hint();
   wait(3 * kMillisecond);
   for (Scanner& scanner : scanners_) scanner.end = 0;
@@ -217,7 +217,7 @@ TEST_F(Relays, ALoneReaderWaitsOnlyOnceForASilentRelay) {
   const auto stuck = std::ranges::find_if(
       scanners_, [](Scanner& each) { return each.job.job().prefetches_in_flight != 0; });
   ASSERT_NE(stuck, scanners_.end());
-  stuck->end = kBlocks;
+  stuck->end = kRelayedBlocks;
   scan();
   EXPECT_EQ(errors(), 0);
   EXPECT_LE(reads_over(kMillisecond), 1);
@@ -322,7 +322,7 @@ TEST(RelayTree, ADeathMovesOnlyTheDeadServersPlaces) {
     map.servers[dead].up = false;
     RelayTree after;
     after.on_map(map);
-    for (std::uint32_t block = 0; block < kBlocks; ++block) {
+    for (std::uint32_t block = 0; block < kRelayedBlocks; ++block) {
       for (const Place place : {Place{1}, Place{20}, kSpotPlace}) {
         const ServerId was = before.server_at({kRegion, block}, place, shard.primary);
         const ServerId is = after.server_at({kRegion, block}, place, shard.primary);
@@ -353,7 +353,7 @@ TEST_F(Relays, ReadsGoRoundARelayThatDies) {
   start({});
   hint();
   scan(200 * kMicrosecond);
-  cluster_->servers[inner_relay(kBlocks / 4)].stop(true);
+  cluster_->servers[inner_relay(kRelayedBlocks / 4)].stop(true);
   scan();
   EXPECT_EQ(errors(), 0);
   EXPECT_EQ(reads_over(10 * kMillisecond), 0);
@@ -361,7 +361,7 @@ TEST_F(Relays, ReadsGoRoundARelayThatDies) {
 
 TEST_F(Relays, ReadsGoRoundARelayThatFallsSilent) {
   start({});
-  cluster_->servers[inner_relay(kBlocks / 4)].host().set_paused(true);
+  cluster_->servers[inner_relay(kRelayedBlocks / 4)].host().set_paused(true);
   hint();
   scan();
   EXPECT_EQ(errors(), 0);

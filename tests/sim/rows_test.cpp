@@ -22,7 +22,7 @@ class RowJobs : public InputFiles {
 };
 
 // Shared updates, rows that span blocks, a job of short blocks and a server's death.
-constexpr const char* kEventful = R"(
+constexpr const char* kEventfulRows = R"(
   cluster = {servers = 4, nodes = 3}
   fault = [{kind = "kill", server = 2, at_ms = 5}]
   job = [
@@ -32,7 +32,7 @@ constexpr const char* kEventful = R"(
   ])";
 
 TEST_F(RowJobs, AreAllRightThroughADeath) {
-  const Outcomes run = simulate(scenario_of(kEventful), {});
+  const Outcomes run = simulate(scenario_of(kEventfulRows), {});
   EXPECT_GT(run.results.jobs[0].writes, 5000);
   EXPECT_GE(run.results.jobs[3].reads, 60'000);
   EXPECT_EQ(run.results.total(&JobResult::errors), 0);
@@ -42,7 +42,7 @@ TEST_F(RowJobs, AreAllRightThroughADeath) {
 }
 
 TEST_F(RowJobs, GiveTheSameResultsOnAnyNumberOfThreads) {
-  const Scenario scenario = scenario_of(kEventful);
+  const Scenario scenario = scenario_of(kEventfulRows);
   EXPECT_EQ(to_json(simulate(scenario, {.threads = 1}), {}),
             to_json(simulate(scenario, {.threads = 2}), {}));
 }
@@ -122,7 +122,7 @@ TEST_F(RowJobs, TheAuditCatchesAnUpdateThatNoCopyHas) {
 
 // Four tenants keep one link full, with rows and with blocks, each at high and at low accuracy. Two
 // more gather rows through it. The link is slow, so that a second and a half is quick to simulate.
-constexpr const char* kContended = R"(
+constexpr const char* kContendedRows = R"(
   cluster = {servers = 2, nodes = 6, link_gbps = 1}
   region = [{name = "blocks", blocks = 16384, server = 0},
             {name = "short rows", blocks = 4096, server = 0, row_bytes = 128},
@@ -135,7 +135,7 @@ constexpr const char* kContended = R"(
              {tenant = "d", node = 3, region = "{1}", accuracy = 1.0, weight = 2}])";
 
 std::string contended(const std::string& wasted, const std::string& used) {
-  return absl::StrReplaceAll(kContended, {{"{0}", wasted}, {"{1}", used}});
+  return absl::StrReplaceAll(kContendedRows, {{"{0}", wasted}, {"{1}", used}});
 }
 
 TEST_F(RowJobs, ThePromisesOnTheLinkHoldBesideBlocks) {

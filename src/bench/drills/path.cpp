@@ -8,8 +8,8 @@ namespace ff {
 namespace {
 
 constexpr std::array kAccuracies{0.9, 0.15, 0.5};
-constexpr Nanos kSliceNs = 2 * kSecond;
-constexpr Nanos kDrainNs = 300 * kMillisecond;
+constexpr Nanos kPathSliceNs = 2 * kSecond;
+constexpr Nanos kPathDrainNs = 300 * kMillisecond;
 
 struct PathPlan {
   bool is_slow = false;
@@ -45,14 +45,14 @@ class Path {
       set_rate(kFlatOut);
       const Nanos from = clock_now();
       if (plan_.drops && round == 0) {
-        sleep_ns(kSliceNs / 2);
+        sleep_ns(kPathSliceNs / 2);
         stage_.cluster().throttle(0, gbps);
       }
       const Period period = slice();
       slices.loaded.push_back({from, period.until});
       settled.push_back({period.from + (round == 0 ? kSecond : 0), period.until});
       set_rate(0);
-      sleep_ns(kDrainNs);
+      sleep_ns(kPathDrainNs);
       slices.baseline.push_back(slice());
       slices.control.push_back(slice());
     }
@@ -63,7 +63,7 @@ class Path {
  private:
   static Period slice() {
     const Nanos from = clock_now();
-    sleep_ns(kSliceNs);
+    sleep_ns(kPathSliceNs);
     return {from, clock_now()};
   }
 

@@ -7,9 +7,9 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kThreads = 3;  // For the tenants.
+constexpr std::size_t kTenantThreads = 3;
 constexpr double kFreePart = 8.0 / 25;
-constexpr Nanos kDrainNs = 200 * kMillisecond;
+constexpr Nanos kShrinkDrainNs = 200 * kMillisecond;
 constexpr double kBinTolerance = 0.1;
 
 // The time from one change to the next, and what the wire could carry in it.
@@ -28,7 +28,8 @@ class Shrink {
     tenants_ = stage_.add_tenants("tenant", {1, 2, 4});
     for (std::size_t i = 0; i < tenants_.size(); ++i) {
       for (std::size_t node = 0; node < stage_.nodes(); ++node) {
-        jobs_.push_back(&stage_.add<Prefetcher>(tenants_[i], {node, 1 + node % kThreads, 4096}));
+        jobs_.push_back(
+            &stage_.add<Prefetcher>(tenants_[i], {node, 1 + node % kTenantThreads, 4096}));
         jobs_.back()->set_accuracy(kAccuracies.at(i));
       }
     }
@@ -36,7 +37,7 @@ class Shrink {
 
   void set_prefetching(bool on) {
     for (Prefetcher* job : jobs_) job->set_rate(on ? kFlatOut : 0);
-    sleep_ns(kDrainNs);
+    sleep_ns(kShrinkDrainNs);
   }
 
   // `busy` are the periods in which the tenants were backlogged, each of a second or more.
@@ -134,7 +135,7 @@ class Shrink {
 class Throttle final : Shrink {
  public:
   explicit Throttle(const DrillOptions& options)
-      : Shrink(options, {.threads = 1 + kThreads}), rounds_(std::ceil(3 * options.length)) {}
+      : Shrink(options, {.threads = 1 + kTenantThreads}), rounds_(std::ceil(3 * options.length)) {}
 
   CaseResult run() {
     stage_.start();
@@ -171,12 +172,12 @@ class Kill final : Shrink {
  public:
   explicit Kill(const DrillOptions& options)
       : Shrink(options, {.servers = 2,
-                         .threads = 1 + kThreads,
+                         .threads = 1 + kTenantThreads,
                          .regions = {{"scanned", 65536, true, 0}, {"moved", 720'000, true, 1}},
                          .prefetch_links = 1.5}) {
     const Guest tenant = stage_.add_tenant("moved");
     for (std::size_t node = 0; node < stage_.nodes(); ++node) {
-      stage_.add<Probe>(tenant, {node, 1 + node % kThreads, 64, 1})
+      stage_.add<Probe>(tenant, {node, 1 + node % kTenantThreads, 64, 1})
           .set_rate(kMovedPart * stage_.link_blocks_per_second() /
                     static_cast<double>(stage_.nodes()));
     }

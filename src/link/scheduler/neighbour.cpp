@@ -10,7 +10,7 @@ constexpr Nanos kLateNs = 200 * kMicrosecond;
 // Nobody says when a backlog ends, so prefetches look again after so long.
 constexpr Nanos kLookAgainNs = 5 * kMicrosecond;
 // What all threads may have picked and not yet sent. More was refused, or was a surcharge.
-constexpr double kUnsentBytes = 64 * kWireBlockBytes;
+constexpr double kUnsentBytesInAll = 64 * kWireBlockBytes;
 constexpr double kLongestLeadBytes = 64 * kWireBlockBytes;
 
 // An unchanged value leaves its cache line with the other side's cores.
@@ -51,7 +51,7 @@ void Neighbour::count_strays(const Pacer& pacer, WireLoad load, Nanos now) {
                         std::max(static_cast<Nanos>(wire_.idle_at()), from);
   const Nanos held_ns = std::min(pacer.wire_time_for(stray_bytes_), room_ns);
   if (held_ns > 0) wire_.hold(from, static_cast<double>(held_ns));
-  stray_bytes_ = std::clamp(stray_bytes_, -kUnsentBytes, 0.0);
+  stray_bytes_ = std::clamp(stray_bytes_, -kUnsentBytesInAll, 0.0);
 }
 
 void Neighbour::after_pick(const Pacer& pacer, Lane lane, const Pick& pick, Nanos now) {

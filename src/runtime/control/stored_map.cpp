@@ -15,13 +15,13 @@ constexpr std::size_t kMostToggled = 128;
 constexpr std::size_t kMostPlainBytes = 1 << 20;
 constexpr char kDeflated = 'z';
 
-std::string encode(const ClusterMap& map) {
+std::string encode_map(const ClusterMap& map) {
   std::string plain = pack(map);
   if (plain.size() <= kMostPlainBytes) return plain;
   return kDeflated + pack(std::pair(plain.size(), deflate(plain)));
 }
 
-ClusterMap decode(std::string_view value) {
+ClusterMap decode_map(std::string_view value) {
   if (!value.starts_with(kDeflated)) return unpack<ClusterMap>(value);
   const auto [size, deflated] = unpack<std::pair<std::uint32_t, std::string>>(value.substr(1));
   return unpack<ClusterMap>(inflate(deflated, size));
@@ -38,7 +38,7 @@ std::vector<T> toggle(const std::vector<T>& one, const std::vector<T>& other) {
 
 bool StoredMap::apply(const std::string& key, const std::optional<std::string>& value) {
   if (key == kWholeKey) {
-    whole_ = std::make_shared<ClusterMap>(decode(value.value()));
+    whole_ = std::make_shared<ClusterMap>(decode_map(value.value()));
   } else if (key == kDifferenceKey) {
     difference_ = unpack<Difference>(value.value());
   } else {
@@ -67,7 +67,7 @@ void StoredMap::put(const ClusterMap& next, Edit& edit) const {
       return;
     }
   }
-  edit[kWholeKey] = encode(next);
+  edit[kWholeKey] = encode_map(next);
 }
 
 ClusterMap StoredMap::with(const Difference& difference) const {

@@ -8,9 +8,6 @@ namespace ff::sim {
 namespace {
 
 constexpr std::uint64_t kBatchToken = ~std::uint64_t{0};
-// How often a thread looks at an agent that is paused, and may have died.
-constexpr Nanos kPollNs = 20 * kMillisecond;
-constexpr Nanos kPatientNs = 10 * kSecond;
 constexpr std::uint64_t kLoadOdds = 16;
 constexpr std::uint64_t kRareOdds = 200;
 constexpr std::size_t kMaxRegions = 4;

@@ -5,9 +5,6 @@ namespace {
 
 static_assert(kCheckedRowBytes == kShortBlockBytes);
 
-constexpr Nanos kPollNs = 20 * kMillisecond;
-constexpr Nanos kPatientNs = 10 * kSecond;
-
 }  // namespace
 
 RowProgram::RowProgram(Stage& stage, NodeHost& node, std::uint64_t seed)

@@ -9,6 +9,10 @@
 
 namespace ff::sim {
 
+// How often a thread looks at an agent that is paused, and may have died.
+inline constexpr Nanos kPollNs = 20 * kMillisecond;
+inline constexpr Nanos kPatientNs = 10 * kSecond;  // For a call that must succeed.
+
 // A server's capacity in the trials that run out of room.
 inline constexpr std::uint64_t kScantBlocks = 8;
 inline constexpr std::size_t kRoomyServers = 2;  // One for each copy.

@@ -3,8 +3,6 @@
 namespace ff::sim {
 namespace {
 
-constexpr Nanos kPollNs = 20 * kMillisecond;
-constexpr Nanos kPatientNs = 10 * kSecond;
 constexpr std::uint32_t kRows = StepLedger::kRows;
 constexpr std::uint32_t kAllRows = (1U << kRows) - 1;
 constexpr std::uint32_t kBlockRows = kShortBlockBytes / sizeof(StepLedger::Row);

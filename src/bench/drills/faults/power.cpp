@@ -20,7 +20,7 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kServers = 4;
-constexpr std::uint32_t kNodes = 2;
+constexpr std::uint32_t kPowerCutNodes = 2;
 constexpr std::uint32_t kMostBlocks = 512;
 constexpr std::size_t kSyncsPerRound = 6;
 constexpr std::size_t kMostSealsPerRound = 40;
@@ -49,10 +49,10 @@ class PowerDrill {
         cluster_(cluster_options()) {}
 
   CaseResult run() {
-    std::vector<std::future<void>> crews(std::size_t{2} * kNodes);
+    std::vector<std::future<void>> crews(std::size_t{2} * kPowerCutNodes);
     const std::unique_ptr<std::atomic<bool>, void (*)(std::atomic<bool>*)> ender(
         &is_over_, [](std::atomic<bool>* is_over) { *is_over = true; });
-    for (std::uint32_t crew = 0; crew < 2 * kNodes; ++crew) {
+    for (std::uint32_t crew = 0; crew < 2 * kPowerCutNodes; ++crew) {
       crews[crew] = std::async(std::launch::async, &PowerDrill::work, this, crew);
     }
     const auto rounds = static_cast<std::size_t>(std::ceil(2 * kBlows.size() * options_.length));
@@ -71,7 +71,7 @@ class PowerDrill {
     constexpr CpuOptions kFrugal{.bulk_threads = 1, .spin = false};
     return {.directory = disk_.path() / "cluster",
             .servers = kServers,
-            .nodes = kNodes,
+            .nodes = kPowerCutNodes,
             .slowdown = slowdown_,
             .server_cpu = kFrugal,
             .agent_cpu = kFrugal};
@@ -88,9 +88,9 @@ class PowerDrill {
   void work(std::uint32_t crew) {
     for (Random random(crew); !is_over_;) {
       try {
-        const fairfetch::Job job = attach(crew % kNodes, 1000);
+        const fairfetch::Job job = attach(crew % kPowerCutNodes, 1000);
         for (const int boot = boots_; !is_over_ && boot == boots_;) {
-          crew < kNodes ? store(job, random) : read_any(job, random);
+          crew < kPowerCutNodes ? store(job, random) : read_any(job, random);
           std::this_thread::sleep_for(std::chrono::milliseconds(2));
         }
       } catch (const Error&) {
@@ -233,7 +233,8 @@ class PowerDrill {
       return Figure{key, static_cast<double>(value), Better::kHigher};
     };
     return {.conditions = fmt::format(
-                "Real processes: {} servers, {} nodes, a controller and etcd. {}", kServers, kNodes,
+                "Real processes: {} servers, {} nodes, a controller and etcd. {}", kServers,
+                kPowerCutNodes,
                 disk_.is_real() ? "They share a file system that drops what was not synced."
                                 : "They are only killed: dropping what was not synced needs root."),
             .figures = {
