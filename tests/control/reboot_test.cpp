@@ -7,7 +7,7 @@ namespace {
 
 using Reboot = ControlTest;
 
-TEST_F(Reboot, AnAgentTakesOverAfterAPowerCutThoughHalfOfTheServersStayDown) {
+TIMED_TEST_F(Reboot, AnAgentTakesOverAfterAPowerCutThoughHalfOfTheServersStayDown) {
   LocalOptions shape = options(directory);
   shape.servers = 4;
   cluster.emplace(shape);

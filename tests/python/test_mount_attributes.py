@@ -69,6 +69,7 @@ import added
     assert output(sys.executable, "-Bc", program) == "imported\n"
 
 
+@pytest.mark.timed
 def test_a_listed_folders_time_needs_no_controller():
     with local_cluster(), mounted() as (root, _):
         before = root.stat().st_mtime_ns

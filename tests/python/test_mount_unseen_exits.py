@@ -1,5 +1,6 @@
 """A program outside the mount's PID namespace exits in an outage."""
 
+import pytest
 from harness import kill_all, local_cluster, output
 from mounts import mounted, start_agent, unshared
 from test_mount_ended_writers import start_writer
