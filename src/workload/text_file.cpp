@@ -57,8 +57,8 @@ std::string excerpt(std::string_view text) {
                      text.size() > kMaxBytes ? "..." : "");
 }
 
-TextFile::TextFile(const std::filesystem::path& file, std::string_view separators)
-    : name_(file.string()), separators_(separators) {
+TextFile::TextFile(const std::filesystem::path& file, std::string_view separators, Skips skips)
+    : name_(file.string()), separators_(separators), skips_(std::move(skips)) {
   require_readable(file);
   lines_ = std::make_unique<io::LineReader>(name_);
 }
@@ -83,6 +83,7 @@ bool TextFile::next_row() {
       reject("lines end in a bare CR, as on old Macs: save the file with LF or CRLF");
     }
     if (trim(line).empty() || line.starts_with("# ") || trim(line) == "#") continue;
+    if (skips_ && skips_(line)) continue;
     if (separators_.size() > 1) {
       const std::size_t first = trim(line).find_first_of(separators_);
       separators_ = first == std::string_view::npos ? separators_.front() : trim(line)[first];

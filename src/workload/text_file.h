@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -17,9 +18,11 @@ namespace ff {
 // "# ", quotes and spaces around a field make no difference.
 class TextFile {
  public:
+  using Skips = std::function<bool(std::string_view line)>;
+
   // Fields end at whichever of `separators` the first row has first. A space stands for any run of
-  // spaces and tabs.
-  TextFile(const std::filesystem::path& file, std::string_view separators);
+  // spaces and tabs. A line that `skips` is true of is no row.
+  TextFile(const std::filesystem::path& file, std::string_view separators, Skips skips = {});
   ~TextFile();
 
   // False at the end of the file.
@@ -42,6 +45,7 @@ class TextFile {
 
   std::string name_;
   std::string separators_;
+  Skips skips_;
   std::unique_ptr<io::LineReader> lines_;
   std::vector<std::string_view> fields_;
 };

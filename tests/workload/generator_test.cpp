@@ -112,6 +112,42 @@ TEST_F(Importers, EveryGraphProgramRunsOverASmallEdgeList) {
   }
 }
 
+class EdgeLists : public Importers {
+ protected:
+  auto work_on(const std::string& text) {
+    const auto file = write("edges.txt", text);
+    return work_of(
+        generate(*find_generator("bfs"), {.blocks = 256, .accesses = 999, .file = file}).trace);
+  }
+};
+
+TEST_F(EdgeLists, HeadersCommentsAndSeparatorsMakeNoDifference) {
+  const auto plain = work_on("100000 2\n2 3\n3 4\n");
+  for (const char* text :
+       {"Node 1,Node 2\n100000,2\n2,3\n3,4\n", "\"From, by id\"\t\"To\"\n100000\t2\n2\t3\n3\t4\n",
+        "from;to;weight\n100000;2;0,5\n2;3;1\n3;4;1\n", "1e+05,2\n2,3\n3,4\n",
+        "% sym, 5\" wide\n% 3 4 4\n100000 2\n2 3\n3 4\n"}) {
+    EXPECT_EQ(work_on(text), plain) << text;
+  }
+}
+
+TEST_F(EdgeLists, AMatrixMarketFilesSizesAreNoEdge) {
+  const std::string banner = "%%MatrixMarket matrix coordinate pattern general\n";
+  const std::string edges = "1 2\n2 3\n3 4\n";
+  EXPECT_EQ(work_on(banner + "9 9 3\n" + edges), work_on(edges));
+  EXPECT_EQ(work_on(banner + "% A comment\n9 9 3\n" + edges), work_on(edges));
+  EXPECT_THROW(work_on(banner + "9 9 4\n" + edges), Error);
+  EXPECT_THROW(work_on("%%MatrixMarket matrix array complex general\n3 1\n" + edges), Error);
+}
+
+TEST_F(EdgeLists, ADataFramesIndexIsNotTakenForVertices) {
+  EXPECT_THROW(work_on(",from,to\n0,1,2\n1,2,3\n"), Error);
+}
+
+TEST_F(EdgeLists, ABadFirstEdgeIsNotTakenForAHeader) {
+  EXPECT_THROW(work_on("n/a\t2\n2\t3\n"), Error);
+}
+
 TEST(Oracle, KeepsSixtyFourFetchesAheadAndPassesOverHits) {
   Trace trace;
   for (std::uint32_t i = 0; i < 600; ++i) trace.push_back(Step{.block = i / 2});

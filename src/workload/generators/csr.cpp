@@ -1,6 +1,13 @@
 #include "workload/generators/csr.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include <optional>
+#include <ranges>
+#include <utility>
 
 #include "workload/text_file.h"
 
@@ -24,19 +31,58 @@ Edges random_edges(std::uint64_t vertices, const GraphShape& shape, Random& rand
   return edges;
 }
 
-// Numbers the vertices densely, in the order of the file's ids.
-Edges read_edges(const std::filesystem::path& path) {
-  TextFile file(path, ",\t ");
+// Whether it begins with two columns' names, which may have spaces. "1e+05" is a vertex.
+bool is_header(std::string_view line) {
+  const std::string text(line);
+  std::vector<std::string> names = absl::StrSplit(text, absl::ByAnyChar(",;\t"));
+  if (names.size() < 2) names = absl::StrSplit(text, ' ', absl::SkipEmpty());
+  return std::ranges::any_of(names[0], absl::ascii_isalpha) &&
+         std::ranges::none_of(names | std::views::take(2), [](std::string name) {
+           std::erase(name, '"');
+           double number = 0;
+           return absl::SimpleAtod(name, &number);
+         });
+}
+
+// Each edge's two ids, one after the other.
+std::vector<std::uint64_t> read_ends(const std::filesystem::path& path) {
+  std::string banner;  // Of a Matrix Market file.
+  bool is_first = true;
+  TextFile file(path, ",;\t ", [&](std::string_view line) {
+    if (!line.starts_with('%')) return std::exchange(is_first, false) && is_header(line);
+    const std::string comment = absl::AsciiStrToLower(std::string(line));
+    if (is_first && absl::StrContains(comment, "%matrixmarket")) banner = comment;
+    return true;
+  });
+  bool has_row = file.next_row();
+  std::optional<std::uint64_t> entries;
+  if (has_row && !banner.empty()) {
+    if (!absl::StrContains(banner, "coordinate")) {
+      file.reject("a Matrix Market file must have the format 'coordinate' to be an edge list");
+    }
+    entries = file.number(2, "the number of entries");
+    has_row = file.next_row();
+  }
   std::vector<std::uint64_t> ends;
-  for (bool first = true; file.next_row(); first = false) {
-    if (first && std::ranges::any_of(file.fields()[0], absl::ascii_isalpha)) continue;
+  for (; has_row; has_row = file.next_row()) {
     ends.push_back(file.number(0, "the first vertex"));
     ends.push_back(file.number(1, "the second vertex"));
   }
+  if (entries && *entries != ends.size() / 2) {
+    file.reject("the line of sizes counts {} entries, but there are {}", *entries, ends.size() / 2);
+  }
+  if (std::ranges::adjacent_find(ends, std::not_equal_to{}) == ends.end()) {
+    file.reject("the graph needs two vertices at least");
+  }
+  return ends;
+}
+
+// Numbers the vertices densely, in the order of the file's ids.
+Edges read_edges(const std::filesystem::path& path) {
+  const std::vector<std::uint64_t> ends = read_ends(path);
   std::vector<std::uint64_t> ids = ends;
   std::ranges::sort(ids);
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-  if (ids.size() < 2) file.reject("the graph needs two vertices at least");
   const auto dense = [&](std::uint64_t id) {
     return std::ranges::lower_bound(ids, id) - ids.begin();
   };
