@@ -18,6 +18,7 @@ Such a graph has format 2, so an earlier release refuses it, where it would have
 | Warn of it (built) | The mistake is no longer silent, and right programs run. |
 
 So that undirected graphs get no warning, the build sums a hash of each edge and of its reverse, in any order and with no memory, and notes in the header whether the sums agree. A graph of 0.4.0 lacks that note, and gets the warning.
+Hashing whole runs raised a build of 4 million edges from 0.23 to 0.40 s of CPU. In pieces of 8,192 it took 0.25 and 0.33 s, against 0.23 and 0.31 without the hash, on a loaded machine.
 
 **Test.** tests/python/test_pyg_edge_index.py compares seeded batches with `k_hop_subgraph`, and a GAT's outputs with those on the whole graph. PyG's own sampler needs pyg-lib, which the tests' environment lacks.
 

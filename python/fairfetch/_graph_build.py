@@ -34,6 +34,7 @@ _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after eve
 _HALF = np.uint64(32)
 _RETRIES = 2
 _EDGES_AT_ONCE = 1 << 18  # Of an edge_index.
+_EDGES_IN_CACHE = 1 << 13  # Temporary arrays of so many stay in the processor's cache.
 _MIXERS = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)  # SplitMix64's.
 
 _Result = TypeVar("_Result")
@@ -177,9 +178,11 @@ class _EdgeList:
             self.is_sorted, self._last = bool((rises | repeats).all()), records[-1:].copy()
 
     def _note_reverses(self, records: Records) -> None:
-        keys, weights = records[:, 0], records[:, 1] if self.weight_bytes > 0 else None
-        reverses = keys << _HALF | keys >> _HALF
-        self._asymmetry += _checksum(keys, weights) - _checksum(reverses, weights)
+        for first in range(0, len(records), _EDGES_IN_CACHE):
+            part = records[first:first + _EDGES_IN_CACHE]
+            keys, weights = part[:, 0], part[:, 1] if self.weight_bytes > 0 else None
+            reverses = keys << _HALF | keys >> _HALF
+            self._asymmetry += _checksum(keys, weights) - _checksum(reverses, weights)
 
     def _pack(self, part: list[NDArray[Any]], records: Records) -> None:
         if self._by_destination:
