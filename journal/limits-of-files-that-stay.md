@@ -11,8 +11,8 @@ Each of these open bugs was looked at again. In each, two programs that need dif
 
 ## Recognising DuckDB
 
-DuckDB never closes some of its files, and asks for others by name while it writes them. fsspec knows its calls by the native stack. That is wrong for a Python function that a query calls:
-its `schema.sql` appeared after the first write. `test_a_function_in_a_query_is_not_taken_for_duckdb` is expected to fail. No exact rule was found.
+DuckDB never closes some of its files, and asks for others by name while it writes them. fsspec knows its calls by the native stack. That was wrong for a Python function that a query calls:
+its `schema.sql` appeared after the first write. Now a call is not DuckDB's if the nearest of its named functions is the one that evaluates expressions, as `test_a_function_in_a_query_is_not_taken_for_duckdb` checks. A build without symbols is judged as before. These were not built:
 
 | option | why not |
 |---|---|

@@ -6,12 +6,21 @@
 
 **Cause.** A query reads each footer when it is bound, and opens the file again for its rows.
 
-**Fix.** A trace of DuckDB 1.5 shows that an unfinished query always keeps open some file whose footer it has read, if not the replaced one. A read by URL is refused while such a file from before the old footer's last reading is open, unless one from between that and the new footer's is too. Refusing every query meanwhile would fail for good on a connection that keeps a result, and a version in the URL would change the column `filename`.
+**Fix.** A trace of DuckDB 1.5 shows that an unfinished query always keeps open some file whose footer it has read, if not the replaced one. While a file is open whose query began before the old footer's last reading, and after the name was first listed,
+DuckDB is refused every read of the new version that rests on a footer from another open file. That fails the old query whichever thread serves it, and new ones too until the old one is dropped.
 
-**Test.** `test_an_unfinished_query_applies_no_old_footer_to_a_new_version`, in tests/python/test_fsspec_versions.py.
+**Tried.** Two earlier rules let the new query through, and each gave wrong rows.
 
-**Cost.** A little bookkeeping for each footer. While an old query is unfinished, a new one that streams its rows can be refused too.
+| option | result |
+|---|---|
+| Allow reads once a query of the new version is unfinished too | The old one went on, since the two make the same calls. |
+| Allow reads within the Python call that has made a new query, and on DuckDB's threads meanwhile | Those threads serve all queries, so the old one went on if another thread fetched it just then. So it did if one line of the program made both calls, as a pool's does. |
+| Put the version in the URL | Not built. It is exact, and spares the new query, but silently changes the column `filename`. |
+| Refuse the new query when it is made | Not built. `sql(...)` makes its query before the connection drops the last, so it would fail for good. The refusal comes at the first rows, by when that has gone. |
 
-**Missed at first.** If a query of the new version was unfinished too, on another cursor, the old one went on, since the two make the same calls. Now a file is read in that state only within the Python call that has made a query since the old footer's last reading. The rule also refused `cat_file` and other readers by URL, and now holds only for DuckDB: see `test_an_unfinished_query_holds_up_no_other_reader_of_the_new_version`.
+The second rule also dated a query by its open file's footer. `union_by_name` reads footers side by side, so the file that stays open may come after the replaced one. A query is now dated by its listing.
 
-**Left.** DuckDB's own threads serve all queries, and their calls carry only a URL. If one Python thread fetches more of an old result at the moment that another is making a new query, such a thread's read passes for the new one's, as the expected failure of `test_nor_while_another_thread_is_making_a_new_query` shows. So the manual still asks to drop unfinished queries. For the same reason a replacement can't be followed without `invalidate_cache()`, as release 0.2.2 did: a new query and an old one would make the same calls.
+**Test.** In tests/python/test_fsspec_versions.py, `test_an_unfinished_query_applies_no_old_footer_to_a_new_version`, `test_an_unfinished_query_fails_while_another_thread_makes_a_new_one` and `test_an_unfinished_query_fails_on_the_pools_thread_that_has_made_a_new_one`.
+
+**Cost.** A new query of a replaced Parquet file fails while an old one is unfinished on another cursor. The manual has always asked to drop those. A query of other files counts as old too, if it began between two readings of that name's old versions.
+Other readers, and a connection's own next query, are not held up. A replacement can't be followed without `invalidate_cache()`, as release 0.2.2 did, since a new query and an old one make the same calls.

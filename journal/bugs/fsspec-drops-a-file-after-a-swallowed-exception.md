@@ -10,4 +10,4 @@
 
 **Test.** `test_a_close_publishes_once_the_blocks_exception_is_swallowed`, in tests/python/test_fsspec_closing.py.
 
-**Cost.** None. A manager that closes its file first and swallows the exception afterwards still drops it, since at that close it looks just like a `ParquetWriter` that has failed. `test_so_does_one_before_it_is_swallowed` shows that.
+**Cost.** None. A manager that closes its file first and swallows the exception afterwards [gets it again from `close`](fsspec-decides-before-the-manager.md).

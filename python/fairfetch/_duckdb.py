@@ -1,26 +1,36 @@
 """What DuckDB's calls on a filesystem leave unsaid. It opens each file by its URL."""
 
+import errno
 import itertools
 import re
 import sys
 import threading
 import weakref
-from typing import Callable, Optional
+from typing import Callable, Iterable, Optional
 
-from ._calls import Call, arguments_of, call_in, frames, native_callers
+from ._calls import Call, call_in, frames, native_callers
 from ._stream_ends import follower_of
 
 _SCRIPTS_OF_EXPORT = "/schema.sql", "/load.sql"
 _COMPRESSORS_DESTRUCTOR = b"_ZN6duckdb14CompressedFileD"
+_EVALUATOR = b"_ZN6duckdb18ExpressionExecutor"
+
+
+def _duckdbs_callers() -> list[bytes]:
+    """The symbols of its functions that are under way, from the nearest. Hidden ones are empty."""
+    callers = native_callers() if "duckdb" in sys.modules else ()
+    return [symbol for library, symbol in callers if b"duckdb" in library]
 
 
 def is_duckdb_calling() -> bool:
-    return "duckdb" in sys.modules and any(b"duckdb" in library for library, _ in native_callers())
+    """Not if it has called a function of the program's, as a part of an expression."""
+    callers = _duckdbs_callers()
+    return bool(callers) and not next(filter(None, callers), b"").startswith(_EVALUATOR)
 
 
 def is_duckdb_dropping_a_stream() -> bool:
     """A `COPY` that succeeds closes its compressor. After a failure the destructor ends it."""
-    return any(symbol.startswith(_COMPRESSORS_DESTRUCTOR) for _, symbol in native_callers())
+    return any(symbol.startswith(_COMPRESSORS_DESTRUCTOR) for symbol in _duckdbs_callers())
 
 
 def end_finder(name: str, first_write: bytes) -> Optional[Callable[[bytes], bool]]:
@@ -28,8 +38,17 @@ def end_finder(name: str, first_write: bytes) -> Optional[Callable[[bytes], bool
 
     Those are the files that it compresses, and an exported database's scripts, of one write each.
     """
-    is_script = f"/{name}".endswith(_SCRIPTS_OF_EXPORT)
-    return (lambda _: True) if is_script else follower_of(first_write)
+    if f"/{name}".endswith(_SCRIPTS_OF_EXPORT):
+        return lambda _: True
+    follower = follower_of(first_write)
+    if follower and not any(_duckdbs_callers()):
+        raise OSError(
+            errno.ENOTSUP,
+            "this build of DuckDB exports no symbols, so a compressed COPY that fails can't be "
+            "told from one that succeeds: write Parquet or an uncompressed file, or use the mount",
+            name,
+        )
+    return follower
 
 
 def with_single_slashes(name: str) -> str:
@@ -44,54 +63,58 @@ def undoubled(name: str, listed_folder: str) -> Optional[str]:
 
 
 class Footers:
-    """Which of the unfinished queries may have read which version's Parquet footer.
+    """Whether an unfinished query may have the Parquet footer of a version that has been replaced.
 
-    A query keeps each footer, and opens the file again to read its rows. Its calls don't say whose
-    they are. But until it ends, it keeps open a file whose footer it has read, so those files, in
-    the order of their first footers, stand for the queries. Where an old one and a new one are both
-    unfinished, only the reads within the call that has made the new one are surely its own.
+    A query lists its files, reads and keeps footers, and opens the files again to read their rows.
+    Until it ends, it keeps open a file whose footer it has read, so those files stand for the
+    queries. Nothing says which query a later read is for, since DuckDB's threads serve them all.
+    So while an old query is unfinished, the new version is refused to every query.
     """
 
     def __init__(self) -> None:
-        self._numbers = itertools.count(1)
-        self._open: set[int] = set()
+        self._numbers = itertools.count(1)  # These order the events, and are their times.
+        # For each open file: when it read its footer, and the earliest that its query listed it.
+        self._readers: dict[int, int] = {}
         # A name's last version whose footer was read, when that was, and when for the one before.
         self._reads: dict[str, tuple[int, int, int]] = {}
-        # For each thread: the last call in which it made a query, and when.
-        self._queries: dict[int, tuple[Call, int]] = {}
+        self._first_listings: dict[str, int] = {}
+        # By name and thread: the last call that listed it, and when.
+        self._last_listings: dict[str, dict[int, tuple[Call, int]]] = {}
 
-    def note_query(self, call: Optional[Call]) -> None:
-        if call is not None:
-            self._queries[threading.get_ident()] = call, next(self._numbers)
+    def note_listing(self, names: Iterable[str], call: Optional[Call]) -> None:
+        now = next(self._numbers)
+        for name in names:
+            self._first_listings.setdefault(name, now)
+            if call is not None:
+                self._last_listings.setdefault(name, {})[threading.get_ident()] = call, now
 
-    def add_reader(self, file: object) -> Callable[[], object]:
+    def add_reader(self, file: object, name: str) -> Callable[[], object]:
         """Gives what to call when the file is closed."""
-        self._open.add(number := next(self._numbers))
-        return weakref.finalize(file, self._open.discard, number)
+        now = next(self._numbers)
+        self._readers[now] = min(self._running_listings(name), default=now)
+        return weakref.finalize(file, self._readers.pop, now)
 
     def note_read(self, name: str, version: int) -> None:
-        self._reads[name] = version, next(self._numbers), self._last_reads(name, version)[1]
+        self._reads[name] = version, next(self._numbers), self._last_old_read(name, version)
 
     def is_old(self, name: str, version: int) -> bool:
-        """Whether the query that is reading may have an earlier version's footer."""
-        own, earlier = self._last_reads(name, version)
-        readers = [number for number in self._open.copy() if number < own] if earlier else []
-        if not readers or min(readers) > earlier:
-            return False
-        return max(readers) < earlier or min(self._running_queries(), default=0) < earlier
+        """Such a query began before that footer was read, and listed the name before any read."""
+        old_read, listed = self._last_old_read(name, version), self._first_listings.get(name, 0)
+        return any(began < old_read and listed < at for at, began in self._readers.copy().items())
 
-    def _running_queries(self) -> list[int]:
-        """When each was made, of those that may be reading. DuckDB's own threads serve them all."""
+    def _running_listings(self, name: str) -> list[int]:
+        """The times of those whose query this thread may be serving. One of the program's threads
+        serves only its own. To take a later call for the same one only makes a query seem older.
+        """
         stacks, own = sys._current_frames(), threading.get_ident()
         running = {
             thread: number
-            for thread, (call, number) in self._queries.copy().items()
+            for thread, (call, number) in self._last_listings.get(name, {}).copy().items()
             if thread in stacks and call in map(call_in, frames(stacks[thread]))
         }
         stacks.clear()  # It has this frame, and such a cycle would keep files open.
-        is_programs = own in self._queries or arguments_of(threading.Thread.run) is not None
-        return [running.get(own, 0)] if is_programs else [*running.values()]
+        return [running[own]] if own in running else [*running.values()]
 
-    def _last_reads(self, name: str, version: int) -> tuple[int, int]:
+    def _last_old_read(self, name: str, version: int) -> int:
         known, last, earlier = self._reads.get(name, (version, 0, 0))
-        return last, earlier if known == version else last
+        return earlier if known == version else last

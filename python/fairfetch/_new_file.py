@@ -4,6 +4,7 @@ import contextlib
 import errno
 import functools
 import io
+import itertools
 import os
 import sys
 import tempfile
@@ -16,10 +17,12 @@ from fsspec.compression import compr
 from fsspec.transaction import Transaction
 
 from ._abi import Error, Status
+from ._calls import frames
 from ._duckdb import end_finder, is_duckdb_dropping_a_stream
-from ._failed_blocks import is_leaving_failed_block
+from ._failed_blocks import exception_that_closes, is_leaving_failed_block
 from ._file_names import refuse_clashes, unrooted
 from ._new_version import NewVersion
+from .file import byte_view
 
 
 class _Closing:
@@ -30,9 +33,11 @@ class _Closing:
 
     _is_in_block = _is_wrapper_dropped = _is_closed = False
     _handled_before_block: Optional[BaseException] = None
+    _clock = itertools.count(1)
+    _last_raised = 0  # When any file's `close` last raised its block's exception.
 
     def __init__(self) -> None:
-        self._handled_before_opening = sys.exc_info()[1]
+        self._handled_before_opening, self._opened = sys.exc_info()[1], next(self._clock)
 
     @property
     def closed(self) -> bool:
@@ -48,18 +53,32 @@ class _Closing:
         """The wrappers of `io` call this, and then `close`, when they are collected."""
         self._is_wrapper_dropped = True
 
-    def _ends_failed_block(self) -> bool:
-        """Wrappers and writers close their files after an exception too, and don't say so."""
-        has_raised = sys.exc_info()[1] not in (None, self._handled_before_opening)
-        return has_raised and is_leaving_failed_block()
+    def _failure(self) -> Optional[BaseException]:
+        """That of a block whose exit is closing the file, as wrappers and writers do unasked."""
+        handled = sys.exc_info()[1]
+        if handled not in (None, self._handled_before_opening) and is_leaving_failed_block():
+            return handled
+        elsewhere = exception_that_closes(self)
+        return None if elsewhere is self._handled_before_opening else elsewhere
+
+    def _was_skipped(self) -> bool:
+        """A manager stops at a `close` that raises, and leaves its other writers to finalizers."""
+        callers = (frame.f_code.co_name for frame in frames())
+        return self._opened < self._last_raised and "__del__" in callers
 
     def close(self) -> None:
-        is_unasked, self._is_wrapper_dropped = self._is_wrapper_dropped, False
-        self._is_closed = True
+        is_unasked = self._is_wrapper_dropped or self._was_skipped()
+        self._is_wrapper_dropped = False
+        was_closed, self._is_closed = self._is_closed, True
         may_be_failing = sys.exc_info()[1] not in (None, self._handled_before_block)
         if is_unasked or self._is_in_block and may_be_failing:
             return
-        self.discard() if self._ends_failed_block() else self.finish()
+        if (failure := self._failure()) is None:
+            return self.finish()
+        self.discard()
+        if not was_closed:
+            _Closing._last_raised = next(self._clock)
+            raise failure  # The file is not stored, so its block's exception must not be swallowed.
 
     def __enter__(self) -> Any:
         self._is_in_block, self._handled_before_block = True, sys.exc_info()[1]
@@ -101,11 +120,11 @@ class NewFile(_Closing, io.RawIOBase):
     def write(self, data: Any) -> int:
         if self.closed or os.getpid() != self._process:
             raise ValueError(f"the file '{self.path}' is closed, or is another process's")
-        whole = rest = memoryview(data).cast("B")
-        if self._may_stay_open and not self._is_in_block:
-            self._is_last_write = end_finder(self.path, bytes(whole))
-        self._may_stay_open = self._is_finished = False
+        whole = rest = byte_view(data)
         try:
+            if self._may_stay_open and not self._is_in_block:
+                self._is_last_write = end_finder(self.path, bytes(whole))
+            self._may_stay_open = self._is_finished = False
             while rest:
                 rest = rest[self._spool.write(rest):]
             if self._is_last_write and self._is_last_write(bytes(whole)):

@@ -13,6 +13,13 @@ from ._abi import check, lib, new_bytes
 from .region import Region
 
 _PEEK_BYTES = 1024
+_MOST_BYTES_OF_LINES = 256 << 10
+
+
+def byte_view(buffer: Any) -> memoryview:
+    """Python refuses to cast a view that has an empty axis."""
+    view = memoryview(buffer)
+    return view.cast("B") if view.nbytes > 0 else memoryview(bytearray())
 
 
 class File(io.RawIOBase):
@@ -23,6 +30,7 @@ class File(io.RawIOBase):
     """
 
     mode = "rb"
+    _lines_start, _lines = 0, b""  # What `readline` last read of a sealed region.
 
     def __init__(self, region: Region) -> None:
         self.region = region
@@ -80,12 +88,33 @@ class File(io.RawIOBase):
         return self.read()
 
     def readinto(self, buffer: Any) -> int:
-        target = memoryview(buffer).cast("B")
+        target = byte_view(buffer)
         head = self._head_at(self._position, len(target))
         length = self._length_at(self._position, len(target))
         self._fill(self._position, length, (ctypes.c_char * 0).from_buffer(target), head)
         self._position += length
         return length
+
+    def readline(self, size: Optional[int] = -1) -> bytes:
+        start = self._position - self._lines_start
+        end = self._lines.find(b"\n", start) + 1 if start >= 0 and size == -1 else 0
+        if end > 0:
+            self._position += end - start
+            return self._lines[start:end]
+        if not self.region._is_frozen or size != -1:
+            return super().readline(size)
+        return self._read_lines(is_in_order=0 <= start <= len(self._lines))
+
+    def _read_lines(self, is_in_order: bool) -> bytes:
+        """Gives the first. While they are read in order, it takes twice as much each time."""
+        length = min(2 * len(self._lines), _MOST_BYTES_OF_LINES) if is_in_order else 0
+        length = max(length, _PEEK_BYTES)
+        while b"\n" not in (lines := self.read_at(self._position, length)) and len(lines) == length:
+            length *= 2
+        line = lines[:lines.find(b"\n") + 1] or lines
+        self._lines_start, self._lines = self._position, lines
+        self._position += len(line)
+        return line
 
     def peek(self, size: int = 0) -> bytes:
         """Lets `readline` read more than a byte at a time."""
@@ -95,6 +124,7 @@ class File(io.RawIOBase):
         raise io.UnsupportedOperation(f"region '{self.name}' is open for reading only")
 
     def close(self) -> None:
+        self._lines = b""
         self.region.close()
         super().close()
 

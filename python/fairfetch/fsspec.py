@@ -95,12 +95,12 @@ class _OpenUrl(_OpenFile):
         content = super().read_at(position, size)
         is_footer = content.endswith(b"PAR1") and position + len(content) == self.region.size_bytes
         if is_footer and is_duckdb_calling():
-            self._end_reader = self._end_reader or self._footers.add_reader(self)
+            self._end_reader = self._end_reader or self._footers.add_reader(self, self.name)
             self._footers.note_read(self.name, self.version)
             self._has_right_footer = True
         elif position > self._read_bytes and not self._has_right_footer:
             if self._footers.is_old(self.name, self.version) and is_duckdb_calling():
-                advice = "drop the queries that were unfinished at that time"
+                advice = "drop the queries that were unfinished at that time, on every cursor"
                 raise OSError(errno.ESTALE, f"it was replaced under a query: {advice}", self.name)
             self._has_right_footer = True
         if position == self._read_bytes:
@@ -130,6 +130,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     _transacting_process = 0
     _made_within: Optional[NewFiles] = None
     _listed_by_url = ""  # The last such folder.
+    _globbed_tenant = ""  # The tenant's own name, once a pattern has had it for a folder.
 
     def __init__(
         self, job: Optional[Job] = None, shares_job: bool = True, **keywords: "Unpack[JobKeywords]"
@@ -406,10 +407,14 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             return None
         for root in filter(self._may_be_tenants_root, folders_of(folder)):
             prefix = f"{folder}/".removeprefix(f"{root}/")
-            for entry in itertools.islice(self.job.entries(prefix), 1):
-                if self._are_one_region(f"{root}/{entry.name}", f"/{entry.name}"):
-                    return prefix
+            if self._leads_to_own(root, prefix):
+                return prefix
         return None
+
+    def _leads_to_own(self, root: str, prefix: str) -> bool:
+        """Whether the tenant has a name with that prefix, and `root` before it means the same."""
+        entries = itertools.islice(self.job.entries(prefix), 1)
+        return any(self._are_one_region(f"{root}/{e.name}", f"/{e.name}") for e in entries)
 
     def _are_one_region(self, name: str, other: str) -> bool:
         with contextlib.suppress(FileNotFoundError, PermissionError):
@@ -436,9 +441,30 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
         """DuckDB calls it for each file that a query names, as it makes the query."""
+        root, _, rest = self._strip_protocol(path).partition("/")
+        if has_magic(rest.partition("/")[0]) and self._means_own_root(root):
+            self._globbed_tenant = root
+            rest += "/" * stringify_path(path).endswith("/")
+            below = super().glob(rest, *arguments, **{**options, "detail": True})
+            named = {f"{root}/{name}": {**below[name], "name": f"{root}/{name}"} for name in below}
+            named.pop(f"{root}/", None)
+            found = named if options.get("detail") else list(named)
+        else:
+            found = super().glob(path, *arguments, **options)
         if str(path).startswith(_URL):
-            self._footers.note_query(caller_of("glob"))
-        return super().glob(path, *arguments, **options)
+            self._footers.note_listing(map(unrooted, found), caller_of("glob"))
+        return found
+
+    def _means_own_root(self, name: str) -> bool:
+        is_candidate = bool(name) and not has_magic(name) and self._may_be_tenants_root(name)
+        return is_candidate and self._leads_to_own(name, "")
+
+    def _refuse_globbed(self, name: str) -> None:
+        """The pattern may have been meant for a folder of the tenant's name, which has gone."""
+        root = self._globbed_tenant
+        if root and name.startswith(f"{root}/") and not self._is_folder(f"/{root}"):
+            advice = "to remove or move the tenant's own files, leave its name out of the pattern"
+            raise OSError(errno.ENOENT, f"there is no folder '{root}': {advice}", name)
 
     def find(
         self,
@@ -516,6 +542,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             if unfinished := self._duckdbs_files.get(name):
                 unfinished.discard()
             return
+        self._refuse_globbed(name)
         with as_os_errors(name):
             self.job.unlink(name)
         self._forget(name)
@@ -621,6 +648,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if len({*map(unrooted, files.values())} - {*map(unrooted, files)}) < len(files):
             raise OSError(errno.EINVAL, "one of the files that are moved would replace another")
         for old, new in files.items():
+            self._refuse_globbed(old)
             if self.isdir(new):
                 raise _refusal(errno.EISDIR, new)
             with as_os_errors(old, is_new=True):

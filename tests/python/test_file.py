@@ -47,6 +47,30 @@ def test_any_seeks_and_reads(job: fairfetch.Job, size: int) -> None:
     assert file.read(1 << 70) == b""
 
 
+def test_lines_are_read_many_at_a_time(job: fairfetch.Job, monkeypatch: Any) -> None:
+    lengths = [*RANDOM.integers(40, size=20_000), 700_000, 0, 5]
+    content = b"\n".join(b"x" * length for length in lengths)
+    file, fill, reads = open_with(job, content), fairfetch.File._fill, []
+    monkeypatch.setattr(fairfetch.File, "_fill", lambda *given: reads.append(fill(*given)))
+    assert list(file) == list(io.BytesIO(content)) and len(reads) < 30
+    file.seek(0)
+    assert file.readline(1) + file.readline(None) + file.readline() + file.read() == content
+    file.seek(0)
+    file.readline()
+    file.close()
+    with pytest.raises(ValueError, match="closed"):
+        file.readline()
+
+
+def test_each_line_of_a_writable_region_has_the_latest_write(job: fairfetch.Job) -> None:
+    region = job.create("lines", 8, "shared")
+    region.scatter(0, b"old\nold\n")
+    file = fairfetch.File(region)
+    assert file.readline() == b"old\n"
+    region.scatter(4, b"new")
+    assert file.readline() == b"new\n"
+
+
 def test_libraries_that_take_files(job: fairfetch.Job) -> None:
     archive, array = io.BytesIO(), RANDOM.random(10_000)
     np.savez_compressed(archive, first=array, second=-array)

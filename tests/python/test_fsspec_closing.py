@@ -11,6 +11,7 @@ import pickle
 
 import duckdb
 import fsspec
+import numpy as np
 import pandas
 import pyarrow.parquet
 import pytest
@@ -231,11 +232,22 @@ def test_nor_does_one_on_several_threads_replace_anything(files, kind, options):
     assert files.cat(files.find("a")) == {name: b"whole"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its symbol shows a destructor")
-def test_nor_if_duckdb_exports_no_symbols(files, monkeypatch):
+@pytest.mark.parametrize("kind", ["csv.gz", "csv.zst", "json.gz"])
+@pytest.mark.parametrize("good_rows", [290_000, 300_000])
+def test_a_duckdb_without_symbols_is_refused_a_compressed_copy(files, monkeypatch, kind, good_rows):
     names_at = _calls._names_at
     monkeypatch.setattr(_calls, "_names_at", lambda address: (names_at(address)[0], b""))
-    test_nor_does_one_on_several_threads_replace_anything(files, "csv.gz", "")
+    rows = f"select if(range < {good_rows}, range % 2, error('bad row')) from numbers"
+    files.pipe(name := f"a/out.{kind}", b"whole")
+    with duckdb.connect(config={"threads": 2, "external_threads": 2}) as database:
+        database.register_filesystem(files)
+        database.execute("create table numbers as from range(300_000)")
+        with pytest.raises((OSError, duckdb.Error), match="exports no symbols|bad row"):
+            database.execute(f"copy ({rows}) to 'fairfetch://{name}'")
+        files.invalidate_cache()
+        assert files.cat(files.find("a")) == {name: b"whole"}
+        database.execute("copy (select 7 n) to 'fairfetch://a/plain.csv'")
+    assert files.cat("a/plain.csv") == b"n\n7\n"
 
 
 @pytest.mark.parametrize("options", [
@@ -311,7 +323,6 @@ def test_duckdb_learns_the_size_of_a_file_that_it_is_writing(files):
         assert database.execute("select count(*) from 'fairfetch://a/*.csv'").fetchone() == (50000,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB is among its callers")
 def test_a_function_in_a_query_is_not_taken_for_duckdb(files):
     def appears_early(name: str) -> bool:
         with contextlib.closing(files.open(f"fairfetch://{name}", "wb")) as file:
@@ -360,8 +371,7 @@ def test_a_close_publishes_once_the_blocks_exception_is_swallowed(files, manager
     assert files.cat("file") == content
 
 
-@pytest.mark.xfail(strict=True, reason="a close can't know that the exception will be swallowed")
-def test_so_does_one_before_it_is_swallowed(files):
+def test_a_close_that_drops_its_file_raises_the_blocks_exception_again(files):
     @contextlib.contextmanager
     def manager():
         file = files.open("file", "w")
@@ -370,10 +380,18 @@ def test_so_does_one_before_it_is_swallowed(files):
         except KeyError:
             file.close()
 
-    with manager() as file:
+    with pytest.raises(KeyError), manager() as file:
         write_half(file)
         raise KeyError
-    assert files.cat("file") == b"half"
+    assert files.cat("file") == b"whole"
+
+
+def test_an_array_with_no_rows_is_written_and_read_as_no_bytes(files):
+    batches = [np.ones((count, 3), np.float32) for count in (2, 0, 1)]
+    with files.open("rows", "wb") as file:
+        assert [file.write(batch) for batch in batches] == [24, 0, 12]
+    with files.open("rows") as file:
+        assert [file.readinto(batch) for batch in batches] == [24, 0, 12]
 
 
 @pytest.mark.parametrize("name", ["a/out.csv", "a/out.csv.gz", "a/out.parquet"])

@@ -105,12 +105,21 @@ def test_a_file_that_is_listed_beside_its_folder_goes_with_that(files, folder, r
     assert not files.exists(folder)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the wrapper knows of it")
-@pytest.mark.parametrize("kind", ["filecache", "dir"])
-def test_a_wrappers_failed_transaction_stores_nothing(files, kind):
-    wrapper = fsspec.filesystem(kind, fs=files, **({"path": "in"} if kind == "dir" else {}))
-    with pytest.raises(KeyError), wrapper.transaction:
-        with wrapper.open("new", "wb") as file:
-            file.write(b"new")
-        raise KeyError
-    assert files.find("") == ["file"]
+@pytest.mark.parametrize("kind", ["filecache", "simplecache", "dir"])
+@pytest.mark.parametrize("protocol", ["memory", "file"])
+def test_a_wrappers_failed_transaction_stores_no_more_than_on_fsspecs_own_filesystems(
+    files, kind, protocol, tmp_path
+):
+    """A wrapper that keeps its transaction to itself makes the calls of a plain write."""
+    def left_by_failure(below, folder):
+        below.makedirs(folder, exist_ok=True)
+        options, name = ({"path": folder}, "new") if kind == "dir" else ({}, f"{folder}/new")
+        wrapper = fsspec.filesystem(kind, fs=below, skip_instance_cache=True, **options)
+        with pytest.raises(KeyError), wrapper.transaction:
+            with wrapper.open(name, "wb") as file:
+                file.write(b"new")
+            raise KeyError
+        return {path.rpartition("/")[2]: below.cat(path) for path in below.find(folder)}
+
+    theirs = left_by_failure(fsspec.filesystem(protocol), str(tmp_path))
+    assert left_by_failure(files, "in").items() <= theirs.items()

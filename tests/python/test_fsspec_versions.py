@@ -1,8 +1,10 @@
 """A query or a dataset reads one version of a region."""
 
 import _thread
+import concurrent.futures
 import contextlib
 import errno
+import functools
 import io
 import pickle
 import queue
@@ -167,7 +169,7 @@ def test_two_unfinished_queries_are_each_right_or_fail(job, scans, invalidates):
                 files.invalidate_cache()
             with contextlib.suppress(duckdb.Error):
                 results[n] = database.cursor().execute(query)
-        assert list(results) == ([1, 2] if invalidates else [1])
+        assert list(results) == [1]
         for n, result in results.items():
             with contextlib.suppress(duckdb.Error):
                 assert set(result.fetchall()) == {(n,)}
@@ -206,19 +208,19 @@ def test_an_unfinished_query_applies_no_old_footer_to_a_new_version(job, query, 
         publish_parquet(job, [1] * 1_000_000)
         files.invalidate_cache()
         if later_query != "none":
-            assert getattr(other.execute(f"from {second}"), later_query)()[-1] in [1, (1,)]
+            with pytest.raises(duckdb.Error, match="drop the queries"):
+                getattr(other.execute(f"from {second}"), later_query)()
         with pytest.raises(duckdb.Error, match="it was replaced"):
             database.fetchall()
+        database.execute("select 1")
+        assert other.execute(f"select sum(n) from {second}").fetchall() == [(1_000_000,)]
 
 
 @pytest.mark.parametrize("start", [
     lambda fetch: threading.Thread(target=fetch).start(),
-    pytest.param(  # A bare thread stands for one of DuckDB's own.
-        lambda fetch: _thread.start_new_thread(fetch, ()),
-        marks=pytest.mark.xfail(strict=True, reason="DuckDB's threads don't say whom they serve"),
-    ),
+    lambda fetch: _thread.start_new_thread(fetch, ()),  # It stands for one of DuckDB's own.
 ])
-def test_nor_while_another_thread_is_making_a_new_query(job, start):
+def test_an_unfinished_query_fails_while_another_thread_makes_a_new_one(job, start):
     class Pausing(FileSystem):
         def glob(self, path):
             if path.endswith("pause.parquet"):
@@ -242,11 +244,53 @@ def test_nor_while_another_thread_is_making_a_new_query(job, start):
         database.execute(query("first", "rows")).fetchone()
         publish_parquet(job, [1] * 1_000_000)
         files.invalidate_cache()
-        other.execute(query("rows", "pause"))
+        with contextlib.suppress(duckdb.Error):
+            other.execute(query("rows", "pause"))
     assert "it was replaced" in str(outcomes[0])
 
 
-def test_an_unfinished_query_holds_up_no_other_reader_of_the_new_version(job):
+def test_an_unfinished_query_fails_on_the_pools_thread_that_has_made_a_new_one(job):
+    files, pool = FileSystem(job=job), concurrent.futures.ThreadPoolExecutor(1)
+    query = "from 'fairfetch://first.parquet' union all from 'fairfetch://rows.parquet'"
+    publish_parquet(job, [0] * 500_000)
+    files.cp("rows.parquet", "first.parquet")
+    with pool, duckdb.connect(config={"threads": 1}) as database, database.cursor() as other:
+        database.register_filesystem(files)
+        database.execute(query).fetchone()
+        publish_parquet(job, [1] * 1_000_000)
+        files.invalidate_cache()
+        calls = functools.partial(other.execute, query), database.fetchall
+        steps = pool.submit(lambda: [call() for call in calls])
+        assert "it was replaced" in str(steps.exception())
+
+
+@pytest.mark.parametrize("was_read_before", [False, True])
+def test_an_unfinished_query_of_other_files_holds_up_no_new_version(job, was_read_before):
+    files, total = FileSystem(job=job), "select sum(n) from 'fairfetch://rows.parquet'"
+    publish_parquet(job, [0] * 500_000)
+    files.cp("rows.parquet", "first.parquet")
+    with duckdb.connect(config={"threads": 2}) as database, database.cursor() as other:
+        database.register_filesystem(files)
+        if was_read_before:
+            other.execute(total).fetchall()
+        database.execute("from 'fairfetch://first.parquet'").fetchone()
+        for n in [1] if was_read_before else [1, 2, 3]:
+            publish_parquet(job, [n] * 300_000)
+            files.invalidate_cache()
+            assert other.execute(total).fetchall() == [(n * 300_000,)]
+        assert len(database.fetchall()) == 499_999
+
+
+def test_a_connections_next_query_ends_its_unfinished_one(job):
+    with duckdb.connect(config={"threads": 4}) as database:
+        database.register_filesystem(files := FileSystem(job=job))
+        for n, ask in enumerate(2 * (2 * [database.execute] + 2 * [database.sql])):
+            publish_parquet(job, [n] * 500_000)
+            files.invalidate_cache()
+            assert ask("from 'fairfetch://rows.parquet'").fetchone() == (n,)
+
+
+def test_an_unfinished_query_holds_up_only_duckdb_and_only_until_it_is_dropped(job):
     files, url = FileSystem(job=job), "fairfetch://rows.parquet"
     publish_parquet(job, [0] * 500_000)
     with duckdb.connect(config={"threads": 4}) as database, database.cursor() as other:
@@ -255,6 +299,10 @@ def test_an_unfinished_query_holds_up_no_other_reader_of_the_new_version(job):
         publish_parquet(job, [1] * 1_000_000)
         files.invalidate_cache()
         assert files.cat_file(url, 1, 4) == files.open(url).read_at(1, 3) == b"AR1"
+        assert len(pyarrow.parquet.read_table("rows.parquet", filesystem=files)) == 1_000_000
+        with pytest.raises(duckdb.Error, match="drop the queries"):
+            other.execute(f"select sum(n) from '{url}'").fetchall()
+        database.execute("select 1")
         for ask in other.execute, other.sql:
             assert ask(f"select sum(n) from '{url}'").fetchall() == [(1_000_000,)]
 
