@@ -6,7 +6,7 @@ import mmap
 import os
 from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_int, c_long, c_size_t, c_void_p
-from typing import Any, Callable, Iterable, TypeVar
+from typing import Any, Callable, Iterable, Iterator, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -31,6 +31,17 @@ def in_threads(work: Callable[[Any], Found], items: Iterable[Any]) -> list[Found
 def in_parts(count: int, part: int, work: Callable[[slice], Found]) -> list[Found]:
     """Covers 0 to `count` in parts of that length, on all cores."""
     return in_threads(work, (slice(at, min(at + part, count)) for at in range(0, count, part)))
+
+
+def one_ahead(work: Callable[[Any], Found], items: Iterable[Any]) -> Iterator[Found]:
+    """Like `map`, but a thread works on the next item while the caller has this one's result."""
+    with ThreadPoolExecutor(1) as thread:
+        begun = []
+        for item in items:
+            begun.append(thread.submit(work, item))
+            if len(begun) > 1:
+                yield begun.pop(0).result()
+        yield from (each.result() for each in begun)
 
 
 def random_rows(rng: np.random.Generator, rows: int, width: int, limit: float) -> Array:

@@ -3,6 +3,7 @@
 import abc
 import contextlib
 import dataclasses
+import importlib
 import time
 from typing import Any, Callable, Iterator
 
@@ -24,6 +25,7 @@ class Settings:
     scale: float
     seed: int
     local_percent: int = 25
+    rounds: int = 1  # Multiplies the batches and queries, all of which are new.
 
     def scaled(self, count: int, least: int = 1) -> int:
         return max(round(count * self.scale), least)
@@ -87,3 +89,12 @@ class Program(abc.ABC):
     @abc.abstractmethod
     def check(self, variant: Any, results: list[Any]) -> None:
         """Takes each process's result, before the run's end. Raises WrongResult."""
+
+    @abc.abstractmethod
+    def least_bytes(self) -> int:
+        """That must come to its node in the main job, as whole rows or column chunks."""
+
+
+def program_named(name: str) -> Any:
+    """Its class. Only the programs that run need their frameworks."""
+    return getattr(importlib.import_module(name), name.capitalize())

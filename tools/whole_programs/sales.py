@@ -2,6 +2,7 @@
 
 import collections
 import fnmatch
+import itertools
 import os
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
@@ -24,6 +25,12 @@ SEGMENTS = 20
 MOST_QUANTITY = 50
 CUSTOMERS_FILE = "customers.parquet"
 WRITTEN_COLUMNS = ["id", "customer", "price", "reference"]
+READ_COLUMNS = {
+    "scan": ["quantity", "price", "cost"],
+    "join": ["customer", "price", "segment"],
+    "point": WRITTEN_COLUMNS,
+    "write": ["quantity", *WRITTEN_COLUMNS],
+}
 
 Answer = list[tuple[int, ...]]  # Sorted rows.
 
@@ -62,13 +69,7 @@ class Sales:
         self._file_rows = settings.scaled(FILE_ROWS * FILES_IN_QUARTER, 1000) // len(parts)
         rng = settings.rng(0)
         self._segments = rng.integers(SEGMENTS, size=settings.scaled(CUSTOMERS, 1000))
-        everything, year, quarter = "sales-*", "sales-2026-*", "sales-2026-4-*"
-        self.queries = [
-            *(Query("scan", pattern) for pattern in (everything, year, quarter, quarter)),
-            *(Query("join", pattern) for pattern in (year, quarter)),
-            *(Query("point", everything, int(id)) for id in rng.integers(self._rows, size=3)),
-            Query("write", quarter),
-        ]
+        self.queries = [each for at in range(settings.rounds) for each in self._round(at, rng)]
         folder.mkdir()
         # Arrow's threads would not survive a fork, so the parent must never start them.
         with ProcessPoolExecutor(len(os.sched_getaffinity(0)), FORK) as processes:
@@ -76,12 +77,41 @@ class Sales:
             found = list(processes.map(self._write_sales, range(len(self.files)), chunksize=8))
         self.answers = [self._merged(*each) for each in zip(self.queries, zip(*found))]
 
+    def _round(self, number: int, rng: np.random.Generator) -> list[Query]:
+        """Each goes back one quarter more, and looks up other sales."""
+        newest = QUARTERS[-1 - number % len(QUARTERS)]
+        everything, year, quarter = "sales-*", f"sales-{newest[:4]}-*", f"sales-{newest}-*"
+        return [
+            *(Query("scan", pattern) for pattern in (everything, year, quarter, quarter)),
+            *(Query("join", pattern) for pattern in (year, quarter)),
+            *(Query("point", everything, int(id)) for id in rng.integers(self._rows, size=3)),
+            Query("write", quarter),
+        ]
+
     @property
     def _rows(self) -> int:
         return self._file_rows * len(self.files)
 
     def matching(self, pattern: str) -> list[str]:
         return fnmatch.filter(self.files + [CUSTOMERS_FILE], pattern)
+
+    def chunks(self, query: Query) -> dict[tuple[str, int, str], int]:
+        """The bytes of each column chunk that it needs, by file, row group and column."""
+        names, found = self.matching(query.pattern), {}
+        if query.kind == "join":
+            names.append(CUSTOMERS_FILE)
+        elif query.kind == "point":
+            names = [self.files[query.id // self._file_rows]]
+        for name in names:
+            footer = pyarrow.parquet.read_metadata(self.folder / name)
+            groups = range(footer.num_row_groups)
+            if query.kind == "point":
+                groups = groups[query.id % self._file_rows // GROUP_ROWS:][:1]
+            for group, column in itertools.product(groups, range(footer.num_columns)):
+                chunk = footer.row_group(group).column(column)
+                if chunk.path_in_schema in READ_COLUMNS[query.kind]:
+                    found[name, group, chunk.path_in_schema] = chunk.total_compressed_size
+        return found
 
     def _write(self, name: str, columns: dict[str, Array]) -> None:
         pyarrow.parquet.write_table(

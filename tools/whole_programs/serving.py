@@ -8,6 +8,7 @@ import signal
 import time
 from typing import Any, Callable
 
+import least_bytes
 import numpy as np
 import torch
 from arrays import Array, in_threads, shared_zeros, touch
@@ -37,7 +38,7 @@ class Serving(Recommender):
     def _draw_requests(self, process: int) -> list[Array]:
         """Each doubling of the size is equally likely, which gives a mean of 46 samples."""
         rng = self.settings.rng(1, process)
-        count = self.warming + self.settings.scaled(REQUESTS, 20)
+        count = self.warming + self.settings.scaled(REQUESTS, 20) * self.settings.rounds
         ends = np.cumsum(((MOST_SAMPLES + 1) ** rng.random(count)).astype(int))
         return np.split(self.draw(rng, ends[-1]), ends[:-1])
 
@@ -56,6 +57,13 @@ class Serving(Recommender):
     def check(self, variant: Any, results: list[Any]) -> None:
         for scores, expected in zip(results, self._expected, strict=True):
             require(np.allclose(np.concatenate(scores), expected, 0, 1e-5), "a score differs")
+
+    def least_bytes(self) -> int:
+        uses = np.zeros(len(self.rows), np.int32)
+        for requests in self.requests:
+            for request in requests[self.warming:]:
+                uses[self.fused(request)] += 1  # Once, however often it is in the request.
+        return least_bytes.with_hottest_kept(uses, self.rows[0].nbytes, self.local_bytes)
 
 
 class _Serves(Variant):

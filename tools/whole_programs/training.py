@@ -7,12 +7,13 @@ that there is an exact result to check, they first take a few small steps in tur
 import abc
 import contextlib
 import functools
+import itertools
 from pathlib import Path
 from typing import Any, Callable, Iterable, Sequence
 
 import numpy as np
 import torch
-from arrays import Array, in_parts, in_threads, shared_zeros, touch
+from arrays import Array, in_parts, in_threads, one_ahead, shared_zeros, touch
 from fused_bags import FusedBags
 from program import Report, Settings, Variant, Work, require
 from recommender import BAG_IDS, BAG_STARTS, WIDTH, Bags, Recommender, local_bag
@@ -61,7 +62,8 @@ class Training(Recommender):
     def _draw_batches(self, process: int) -> list[Array]:
         samples = min(self.settings.scaled(SAMPLES, LEAST_SAMPLES), SAMPLES)
         rng = self.settings.rng(1, process)
-        return [self.draw(rng, samples) for _ in range(self.settings.scaled(STEPS, 4))]
+        steps = self.settings.scaled(STEPS, 4) * self.settings.rounds
+        return [self.draw(rng, samples) for _ in range(steps)]
 
     def _losses_in_one_process(self, batches: list[Array]) -> list[float]:
         """By dense gradients, on a copy of the rows that these batches use."""
@@ -89,6 +91,11 @@ class Training(Recommender):
         require(np.allclose(losses, self._turn_losses, 1e-3, 0), f"the turns' losses are {losses}")
         rows, sums = variant.checkpoint()
         in_parts(len(rows), 1 << 15, functools.partial(self._check_rows, rows, sums))
+
+    def least_bytes(self) -> int:
+        """A step changes each row that it read, so none is worth keeping. As many bytes go out."""
+        in_turns = sum(len(np.unique(self.fused(batch))) for batch in self.turns)
+        return int((self._steps_of_row.sum() - in_turns) * self.rows[0].nbytes)
 
     def _check_rows(self, rows: Array, sums: Array, part: slice) -> None:
         """A step moves a row by at most the learning rate, and its first by a known amount."""
@@ -132,10 +139,12 @@ class _Trains(Variant):
         """All rows, and Adagrad's sum for each, as they were saved."""
 
     def _train(self, bags: Any, batches: list[Any], report: Report) -> list[float]:
-        losses = []
-        for ids, labels in self.feed(bags, batches):
+        """Behind a link, the next batch is looked up meanwhile, and so misses this one's step."""
+        each: Any = one_ahead if self.program.testbed.has_links else map
+        losses, pooled = [], each(bags, (ids for ids, _ in batches))
+        for _, labels in self.feed(bags, batches):
             with report.phase("forward"):
-                loss = loss_of(self._model(bags(ids)), labels)
+                loss = loss_of(self._model(next(pooled)), labels)
             with report.phase("backward"):
                 _descend(self._optimizer, loss)
             if isinstance(bags, _Collection):
@@ -328,6 +337,17 @@ class AtItsBest(_OnFairfetch):
         return np.concatenate(rows), np.concatenate(_Collection(tables).sums()).ravel()
 
 
+class _InTurn:
+    """A lookup keeps its rows and its connection until its step, so one ahead needs others."""
+
+    def __init__(self, table: RemoteTable, count: int) -> None:
+        self.connections = [Connection(table) for _ in range(count)]
+        self._turns = itertools.cycle([FusedBags(each, LEARNING_RATE) for each in self.connections])
+
+    def __call__(self, ids: Array) -> torch.Tensor:
+        return next(self._turns)(ids)
+
+
 class OnParameterServer(_Trains):
     name = "parameter-server"
 
@@ -343,16 +363,17 @@ class OnParameterServer(_Trains):
     def inputs(self, batch: Array) -> Array:
         return self.program.fused(batch)
 
-    def bags(self) -> FusedBags:
-        return FusedBags(Connection(self._table), LEARNING_RATE)
+    def bags(self) -> _InTurn:
+        return _InTurn(self._table, 2 if self.program.testbed.has_links else 1)
 
-    def feed(self, bags: FusedBags, batches: list[Any]) -> Iterable[Any]:
+    def feed(self, bags: _InTurn, batches: list[Any]) -> Iterable[Any]:
         yield from batches
-        bags.connection.tell_all(Operation.WAIT)
+        for connection in bags.connections:
+            connection.tell_all(Operation.WAIT)
 
-    def save(self, bags: FusedBags, process: int) -> None:
+    def save(self, bags: _InTurn, process: int) -> None:
         if process == 0:
-            bags.connection.tell_all(Operation.SAVE)
+            bags.connections[0].tell_all(Operation.SAVE)
 
     def checkpoint(self) -> tuple[Array, Array]:
         return self._table.saved()
