@@ -36,7 +36,8 @@ def main() -> None:
                 torch.nn.functional.binary_cross_entropy_with_logits(scores, labels).backward()
                 optimizer.step()
 
-        guesses = head(items.eval()(baskets).float()) > 0
+        with torch.no_grad():
+            guesses = head(items(baskets).float()) > 0
         print(f"accuracy {(guesses == liked).float().mean():.3f}")
 
 

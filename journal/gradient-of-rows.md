@@ -1,5 +1,7 @@
 # A table's gradient is its switch's `grad`
 
+The switch has since got two axes, and is kept out of every optimizer of PyTorch's: see [switch-has-no-value](switch-has-no-value.md).
+
 **Problem.** The rows' gradients lay beside PyTorch, and two real gradients told what had been done to them: a tiny mark in the module's switch, and a factor in a gauge that only the optimizer had.
 Every recipe that touched either in another way [gave a wrong step](bugs/gradients-fate-is-guessed.md).
 

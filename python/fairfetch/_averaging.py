@@ -16,7 +16,7 @@ from ._tensors import as_array, as_tensor
 
 Pairs = list[tuple[Rows, Rows]]  # Each mean, and the table that it follows.
 
-_update_parameters = AveragedModel.update_parameters
+_update_parameters = AveragedModel.update_parameters  # As it was before `include_tables`.
 
 
 def _holding(rows: torch.Tensor) -> torch.nn.Module:
@@ -80,6 +80,8 @@ def _update(averaged: AveragedModel, model: torch.nn.Module, pairs: Pairs) -> No
 
 def include_tables(find: Callable[[AveragedModel, torch.nn.Module], Optional[Pairs]]) -> None:
     """`find` gives None if the model has no table."""
+    global _update_parameters
+    _update_parameters = AveragedModel.update_parameters
 
     @functools.wraps(_update_parameters)
     def update_parameters(self: AveragedModel, model: torch.nn.Module) -> None:

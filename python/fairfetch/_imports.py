@@ -1,7 +1,9 @@
-"""Adapts to a library that takes seconds to import, once the program imports it."""
+"""Adapts another library only once that is needed, such as when the program imports it."""
 
+import functools
 import importlib
 import sys
+import threading
 from importlib.machinery import ModuleSpec
 from typing import Any, Callable, Optional
 
@@ -31,6 +33,34 @@ class _Watcher:
 
         setattr(spec.loader, "exec_module", execute_and_adapt)
         return spec
+
+
+def once(adapt: Callable[[], None]) -> Callable[[], None]:
+    """Only the first call adapts, and other threads wait for it."""
+    lock, done = threading.Lock(), threading.Event()
+
+    @functools.wraps(adapt)
+    def adapt_once() -> None:
+        if not done.is_set():
+            with lock:
+                if not done.is_set():
+                    adapt()
+                    done.set()
+
+    return adapt_once
+
+
+def follow(kind: type, name: str, sequel: Callable[..., None]) -> None:
+    """After each call of this method, `sequel` is called with the same arguments."""
+    method = getattr(kind, name)
+
+    @functools.wraps(method)
+    def followed(self: Any, /, *arguments: Any, **keywords: Any) -> Any:
+        result = method(self, *arguments, **keywords)
+        sequel(self, *arguments, **keywords)
+        return result
+
+    setattr(kind, name, followed)
 
 
 def once_imported(name: str, adapt: Adapter) -> None:

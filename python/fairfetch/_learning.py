@@ -11,12 +11,14 @@ from . import _passes, _ranks, _scaling
 from ._compiling import outside_graphs
 from ._kernels import Ids, Rows
 from ._piles import Pile
+from ._row_steps import named
 from ._stand_ins import is_in_functional_call, stands_for
 from ._state import identity
 from ._steps import Gradient, Rule, take_steps
-from ._switch_gradients import RowsGradient, note_use, pile_in, spent_gradient
+from ._switch_gradients import RowsGradient, note_use, pile_in
+from ._switches import SHAPE, Switch, unwatched
 from ._tensors import dtype_of
-from ._trainers import trainers_of
+from ._trainers import note_spent, trainers_of
 from ._weak import WeakSet
 from .table import Table
 
@@ -24,21 +26,21 @@ from .table import Table
 Part = tuple[int, Ids, torch.Tensor]
 
 
-def _is_sealed(table: Any) -> bool:
+def is_sealed(table: Any) -> bool:
     if isinstance(table, np.ndarray):
         return not table.flags.writeable
     return bool(table.region.kind == "sealed")
 
 
 def can_learn(table: Any) -> bool:
-    return not _is_sealed(table) and bool(dtype_of(table).is_floating_point)
+    return not is_sealed(table) and bool(dtype_of(table).is_floating_point)
 
 
 def check_training(table: Any, lr: Optional[float], adagrad: Optional[Table] = None) -> None:
     if lr is not None and not lr >= 0:
         raise ValueError(f"lr must be 0 or more, not {lr}")
     for written in (table, adagrad) if lr is not None else ():
-        if written is not None and _is_sealed(written):
+        if written is not None and is_sealed(written):
             raise ValueError(f"{written!r} is sealed: to train it, store it with writable=True")
     if lr is not None and not can_learn(table):
         raise ValueError(f"{table!r} can't learn: its numbers have no gradient")
@@ -56,12 +58,13 @@ class Learner(_ranks.Learner):
     adagrad: Optional[Table] = None  # Only beside a single table.
     _own_switch: Optional[torch.Tensor]
     _may_idle = False  # In release 0.2, a table that nothing trained needed no freezing.
+    _is_frozen = False  # For a module that has no switch to tell.
 
-    def _fit_switch(self, learns: bool = True) -> None:
+    def _fit_switch(self) -> None:
         """PyTorch's ways to freeze or to distribute a model reach a table by this parameter."""
         if getattr(self, "table_switch", None) is None:
             with torch.inference_mode(False):
-                switch = torch.nn.Parameter(torch.zeros(1), learns)
+                switch = Switch(torch.zeros(SHAPE), not self._is_frozen)
             is_needed = any(map(can_learn, self.tables))
             self.register_parameter("table_switch", switch if is_needed else None)
 
@@ -71,7 +74,13 @@ class Learner(_ranks.Learner):
 
     def _keep_switch(self) -> None:
         """`functional_call` replaces parameters, and leaves this."""
-        self.__dict__["_own_switch"] = self._parameters.get("table_switch")
+        switch = self.__dict__["_own_switch"] = self._parameters.get("table_switch")
+        if type(switch) is torch.nn.Parameter:  # An optimizer may already know it.
+            switch.__class__ = Switch
+
+    def requires_grad_(self, requires_grad: bool = True) -> Any:
+        self._is_frozen = not requires_grad
+        return super().requires_grad_(requires_grad)
 
     def _require_own_switch(self, modules: Iterable["Learner"]) -> None:
         """That of any of those modules will do too, if it has the same tables."""
@@ -89,22 +98,42 @@ class Learner(_ranks.Learner):
     def _learning_tables(self) -> list[Rows]:
         raise NotImplementedError
 
+    def _sealed_tables(self) -> list[Rows]:
+        """Those that would learn if they could be written."""
+        raise NotImplementedError
+
+    def _require_all_to_learn(self) -> None:
+        if not (sealed := self._sealed_tables()):
+            return
+        if not self._is_frozen if self.table_switch is None else self._is_thawed():
+            raise ValueError(
+                f"{named(sealed[0])} is sealed, so it can't learn: store it with writable=True, or "
+                "freeze it by its own module's requires_grad_(False) or a collection's `frozen`"
+            )
+
     def _rules(self) -> list[Rule]:
         if self.lr is None and not trainers_of(self.table_switch):
             return []
         return [Rule(table, self.adagrad, self.lr) for table in self._learning_tables()]
 
     def _is_thawed(self) -> bool:
-        return self.table_switch is not None and bool(self.table_switch.requires_grad)
+        switch = self.table_switch
+        with unwatched():
+            return switch is not None and bool(switch.requires_grad)
+
+    def _prepare_own_steps(self) -> None:
+        """For a module with an `lr`, which may be set at any time."""
+        _scaling.watch_scalers()
+        self._require_all_to_learn()
+        if self.table_switch is None and not self._is_frozen:
+            for table in self.tables:
+                check_training(table, self.lr, self.adagrad)
+            self._fit_switch()  # An array may have been made writable.
 
     def _learner(self) -> Optional["Learn"]:
         """Each lookup calls it once. Unless it is None, the result must depend on the switch."""
-        if self.lr is not None and self.table_switch is None:  # It was set later.
-            for table in self.tables:
-                check_training(table, self.lr, self.adagrad)
-            if not self._learning_tables():
-                raise ValueError(f"{self.tables[0]!r} is sealed: to train it, store its rows anew")
-            self._fit_switch()
+        if self.lr is not None:
+            self._prepare_own_steps()
         # A checkpoint repeats a lookup after its loss was scaled.
         if not _passes.is_running() or "_scalings" not in vars(self):
             self._scalings = _scaling.scalings
@@ -112,8 +141,7 @@ class Learner(_ranks.Learner):
         if not torch.is_grad_enabled() or not self._is_thawed():
             return None
         rank = _ranks.rank_of(self.table_switch)
-        learns = self.training and not all(map(_is_sealed, self.tables))
-        learns = learns and not (self._may_idle and not self._rules())
+        learns = bool(self._rules() if self._may_idle else self._learning_tables())
         # DDP waits for the gradient of every parameter that isn't frozen.
         return Learn(self, rank, learns) if learns or rank is not None else None
 
@@ -196,7 +224,12 @@ def _route(
     Rows that the ranks will average, or that take a step by an `lr`, wait for the end of the pass.
     """
     switch = reference()
-    if switch is None or not isinstance(found := gradients[switch.output_nr], RowsGradient):
+    with unwatched():
+        return None if switch is None else _routed(switch, gradients)
+
+
+def _routed(switch: torch.Tensor, gradients: tuple[Any, ...]) -> Optional[tuple[Any, ...]]:
+    if not isinstance(found := gradients[switch.output_nr], RowsGradient):
         return None
     pile, rank = found.pile, _ranks.rank_of(switch)
     pile.is_held = rank is not None and rank.is_holding
@@ -212,7 +245,8 @@ def _route(
 
 
 def _take_steps(found: list[tuple[torch.Tensor, Pile]]) -> None:
-    for switch, _ in found:
-        if switch.is_leaf and type(switch.grad) is torch.Tensor:
-            switch.grad = spent_gradient(switch)
+    with unwatched():
+        for switch, _ in found:
+            if switch.is_leaf and pile_in(switch) is None:
+                note_spent(switch)
     take_steps(each for _, pile in found for each in pile.own)

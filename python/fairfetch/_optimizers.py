@@ -12,6 +12,7 @@ from ._learning import Learner, check_training
 from ._optimizer_state import State
 from ._optimizer_steps import Plan, carry_out, counts_of
 from ._piles import Pile, why_mixed
+from ._ranks import check_step
 from ._row_steps import has_whole_rows, named
 from ._state import identity, writing_in_parts
 from ._step_abi import Method, Terms
@@ -39,6 +40,8 @@ def _learners_in(modules: Any) -> list[Learner]:
             raise ValueError("a module with an `lr` takes its own steps: leave that out")
         if all(each.table_switch is None for each in inner):
             check_training(inner[0].tables[0], 0.0)
+        for each in inner:
+            each._require_all_to_learn()
         found += (each for each in inner if each.table_switch is not None)
     return list(dict.fromkeys(found))
 
@@ -171,6 +174,9 @@ class _Optimizer(Trainer):
 
     @outside_graphs
     def _step(self) -> None:
+        check_step(self)
+        for each in self._learners.values():  # One may have been thawed, or given another table.
+            each._require_all_to_learn()
         piles = [pile for group in self.param_groups for pile in _piles_in(group)]
         carry_out(list(dict.fromkeys(each.ranks for each in piles)), self._plan)
         for pile in piles:
@@ -210,9 +216,11 @@ class _Optimizer(Trainer):
                     )
 
     def _require_thawed(self) -> None:
+        frozen = [each for each in self._learners.values() if not each._is_thawed()]
+        if not frozen:
+            return
         thawed = filter(None, (pile_in(each) for each in self._learners if each.requires_grad))
         due = {identity(each.rule.table) for pile in thawed for each in pile.gradients()}
-        frozen = (each for switch, each in self._learners.items() if not switch.requires_grad)
         for table in (table for each in frozen for table in each.tables if identity(table) in due):
             raise RuntimeError(
                 f"one of this optimizer's modules freezes {named(table)}, and another trains it: "

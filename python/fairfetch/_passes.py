@@ -119,5 +119,6 @@ def defer(key: Hashable, step: Step, gradient: Any) -> None:
     _current().parts.setdefault(key, (step, []))[1].append(gradient)
 
 
-if not _CALLS_LATE_HOOKS:
-    torch.autograd.function.BackwardCFunction.apply = _apply_and_call_late_hooks
+def adapt_autograd() -> None:
+    if not _CALLS_LATE_HOOKS:
+        torch.autograd.function.BackwardCFunction.apply = _apply_and_call_late_hooks

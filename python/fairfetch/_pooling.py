@@ -1,11 +1,14 @@
 """Looks bags of ids up in many tables with one compiled call, and sums their rows' gradients."""
 
+import dataclasses
 import importlib.util
+import weakref
 from typing import Any, Callable, Iterable, NamedTuple, Optional, Sequence
 
 import numpy as np
 import torch
 from numpy.typing import NDArray
+from torch.autograd.graph import saved_tensors_hooks
 from torch.nn import functional
 
 from ._abi import NUMPY_API, PREFIX, check
@@ -14,7 +17,7 @@ from ._bag_inputs import (
 )
 from ._compiling import outside_graphs
 from ._kernels import Ids, Rows, number_ids
-from ._learning import Learn, Part, can_learn
+from ._learning import Learn, Part, can_learn, is_sealed
 from ._tensors import as_array, dtype_of, unguarded_tensor
 from .region import as_integers
 from .table import Table
@@ -22,6 +25,7 @@ from .table import Table
 _POOLINGS = {None: 0, "sum": 1, "mean": 2}  # As in bags.h.
 _ELEMENTS = {torch.float16: 9, torch.bfloat16: 10, torch.float32: 11, torch.float64: 12}
 _MOST_LOCAL_ROWS = 1 << 32
+_NOTHING = torch.from_numpy(np.empty(0))
 
 Learning = Optional[tuple[torch.Tensor, Learn]]  # A module's switch, and where gradients go.
 
@@ -44,7 +48,10 @@ _bags = _load()
 def checked_table(table: Any) -> Rows:
     """An array stays in its memory, so that the caller sees what it learns."""
     if not isinstance(table, (Table, np.ndarray)):
-        raise TypeError(f"a table must be a Table or an ndarray, not {type(table).__name__}")
+        raise TypeError(
+            f"a table must be a Table or an ndarray, not {type(table).__name__}: make one with "
+            "job.store or job.empty, or open one with job.table(name)"
+        )
     if len(table.shape) != 2:
         raise ValueError(f"an embedding's table has two axes, not {len(table.shape)}")
     if isinstance(table, Table):
@@ -59,7 +66,8 @@ def _wide(dtype: torch.dtype) -> torch.dtype:
     return torch.float32 if dtype in (torch.float16, torch.bfloat16) else dtype
 
 
-class _Lookup(NamedTuple):
+@dataclasses.dataclass
+class _Lookup:
     """What a backward pass needs of a forward one."""
 
     pooler: "Pooler"
@@ -96,13 +104,15 @@ class _Learned(torch.autograd.Function):  # type: ignore[misc]
         context: Any, switch: torch.Tensor, lookup: _Lookup, results: Iterable[torch.Tensor]
     ) -> tuple[torch.Tensor, ...]:
         context.set_materialize_grads(False)
-        context.lookup = lookup
+        context.lookup = weakref.ref(lookup)
+        context.save_for_backward(_NOTHING)
         return tuple(results)
 
     @staticmethod
     @outside_graphs
     def backward(context: Any, *gradients: Optional[torch.Tensor]) -> tuple[Any, ...]:
-        lookup: _Lookup = context.lookup
+        context.saved_tensors  # It raises if an earlier pass has freed them.
+        lookup: _Lookup = context.lookup()
         if any(each is not None for each in gradients) and lookup.learn.is_wanted(context):
             return lookup.learn.gradient(context, lookup.parts(gradients)), None, None
         return lookup.learn.no_gradient(), None, None
@@ -119,11 +129,18 @@ def _source(table: Rows, sums: bool) -> tuple[Any, ...]:
 class Pooler:
     """Some tables, as the compiled call takes them. Each method has one input for each table."""
 
-    def __init__(self, tables: Sequence[Rows], sealed: Iterable[int] = ()) -> None:
+    def __init__(
+        self,
+        tables: Sequence[Rows],
+        sealed: Iterable[int] = (),
+        frozen: Optional[Iterable[int]] = None,
+    ) -> None:
         self.tables = tuple(map(checked_table, tables))
         # Their places. From a checkpoint, a sealed table may load as a copy that can be written.
         kinds = (each.region.kind if isinstance(each, Table) else None for each in self.tables)
         self._sealed = {*sealed, *(place for place, kind in enumerate(kinds) if kind == "sealed")}
+        # Pickles up to release 0.4 name none, and their optimizers left out all that can't learn.
+        self.frozen = frozenset(self.sealed_places() if frozen is None else frozen)
         self.dtypes = [dtype_of(table) for table in self.tables]
         self._to_copy = tuple(_source(table, sums=False) for table in self.tables)
         self._to_sum = tuple(_source(table, sums=True) for table in self.tables)
@@ -133,10 +150,22 @@ class Pooler:
         self._narrows = any(_wide(dtype) != dtype for dtype in self.dtypes)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Pooler, (self.tables, self._sealed)
+        return Pooler, (self.tables, self._sealed, self.frozen)
 
     def can_learn(self, place: int) -> bool:
-        return place not in self._sealed and can_learn(self.tables[place])
+        is_left_out = place in self._sealed or place in self.frozen
+        return not is_left_out and can_learn(self.tables[place])
+
+    def sealed_places(self) -> list[int]:
+        """Of the tables of floats that can't be written."""
+        return [
+            place
+            for place, table in enumerate(self.tables)
+            if (place in self._sealed or is_sealed(table)) and dtype_of(table).is_floating_point
+        ]
+
+    def with_frozen(self, places: Iterable[int]) -> "Pooler":
+        return Pooler(self.tables, self._sealed, places)
 
     def hint(self, inputs: Sequence[Any], wanted: Sequence[bool]) -> None:
         chosen = [each for each in zip(wanted, self._to_copy, inputs) if each[0]]
@@ -254,4 +283,6 @@ class Pooler:
             return list(map(as_tensor, found))
         (switch, learn), count = learning, len(found) - 2 * len(self.tables)
         lookup = _Lookup(self, learn, padding, list(zip(found[count::2], found[count + 1::2])))
-        return list(_Learned.apply(switch, lookup, map(as_tensor, found[:count])))
+        # PyTorch keeps the lookup in a saved tensor's place, and so frees it when it would that.
+        with saved_tensors_hooks(lambda _: lookup, lambda _: _NOTHING):
+            return list(_Learned.apply(switch, lookup, map(as_tensor, found[:count])))

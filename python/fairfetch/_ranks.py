@@ -9,19 +9,18 @@ import weakref
 from typing import Any, Callable, Optional
 
 import torch
-from torch.nn.modules.module import register_module_module_registration_hook
 from torch.nn.parallel import DistributedDataParallel
-from torch.optim.optimizer import register_optimizer_step_pre_hook
 from torch.utils.weak import WeakIdKeyDictionary
 
 from . import _passes
 from ._compiling import outside_graphs
+from ._imports import follow
 from ._joint_steps import Ranks
 from ._piles import Pile
 from ._row_steps import not_finite
 from ._steps import Gradient, Rule, take_steps
-from ._switch_gradients import RowsGradient, pile_in, spent_gradient
-from ._trainers import Trainer
+from ._switch_gradients import RowsGradient, pile_in
+from ._trainers import note_spent, require_not_held
 
 _by_wrapper = WeakIdKeyDictionary()  # The Rank of each DistributedDataParallel.
 _by_switch = WeakIdKeyDictionary()  # A weak reference to the Rank that last ran its module.
@@ -113,12 +112,8 @@ class Rank:
     def check_step(self, optimizer: torch.optim.Optimizer) -> None:
         stepped = {id(each) for group in optimizer.param_groups for each in group["params"]}
         for switch in (each for each in self._learners if id(each) in stepped):
-            if (pile := pile_in(switch)) is not None and pile.is_held:
-                raise RuntimeError(
-                    "the ranks share a table, so it can't take a step under no_sync: run the last "
-                    "forward and backward passes of each step outside it"
-                )
-            if self._aside is not None and isinstance(optimizer, Trainer):
+            require_not_held(switch)
+            if self._aside is not None:
                 raise RuntimeError(
                     "the ranks share a table, so it can't take a step before their backward pass "
                     "has ended"
@@ -154,7 +149,7 @@ class Rank:
                 pile.add_share(ranks, share)
                 switch.grad = RowsGradient(pile, switch)
             elif share.gradients:
-                switch.grad = spent_gradient(switch)
+                note_spent(switch)
                 due.append(share)
         for share in due:
             if share.overflows.numel():
@@ -206,26 +201,19 @@ def _gives_the_mean(hook: Any) -> bool:
     return hook.__name__ in _HOOKS_OF_THE_MEAN
 
 
-_register_comm_hook = DistributedDataParallel.register_comm_hook
-
-
-@functools.wraps(_register_comm_hook)
-def _note_hook(self: DistributedDataParallel, state: object, hook: Any) -> None:
-    _register_comm_hook(self, state, hook)
+def _note_hook(wrapper: DistributedDataParallel, state: object, hook: Any) -> None:
     if not _gives_the_mean(hook):
-        _other_hooks[self] = hook.__name__
+        _other_hooks[wrapper] = hook.__name__
 
 
-def _note_child(parent: torch.nn.Module, name: str, child: Optional[torch.nn.Module]) -> None:
-    if not isinstance(parent, DistributedDataParallel) or child is None:
-        return
-    if isinstance(child, torch.nn.ParameterList):  # `replicate` never calls its wrapper.
-        _replicated.update((each, True) for each in child)
-    elif _learners(child):
-        parent.register_forward_pre_hook(_note_forward)
+def _note_wrapper(wrapper: DistributedDataParallel, *_: object, **__: object) -> None:
+    if isinstance(wrapper.module, torch.nn.ParameterList):  # `replicate` never calls its wrapper.
+        _replicated.update((each, True) for each in wrapper.module)
+    elif _learners(wrapper.module):
+        wrapper.register_forward_pre_hook(_note_forward)
 
 
-def _check_step(optimizer: torch.optim.Optimizer, *_: object) -> None:
+def check_step(optimizer: torch.optim.Optimizer) -> None:
     for rank in list(_by_wrapper.values()):
         rank.check_step(optimizer)
 
@@ -244,12 +232,12 @@ def is_averaged_otherwise(learner: Learner) -> bool:
     return hasattr(learner, "_is_fsdp_managed_module") or learner.table_switch in _replicated
 
 
-# Before it runs its module, it may rebuild its buckets, and replace each gradient by a view of one.
-if hasattr(DistributedDataParallel, "_pre_forward"):  # Since PyTorch 2.1.
-    _enclose("_pre_forward", Rank.set_aside, Rank.put_back)
-else:
-    _enclose("forward", Rank.set_aside, Rank.put_back)
-    _enclose("_run_ddp_forward", Rank.put_back, Rank.set_aside)
-DistributedDataParallel.register_comm_hook = _note_hook
-register_module_module_registration_hook(_note_child)
-register_optimizer_step_pre_hook(_check_step)
+def adapt_wrappers() -> None:
+    # Before it runs its module, it may rebuild its buckets, and make each gradient a view of one.
+    if hasattr(DistributedDataParallel, "_pre_forward"):  # Since PyTorch 2.1.
+        _enclose("_pre_forward", Rank.set_aside, Rank.put_back)
+    else:
+        _enclose("forward", Rank.set_aside, Rank.put_back)
+        _enclose("_run_ddp_forward", Rank.put_back, Rank.set_aside)
+    follow(DistributedDataParallel, "register_comm_hook", _note_hook)
+    follow(DistributedDataParallel, "__init__", _note_wrapper)

@@ -6,6 +6,8 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_flatten
 
+from ._imports import once
+
 scalings = 0
 
 
@@ -14,7 +16,7 @@ def _count(*_: object) -> None:
     scalings += 1
 
 
-def _watch(kind: Any, **_: object) -> None:
+def _watch(kind: Any) -> None:
     """A subclass, such as ShardedGradScaler, may scale by itself."""
     for each in kind.__subclasses__():
         _watch(each)
@@ -34,6 +36,13 @@ def _watch(kind: Any, **_: object) -> None:
     kind.scale = counted
 
 
-_Scaler = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)  # It moved in PyTorch 2.3.
-_watch(_Scaler)
-_Scaler.__init_subclass__ = classmethod(_watch)
+@once
+def watch_scalers() -> None:
+    base = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)  # It moved in PyTorch 2.3.
+
+    def watch_subclass(kind: Any, **options: Any) -> None:
+        super(base, kind).__init_subclass__(**options)
+        _watch(kind)
+
+    _watch(base)
+    base.__init_subclass__ = classmethod(watch_subclass)

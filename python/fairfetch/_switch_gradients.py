@@ -4,16 +4,16 @@ So whatever clears, scales or clips a parameter's gradient does so to a table's,
 be done to rows that are mostly absent raises. See journal/gradient-of-rows.md.
 """
 
+import contextlib
 import math
-import warnings
 from typing import Any, Callable, NoReturn, Optional
 
 import torch
 
 from . import _passes
-from ._calls import arguments_of
 from ._compiling import outside_graphs
 from ._piles import Pile, why_mixed
+from ._switches import Valueless, unwatched
 
 aten = torch.ops.aten
 
@@ -23,7 +23,6 @@ _IN_PARTS = (
     "fairfetch.torch.clip_grad_norm_, or look the table up through one module"
 )
 _INDEXING = torch.Tensor.__getitem__, torch.Tensor.__setitem__
-_FLATTENING = "flatten", "ravel", "reshape", "view"  # Any other shape is refused.
 
 
 def _is_whole(index: Any) -> bool:
@@ -34,17 +33,22 @@ def _is_whole(index: Any) -> bool:
     return index is ...
 
 
+def _outside_inference_mode() -> Any:
+    """Entering PyTorch's context takes several microseconds, which each pass would pay."""
+    is_inside = torch.is_inference_mode_enabled()
+    return torch.inference_mode(False) if is_inside else contextlib.nullcontext()
+
+
 class RowsGradient(torch.Tensor):  # type: ignore[misc]
     """It has the switch's shape. Its memory is unused, but `share_memory_` crashes with none."""
 
     pile: Pile
-    # What the program has done to it, which makes no difference to the rows.
-    is_flat = is_detached = False
+    is_detached = False  # By the program. It makes no difference to the rows.
 
     @staticmethod
     def __new__(cls: Any, pile: Pile, like: torch.Tensor, **changes: Any) -> Any:
-        kind = {name: changes.get(name) or getattr(like, name) for name in ("dtype", "device")}
-        with torch.inference_mode(False):
+        with unwatched(), _outside_inference_mode():
+            kind = {name: changes.get(name) or getattr(like, name) for name in ("dtype", "device")}
             self = torch.Tensor._make_subclass(cls, torch.zeros(like.shape, **kind))
         self.pile = pile
         return self
@@ -55,20 +59,16 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
         cls, function: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
     ) -> Any:
         """Every operation of the program's comes through here, and none of autograd's own."""
+        if any(issubclass(each, Valueless) for each in types):
+            return NotImplemented  # That class refuses it.
         if function in _INDEXING and isinstance(arguments[0], cls) and not _is_whole(arguments[1]):
             _refuse("an index")  # PyTorch would drop a slice that covers the switch's one number.
         keywords = keywords or {}
         sources = [each for each in (*arguments, *keywords.values()) if isinstance(each, cls)]
-        is_flat, name = all(each.is_flat for each in sources), getattr(function, "__name__", "")
-        order = arguments[1] if len(arguments) > 1 else keywords.get("ord")
-        if function is torch.linalg.norm and order is not None and not is_flat:
-            _refuse("a matrix's norm")  # PyTorch would take a vector's, for the switch's one axis.
         result = torch._C._disabled_torch_function_impl(function, types, arguments, keywords)
         if isinstance(result, cls) and sources:
-            if name in _FLATTENING:  # It may have given the same tensor.
-                result = cls(result.pile, result)
-            result.is_flat = is_flat or name in _FLATTENING
-            result.is_detached = name == "detach" or all(each.is_detached for each in sources)
+            detaches = getattr(function, "__name__", "") == "detach"
+            result.is_detached = detaches or all(each.is_detached for each in sources)
         return result
 
     @classmethod
@@ -107,7 +107,8 @@ class RowsGradient(torch.Tensor):  # type: ignore[misc]
 
 
 def pile_in(switch: torch.Tensor) -> Optional[Pile]:
-    gradient = switch.grad
+    with unwatched():
+        gradient = switch.grad
     return gradient.pile if isinstance(gradient, RowsGradient) else None
 
 
@@ -147,9 +148,11 @@ def _require_whole_rows(pile: Pile) -> None:
 
 
 def _view(kind: Any, gradient: RowsGradient, *shape: Any) -> RowsGradient:
-    if kind(torch.empty(gradient.shape), *shape).shape != gradient.shape:
+    """As it is, or flat."""
+    like = kind(torch.empty(gradient.shape, dtype=gradient.dtype, device=gradient.device), *shape)
+    if like.shape not in (gradient.shape, (1,)) or like.dtype != gradient.dtype:
         _refuse(kind)
-    return RowsGradient(gradient.pile, gradient)
+    return RowsGradient(gradient.pile, like)
 
 
 def _copy(kind: Any, gradient: RowsGradient, **changes: Any) -> RowsGradient:
@@ -181,8 +184,8 @@ def _add(kind: Any, gradient: RowsGradient, other: Any, alpha: float = 1) -> Row
     if isinstance(other, RowsGradient):
         factor = -alpha if kind in (aten.sub, aten.sub_) else alpha
         result.pile.add(other.pile if factor == 1 else _change(aten.mul, other, factor).pile)
-    elif arguments_of(RowsGradient.__torch_function__) is not None:
-        _refuse(kind)  # What autograd adds is for the switch's own value, which means nothing.
+    elif torch.as_tensor(other).any():  # A lookup whose table doesn't learn gives autograd zeros.
+        _refuse(kind)
     return result
 
 
@@ -271,25 +274,3 @@ _NAMES: dict[Callable[..., torch.Tensor], str] = {
     _measure: "linalg_vector_norm sum mean max min",
 }
 _HANDLERS = {getattr(aten, name): each for each, names in _NAMES.items() for name in names.split()}
-
-
-class SpentGradient(torch.Tensor):  # type: ignore[misc]
-    """A zero, in place of the gradient by which a module with an `lr` has taken its step."""
-
-    __torch_function__ = torch._C._disabled_torch_function_impl
-
-    def _come_too_late(self, *_: object, **__: object) -> "SpentGradient":
-        warnings.warn(
-            "a table with an `lr` took its step in backward, before its gradient was scaled or "
-            "clipped: train it with an optimizer of fairfetch.torch, or leave `table_switch` out",
-            stacklevel=2,
-        )
-        return self
-
-    mul_ = div_ = clamp_ = clip_ = __imul__ = __itruediv__ = _come_too_late
-    data = property(lambda self: self, torch.Tensor.data.__set__)
-    __deepcopy__ = RowsGradient.__deepcopy__
-
-
-def spent_gradient(switch: torch.Tensor) -> torch.Tensor:
-    return torch.zeros_like(switch).as_subclass(SpentGradient)

@@ -1,5 +1,6 @@
 """Converts between PyTorch's tensors and NumPy's arrays."""
 
+import functools
 import types
 from typing import Any
 
@@ -31,7 +32,12 @@ def as_tensor(array: NDArray[Any]) -> torch.Tensor:
 
 
 def dtype_of(table: Rows) -> torch.dtype:
-    return as_tensor(np.empty(0, table.dtype)).dtype
+    return _pytorchs(table.dtype)
+
+
+@functools.cache
+def _pytorchs(dtype: "np.dtype[Any]") -> torch.dtype:
+    return as_tensor(np.empty(0, dtype)).dtype
 
 
 def unguarded_tensor(array: NDArray[Any]) -> torch.Tensor:

@@ -1,4 +1,4 @@
-"""Keeps a switch that one of our optimizers has out of all of PyTorch's.
+"""Keeps the switches out of all of PyTorch's optimizers.
 
 An optimizer of `model.parameters()` is given the switches too, and would clear, unscale and step
 their gradients. PyTorch has no hook for that, so three methods of its base class are wrapped.
@@ -6,18 +6,22 @@ their gradients. PyTorch has no hook for that, so three methods of its base clas
 
 import contextlib
 import functools
+import gc
+import weakref
 from typing import Any, Callable, Iterator
 
 import torch
 from torch.optim import Optimizer
+from torch.utils.weak import WeakIdKeyDictionary
 
 from ._compiling import outside_graphs
-from ._imports import once_imported
+from ._imports import follow, once_imported
 from ._switch_gradients import pile_in
+from ._switches import SpentGradient, Switch, unwatched
 from ._weak import WeakSet
 
 _trainers: "WeakSet[Trainer]" = WeakSet()
-_others: "WeakSet[Optimizer]" = WeakSet()
+_blanks = WeakIdKeyDictionary()  # For each switch, weak references to its blanks.
 _FLATTENS = "flatten_optimizer_state_dict"
 
 
@@ -35,14 +39,17 @@ def trainers_of(switch: torch.Tensor) -> list[Trainer]:
 class _Blank(torch.nn.Parameter):  # type: ignore[misc]
     """It has a switch's place in another optimizer, whose saved states go by places.
 
-    It gets no gradient. As a key it is the switch, so that its name in the model can be looked up.
+    It takes no step. As a key it is the switch, so that its name in the model can be looked up.
     """
 
     switch: torch.Tensor
+    spent: torch.Tensor
 
     def __new__(cls, switch: torch.Tensor) -> Any:
-        self = super().__new__(cls, switch.detach(), requires_grad=False)
-        self.switch = switch
+        self = super().__new__(cls, switch.new_zeros(1), requires_grad=False)
+        self.switch, self.spent = switch, switch.new_zeros(1).as_subclass(SpentGradient)
+        others = (each for each in _blanks.get(switch, ()) if each() is not None)
+        _blanks[switch] = [*others, weakref.ref(self)]
         return self
 
     def __hash__(self) -> int:
@@ -58,42 +65,67 @@ class _Blank(torch.nn.Parameter):  # type: ignore[misc]
         return _Blank(self.switch.__deepcopy__(memo))
 
 
-def _blank_out(other: Optimizer, trainers: list[Trainer]) -> None:
-    ours = {id(group) for each in trainers for group in each.param_groups}  # A wrapper shares them.
-    switches = {id(switch) for each in trainers for switch in each._learners}
-    for group in other.param_groups if switches else ():
-        for place, each in enumerate(() if id(group) in ours else group["params"]):
-            if id(each) in switches:
-                group["params"][place] = blank = _Blank(each)
-                if each in other.state:
-                    other.state[blank] = other.state.pop(each)
+def _blanks_in(optimizer: Optimizer) -> list[_Blank]:
+    return [x for group in optimizer.param_groups for x in group["params"] if type(x) is _Blank]
 
 
-def _separate(changed: Optimizer) -> None:
+def note_spent(switch: torch.Tensor) -> None:
+    """Its module has taken a step by its `lr`, so no list of parameters may be clipped that has it,
+    be that the model's or an optimizer's.
+    """
+    if not isinstance(switch.grad, SpentGradient):
+        switch.grad = torch.zeros_like(switch).as_subclass(SpentGradient)
+    for reference in _blanks.get(switch, ()):
+        if (blank := reference()) is not None:
+            blank.grad = blank.spent
+
+
+@outside_graphs
+def _before_step(optimizer: Optimizer, *_: object) -> None:
+    for blank in _blanks_in(optimizer):
+        blank.grad = None
+        if not trainers_of(blank.switch):
+            require_not_held(blank.switch)
+
+
+def require_not_held(switch: torch.Tensor) -> None:
+    if (pile := pile_in(switch)) is not None and pile.is_held:
+        raise RuntimeError(
+            "the ranks share a table, so it can't take a step under no_sync: run the last "
+            "forward and backward passes of each step outside it"
+        )
+
+
+@outside_graphs
+def _separate(changed: Optimizer, *_: object, **__: object) -> None:
     if isinstance(changed, Trainer):
-        _trainers.add(changed)
-        for other in _others:
-            _blank_out(other, [changed])
-    else:
-        _others.add(changed)
-        _blank_out(changed, list(_trainers))
+        return _trainers.add(changed)
+    ours = {id(group) for each in _trainers for group in each.param_groups}
+    for group in changed.param_groups:  # A wrapper of a trainer has the trainer's own.
+        for place, each in enumerate(() if id(group) in ours else group["params"]):
+            if type(each) is Switch:
+                group["params"][place] = blank = _Blank(each)
+                if each in changed.state:
+                    changed.state[blank] = changed.state.pop(each)
+    if _blanks_in(changed) and _before_step not in changed._optimizer_step_pre_hooks.values():
+        changed.register_step_pre_hook(_before_step)
 
 
-def _note_clearing(optimizer: Optimizer) -> None:
-    for each in (each for group in optimizer.param_groups for each in group["params"]):
-        if type(each) is _Blank and (pile := pile_in(each.switch)) is not None:
+def separate_all() -> None:
+    """An older pickle may have had an optimizer before the module whose switch it holds."""
+    for each in gc.get_objects():
+        if issubclass(type(each), Optimizer) and "param_groups" in vars(each):
+            _separate(each)
+
+
+@outside_graphs
+def _note_clearing(optimizer: Optimizer, *_: object, **__: object) -> None:
+    for switch in (each.switch for each in _blanks_in(optimizer)):
+        if not trainers_of(switch):  # What waits for a step by an `lr` has no other optimizer.
+            with unwatched():
+                switch.grad = None
+        elif (pile := pile_in(switch)) is not None:
             pile.was_passed_over = not pile.is_zero
-
-
-def _follow(name: str, sequel: Callable[[Optimizer], None]) -> None:
-    method, sequel = getattr(Optimizer, name), outside_graphs(sequel)
-
-    @functools.wraps(method)
-    def followed(self: Optimizer, *arguments: Any, **keywords: Any) -> None:
-        method(self, *arguments, **keywords)
-        sequel(self)
-
-    setattr(Optimizer, name, followed)
 
 
 @contextlib.contextmanager
@@ -101,7 +133,7 @@ def _without_blanks(optimizer: Optimizer, in_groups: bool) -> Iterator[None]:
     """Hides their states, and perhaps their places, with any group that has nothing else."""
     groups = list(optimizer.param_groups)
     lists = [group["params"] for group in groups]
-    blanks = [each for params in lists for each in params if type(each) is _Blank]
+    blanks = _blanks_in(optimizer)
     states = {each: optimizer.state.pop(each) for each in blanks if each in optimizer.state}
     for group in groups if in_groups else ():
         group["params"] = [each for each in group["params"] if type(each) is not _Blank]
@@ -125,7 +157,7 @@ def _hiding_blanks(helper: Callable[..., Any], model: Any, optimizers: Any, *res
     is_flat = "state" not in given[0] if given else getattr(options, _FLATTENS, False)
     with contextlib.ExitStack() as stack:
         for each in optimizers:
-            if any(type(x) is _Blank for group in each.param_groups for x in group["params"]):
+            if _blanks_in(each):
                 stack.enter_context(_without_blanks(each, is_flat))
         return helper(model, optimizers, *rest)
 
@@ -155,7 +187,8 @@ def _adapt_checkpoints(helpers: Any) -> None:
         setattr(helpers, name, functools.partial(wrapper, getattr(helpers, name)))
 
 
-once_imported("torch.distributed.checkpoint.state_dict", _adapt_checkpoints)
-_follow("add_param_group", _separate)
-_follow("__setstate__", _separate)
-_follow("zero_grad", _note_clearing)
+def adapt_optimizers() -> None:
+    once_imported("torch.distributed.checkpoint.state_dict", _adapt_checkpoints)
+    follow(Optimizer, "add_param_group", _separate)
+    follow(Optimizer, "__setstate__", _separate)
+    follow(Optimizer, "zero_grad", _note_clearing)

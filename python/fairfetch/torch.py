@@ -1,27 +1,30 @@
 """PyTorch embeddings whose weights are a table."""
 
 import functools
+import operator
 import sys
 import threading
 import types
 import weakref
-from typing import Any, Iterable, Optional, Sequence
+from typing import Any, Iterable, Mapping, Optional, Sequence
 
 import numpy as np
 import torch
 
-from . import _averaging
+from . import _averaging, _passes, _ranks, _trainers
 from ._calls import arguments_of
 from ._clipping import clip_grad_norm_
 from ._compiling import is_tracing, outside_graphs
+from ._imports import once
 from ._kernels import Rows
-from ._learning import Learner, can_learn, check_training
+from ._learning import Learner, check_training
 from ._optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from ._pooling import Learning, Pooler, Pooling, checked_table
 from ._state import (
     SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
 )
 from ._state_tensors import Source, is_state_of, state_tensor
+from ._switches import SHAPE, unwatched
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
 from .table import Table, stand_ins
@@ -36,8 +39,8 @@ _modules: "WeakSet[_Tables]" = WeakSet()
 _being_saved: "weakref.WeakValueDictionary[object, SavedTable]" = weakref.WeakValueDictionary()
 
 # Models that release 0.2 saved whole name this class, for an attribute that is dropped on loading.
-_former: Any = types.SimpleNamespace(GivenCopies=tuple)
-sys.modules[f"{__package__}._given_copies"] = _former
+_former = sys.modules[f"{__package__}._given_copies"] = types.ModuleType("_given_copies")
+setattr(_former, "GivenCopies", tuple)
 
 
 def _described(table: Rows) -> str:
@@ -92,31 +95,64 @@ class _Tables(Learner):
 
     _converted_to: Optional[list[torch.dtype]] = None  # For each table, if any has another dtype.
 
-    def __init__(self, tables: Sequence[Rows], lr: Optional[float], persistent: bool) -> None:
+    def __init__(
+        self,
+        tables: Sequence[Rows],
+        lr: Optional[float],
+        persistent: bool,
+        frozen: Iterable[int] = (),
+    ) -> None:
+        _adapt_pytorch()
         super().__init__()
-        self._pooler, self.lr, self.persistent = Pooler(tables), lr, persistent
-        for table in self.tables:
-            check_training(table, lr)
-        self._fit_switch()
+        self.lr, self.persistent = lr, persistent
+        self._take(Pooler(tables, (), frozen))
         _modules.add(self)
 
+    def _take(self, pooler: Pooler) -> None:
+        for place, table in enumerate(pooler.tables):
+            if place not in pooler.frozen:
+                check_training(table, self.lr)
+        self._pooler = pooler
+        self._fit_switch()
+
+    def _replace_tables(self, tables: Sequence[Rows], frozen: Iterable[int] = ()) -> None:
+        pooler = Pooler(tables, (), frozen)
+        if len(pooler.tables) != len(self.tables):
+            raise ValueError(f"there are {len(tables)} tables in place of {len(self.tables)}")
+        for new, old in zip(pooler.tables, self.tables):
+            if (new.shape[1:], new.dtype) != (old.shape[1:], old.dtype):
+                raise ValueError(
+                    f"the rows of {_described(new)} are not like those of {_described(old)}"
+                )
+        self._take(pooler)
+
     @property
-    def tables(self) -> list[Rows]:
-        return list(self._pooler.tables)
+    def tables(self) -> tuple[Rows, ...]:
+        return self._pooler.tables
 
     def _learning_tables(self) -> list[Rows]:
         return [each for place, each in enumerate(self.tables) if self._pooler.can_learn(place)]
 
+    def _sealed_tables(self) -> list[Rows]:
+        pooler = self._pooler
+        return [pooler.tables[at] for at in pooler.sealed_places() if at not in pooler.frozen]
+
     def __setstate__(self, state: dict[str, Any]) -> None:
+        _adapt_pytorch()
+        state.pop("num_embeddings", None)  # Up to release 0.4.
         state.pop("_given", None)  # These two are of release 0.2.
         learns = state.pop("_learns", True)
         if "_stage" in state:  # Of releases 0.2 and 0.3.
             state["_pooler"] = Pooler([state.pop("_stage").table])
         super().__setstate__({"persistent": True} | state)
         if "table_switch" not in self._parameters:
-            self._fit_switch(learns)
-            self._may_idle = True
+            self._is_frozen, self._may_idle = not learns, True
+            self._fit_switch()
         self._keep_switch()
+        if self.table_switch is not None and self.table_switch.shape != SHAPE:  # Up to release 0.4.
+            with unwatched():
+                self.table_switch.data = self.table_switch.new_zeros(SHAPE)
+            _trainers.separate_all()
         _modules.add(self)
 
     def _apply(self, fn: Any, *rest: Any, **options: Any) -> Any:
@@ -132,8 +168,11 @@ class _Tables(Learner):
     def _hint(self, inputs: Sequence[Any]) -> None:
         """A step voids the cached rows of every block that it writes, so learners take no hints."""
         learns = self.training and self._is_thawed() and torch.is_grad_enabled()
-        far = (isinstance(each, Table) and not (learns and can_learn(each)) for each in self.tables)
-        if any(wanted := list(far)):
+        wanted = [
+            isinstance(table, Table) and not (learns and self._pooler.can_learn(place))
+            for place, table in enumerate(self.tables)
+        ]
+        if any(wanted):
             self._pooler.hint(inputs, wanted)
 
     def _learning(self) -> Learning:
@@ -226,11 +265,11 @@ class _OneTable(_Tables):
         adagrad: Optional[Table],
         persistent: bool,
     ) -> None:
-        self.num_embeddings, self.embedding_dim = present_shape(checked_table(table))
+        length, self.embedding_dim = present_shape(checked_table(table))
         if padding_idx is not None:
-            if not -self.num_embeddings <= padding_idx < self.num_embeddings:
+            if not -length <= padding_idx < length:
                 raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
-            padding_idx %= self.num_embeddings
+            padding_idx %= length
         check_training(table, lr, adagrad)
         self.padding_idx, self.adagrad = padding_idx, adagrad
         super().__init__([table], lr, persistent)
@@ -241,11 +280,12 @@ class _OneTable(_Tables):
 
     @table.setter
     def table(self, table: Rows) -> None:
-        if (table.shape[1:], table.dtype) != (self.table.shape[1:], self.table.dtype):
-            raise ValueError(f"the rows of {table!r} are not like those of {self.table!r}")
-        check_training(table, self.lr, None)
-        self._pooler, self.num_embeddings = Pooler([table]), len(table)
-        self._fit_switch()
+        self._replace_tables([table])
+
+    @property
+    def num_embeddings(self) -> int:
+        """With the rows that have been appended since, by anyone."""
+        return len(self.table)
 
     def hint(self, ids: Any) -> None:
         """Says that these ids will be looked up soon."""
@@ -278,18 +318,25 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
     return changing if pairs else None
 
 
-_averaging.include_tables(_tables_to_average)
+@once
+def _adapt_pytorch() -> None:
+    """Only for the first module, so that importing this package leaves PyTorch as it is."""
+    _averaging.include_tables(_tables_to_average)
+    _passes.adapt_autograd()
+    _ranks.adapt_wrappers()
+    _trainers.adapt_optimizers()
 
 
 class Embedding(_OneTable):
     """Like torch.nn.Embedding. Its weights are no parameter, so only our optimizers train them.
 
-    Given `lr`, each backward pass in training mode adds its step of SGD to the writable table, and
-    returns once that is stored. Given `adagrad` too, a writable float32 table of the same shape or
-    of one column, the step is Adagrad's, whose sums of squares are kept there.
+    Given `lr`, each backward pass adds its step of SGD to the writable table, and returns once that
+    is stored. Given `adagrad` too, a writable float32 table of the same shape or of one column, the
+    step is Adagrad's, whose sums of squares are kept there.
 
-    A writable table has a parameter, `table_switch`, whose value means nothing. The table learns
-    only while that requires a gradient. If it does and there is no `lr`, a backward pass raises.
+    A writable table has a parameter, `table_switch`, which has no value. The table learns only
+    while that requires a gradient, whether or not the module is in training mode. If it does and
+    nothing trains the table, a backward pass raises.
 
     state_dict has views of both tables and torch.save takes their rows, unless
     `persistent` is false.
@@ -342,11 +389,30 @@ class EmbeddingBag(_OneTable):
         return self._pooler.pool([bags], how, self._learning())[0]
 
 
+def _listed(tables: Iterable[Rows]) -> list[Rows]:
+    if isinstance(tables, (Table, np.ndarray)):
+        raise TypeError("a collection takes a list of tables, not one table")
+    if isinstance(tables, Mapping):
+        raise TypeError("a collection knows its tables by place, not by name: give their values()")
+    if not (found := list(tables)):
+        raise ValueError("a collection needs at least one table")
+    return found
+
+
+def _places(given: Iterable[int], count: int) -> list[int]:
+    places = list(given)
+    for each in places:
+        if isinstance(each, bool) or not -count <= operator.index(each) < count:
+            raise ValueError(f"`frozen` takes places among the {count} tables, not {each}")
+    return [operator.index(each) % count for each in places]
+
+
 class EmbeddingBagCollection(_Tables):
     """An EmbeddingBag for each table, all of which are read in one round trip.
 
     A table may be an ndarray, which is used where it lies. The tables learn as Embedding's does,
-    all by one `table_switch`. An optimizer leaves out those that are sealed or read-only.
+    all by one `table_switch`. Those at the places in `frozen` never learn. A collection can be
+    trained only if that names all its sealed or read-only tables.
     """
 
     def __init__(
@@ -357,13 +423,28 @@ class EmbeddingBagCollection(_Tables):
         include_last_offset: bool = False,
         lr: Optional[float] = None,
         persistent: bool = True,
+        frozen: Iterable[int] = (),
     ) -> None:
-        if isinstance(tables, (Table, np.ndarray)):
-            raise TypeError("a collection takes a list of tables, not one table")
-        if not (tables := list(tables)):
-            raise ValueError("a collection needs at least one table")
-        super().__init__(tables, lr, persistent)
+        tables = _listed(tables)
+        super().__init__(tables, lr, persistent, _places(frozen, len(tables)))
         self.mode, self.include_last_offset = _checked_mode(mode), include_last_offset
+
+    @property
+    def tables(self) -> tuple[Rows, ...]:
+        """To replace any, assign them all."""
+        return self._pooler.tables
+
+    @tables.setter
+    def tables(self, tables: Iterable[Rows]) -> None:
+        self._replace_tables(_listed(tables), self.frozen)
+
+    @property
+    def frozen(self) -> frozenset[int]:
+        return self._pooler.frozen
+
+    @frozen.setter
+    def frozen(self, places: Iterable[int]) -> None:
+        self._take(self._pooler.with_frozen(_places(places, len(self.tables))))
 
     @outside_graphs
     def forward(self, inputs: Sequence[Any], concatenate: bool = False) -> Any:

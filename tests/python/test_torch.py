@@ -142,7 +142,7 @@ def test_training(job: fairfetch.Job, bags: bool, adagrad: bool) -> None:
     assert torch.equal(as_tensor(table[0]), weights[0])
 
     trained = as_tensor(table[:])
-    assert not far.eval()(ids).requires_grad and not torch.equal(trained, weights)
+    assert not far.requires_grad_(False)(ids).requires_grad and not torch.equal(trained, weights)
 
 
 def test_a_step_in_bfloat16_and_by_row(job: fairfetch.Job) -> None:

@@ -47,13 +47,16 @@ def test_a_snapshot_of_a_loaded_table_opens_by_name(job, module):  # noqa: F811
 def test_a_sealed_table_learns_nothing_though_its_version_has_gone(job, module):  # noqa: F811
     with fairfetch.Job() as first:
         tables = first.store(name := next(names), ROWS), module.table[:].copy()
-        torch.save(far.EmbeddingBagCollection(tables), file := io.BytesIO())
+        torch.save(far.EmbeddingBagCollection(tables, frozen=[0]), file := io.BytesIO())
         first.delete(name)
     bags = torch.load(io.BytesIO(file.getvalue()), weights_only=False)
     optimizer = far.SGD(bags, lr=1)
     bags([torch.tensor([[0]])] * 2, concatenate=True).sum().backward()
     optimizer.step()
     assert [each[0][0] for each in bags.tables] == [0, -1]
+    bags.frozen = []
+    with pytest.raises(ValueError, match="is sealed"):
+        optimizer.step()
 
 
 def test_a_state_is_loaded_by_the_present_length(job, module):  # noqa: F811

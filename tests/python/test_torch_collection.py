@@ -159,7 +159,7 @@ def test_only_tables_that_the_loss_uses_learn_and_one_may_come_twice(place):
 
 def test_a_sealed_table_beside_one_that_learns(job):
     rows = np.ones((4, 2), "f4")
-    far = EmbeddingBagCollection([job.store("t", rows, replace=True), rows])
+    far = EmbeddingBagCollection([job.store("t", rows, replace=True), rows], frozen=[0])
     optimizer = fairfetch.torch.SGD([far], lr=1)
     far([torch.tensor([[1]])] * 2, concatenate=True).sum().backward()
     optimizer.step()

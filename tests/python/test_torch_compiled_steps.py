@@ -19,7 +19,7 @@ def train(job, lr, part):  # noqa: F811
             forward(ids).square().sum().backward()
 
     def step(number):
-        (far if number % 2 else torch.nn.utils).clip_grad_norm_(model.parameters(), 0.5)
+        (far if number % 2 else torch.nn.utils).clip_grad_norm_(clipped.parameters(), 0.5)
         for each in optimizers:
             each.step()
         for each in optimizers if number % 2 else [model]:
@@ -34,6 +34,7 @@ def train(job, lr, part):  # noqa: F811
     table = store(job, torch.randn(ROWS, WIDTH))
     model = torch.nn.Sequential(far.Embedding(table, lr=lr), torch.nn.Linear(WIDTH, 1))
     optimizers = [torch.optim.SGD(model.parameters(), 0.1)] + ([] if lr else [far.Adam(model)])
+    clipped = model[1] if lr else model
     forward = compiled("model", model)
     for number in range(4):
         compiled("whole", whole)(number)

@@ -66,7 +66,7 @@ def test_it_is_changed_and_measured_as_a_parameters_is(pair, statement, mode):
 )
 def test_or_else_it_refuses(pair, statement):
     pair.backward(9)
-    with pytest.raises(RuntimeError, match="gradient of `table_switch`"):
+    with pytest.raises(RuntimeError, match="gradient of `table_switch`|`table_switch` stands for"):
         run(statement, pair.far)
     pair.step()
     pair.check()
@@ -132,12 +132,13 @@ def test_it_flows_back_through_copies_of_the_parameters(pair):
     pair.check()
 
 
-def test_a_penalty_does_not_bring_back_what_was_cleared(pair):
+def test_a_refused_penalty_does_not_bring_back_what_was_cleared(pair):
     dense = torch.optim.Adam(pair.far.parameters())
     for _ in range(3):
         for module, _ in pair:
             module.zero_grad()
-        (pair.far.table_switch - 1).square().sum().backward()
+        with pytest.raises(RuntimeError, match="would miss the table"):
+            (pair.far.table_switch - 1).square().sum().backward()
         pair.backward()
         dense.step()
         pair.step()
@@ -195,9 +196,9 @@ def test_a_module_with_a_rate_says_that_clipping_comes_too_late(job):  # noqa: F
     module.table_switch.register_hook(lambda gradient: gradient / 2)
     for statement in "p.grad /= 2", "torch.nn.utils.clip_grad_norm_(p, 1)", "g.data.clamp_(0, 1)":
         module(IDS).sum().backward()
-        with pytest.warns(UserWarning, match="took its step in backward"):
+        with pytest.raises(RuntimeError, match="took its step in backward"):
             run(statement, module)
-    assert module.table[1] == -1.5 and copy.deepcopy(module.table_switch.grad) == 0
+    assert module.table[1] == -1.5 and copy.deepcopy(module.table_switch.grad).isfinite()
 
 
 def test_it_does_not_keep_its_table(job):  # noqa: F811
@@ -217,7 +218,7 @@ def test_a_penalty_on_the_gradient_is_refused(job):  # noqa: F811
         (2 * pair.far.table_switch.grad).norm()
     gradient = pair.far.table_switch.grad
     assert torch.linalg.norm(gradient.detach().flatten(), 2) == (-gradient.data).norm() > 0
-    with pytest.raises(RuntimeError, match="a matrix's norm"):
+    with pytest.raises(RuntimeError, match="can't be applied"):
         torch.linalg.norm([gradient.flatten(), gradient][1], 2)
     assert torch.nn.utils.clip_grad_norm_(pair.far.parameters(), 1) > 0
     pair.optimizer.zero_grad(set_to_none=False)

@@ -190,10 +190,11 @@ def test_but_its_clearing_alone_is_refused(job):
     pair.train(1)
 
 
-def test_a_penalty_on_all_parameters_clears_nothing(job):
+def test_a_refused_penalty_on_all_parameters_clears_nothing(job):
     pair = Pair(job, far.SGD)
     pair.backward()
-    sum(each.square().sum() for each in pair.far.parameters()).backward()
+    with pytest.raises(RuntimeError, match="would miss the table"):
+        sum(each.square().sum() for each in pair.far.parameters()).backward()
     pair.step()
     pair.check()
 

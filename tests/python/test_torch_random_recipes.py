@@ -24,7 +24,8 @@ class Model(torch.nn.Module):
 
     def forward(self, lookups, call=plainly):
         def tower(x):
-            return sum((self.tables[place](ids) * x).tanh().sum(0) for place, ids in lookups)
+            found = (self.tables[place](ids[None]).view(-1, WIDTH) for place, ids in lookups)
+            return sum((each * x).tanh().sum(0) for each in found)
 
         ones = torch.ones(WIDTH, dtype=torch.float64, requires_grad=True)
         return (self.head(call(tower, ones)) - 1).square().sum()
@@ -36,7 +37,8 @@ class Training:
     def __init__(self, seed, modules, rank):
         self.random, self.rank = random.Random(seed), rank
         self.model = self.run = Model(modules)
-        self.is_far = isinstance(modules[0], far.Embedding)
+        self.is_far = hasattr(modules[0], "table")
+        self.states = [each.state_dict() for each in modules]
         name, options = self.random.choice([("SGD", {}), ("Adagrad", {"eps": 0.1})])
         kind = getattr(far if self.is_far else torch.optim, name)
         given = modules if self.is_far else self.model.tables.parameters()
@@ -51,6 +53,10 @@ class Training:
 
     def _toss(self):
         return self.random.random() < 0.5
+
+    def _meet(self):
+        if self.rank is not None:
+            torch.distributed.barrier()
 
     def _loss(self, run):
         places = self.random.choices(range(2), k=self.random.randint(1, 3))
@@ -91,6 +97,32 @@ class Training:
             if each.grad is not None:
                 each.grad /= 2
 
+    def change_mode(self):
+        self.random.choice([self.model, *self.model.tables]).train(self._toss())
+
+    def repeat_a_pass(self):
+        """Gives whether the second was refused."""
+        if self.rank is not None:  # DDP would average only the first.
+            return None
+        loss = self.random.choice(self.model.tables)(torch.tensor([[1, 2]])).sum()
+        loss.backward(retain_graph=self._toss())
+        try:
+            loss.backward()
+        except RuntimeError as error:
+            return "a second time" in str(error)
+        return False
+
+    def decay_the_parameters(self):
+        """A loop over them is refused, and one over a kept state does the same."""
+        for module, state in zip(self.model.tables, self.states):
+            self._meet()
+            if self.is_far:
+                with pytest.raises(RuntimeError, match="would miss the table"):
+                    next(module.parameters()).data.mul_(0.9)
+            if not (self.is_far and self.rank):  # The ranks share a table.
+                state["weight"].mul_(0.9)
+            self._meet()
+
     def step(self):
         self.random.choice(self.optimizers).step()
 
@@ -112,8 +144,9 @@ def compare(seed, tables, rank=None):
     """Gives how many moves were made."""
     torch.manual_seed(seed)
     weights = torch.randn(2, ROWS, WIDTH, dtype=torch.float64)
-    near = [torch.nn.Embedding.from_pretrained(each.clone(), freeze=False) for each in weights]
-    modules = list(map(far.Embedding, tables))
+    kind = ["Embedding", "EmbeddingBag"][seed % 2]
+    near = [getattr(torch.nn, kind).from_pretrained(each.clone(), freeze=False) for each in weights]
+    modules = list(map(getattr(far, kind), tables))
     if rank is not None:
         torch.distributed.barrier()
     for one, other in zip(modules, near):

@@ -187,14 +187,26 @@ def step(model):
 
 
 def keep_frozen(rank):
-    for far in zeros(lr=1).requires_grad_(False), zeros().requires_grad_(False), zeros(lr=1).eval():
+    for far in zeros(lr=1).requires_grad_(False), zeros().requires_grad_(False):
         model = DistributedDataParallel(Model(far))
         for _ in range(3):
             step(model)
         assert not far.table[:].any()
 
 
-def stop_in_eval_mode(rank):
+def stop_once_frozen(rank):
+    whole = Model(far := zeros())
+    model = DistributedDataParallel(whole, find_unused_parameters=True)
+    optimizer, rows = fairfetch.torch.SGD(model, lr=1), []
+    for _ in range(6):
+        model.zero_grad()
+        step(model)
+        optimizer.step()
+        rows.append(far.requires_grad_(False).table[1].tolist())
+    assert any(rows[0]) and rows == rows[:1] * 6
+
+
+def learn_in_eval_mode(rank):
     model = DistributedDataParallel(far := zeros())
     optimizer = fairfetch.torch.SGD(model, lr=1)
     for _ in range(3):
@@ -202,7 +214,7 @@ def stop_in_eval_mode(rank):
         step(model)
         optimizer.step()
         far.eval()
-    assert far.table[1][0] == pytest.approx(-1)
+    assert far.table[1][0] == pytest.approx(-3)
 
 
 class Both(torch.nn.ModuleList):
@@ -375,7 +387,8 @@ def wrap_a_model_that_was_made_of_rows(rank):
     [
         wrap_a_model_that_was_made_of_rows,
         keep_frozen,
-        stop_in_eval_mode,
+        stop_once_frozen,
+        learn_in_eval_mode,
         keep_each_modules_gradient_for_its_optimizer,
         refuse_what_needs_the_other_ranks_rows,
         step_alone_or_in_a_group,

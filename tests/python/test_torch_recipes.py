@@ -41,7 +41,6 @@ def by_parameters(model, wanted):
         lambda model, wanted: model[0].requires_grad_(wanted),
         lambda model, wanted: model[0][0].requires_grad_(wanted),
         by_parameters,
-        torch.nn.Module.train,
     ],
 )
 @pytest.mark.parametrize("call", [plainly, checkpointed, reentrant])
@@ -137,13 +136,13 @@ def test_a_scaler_may_train_beside_a_frozen_table(model):
     assert head.bias.item() == pytest.approx(before - 1) and steps_of(model) == 0
 
 
-def test_autocast_clipping_and_an_optimizer_leave_the_step_as_it_is(model):
+def test_autocast_and_an_optimizer_leave_the_step_as_it_is(model):
     whole = torch.nn.Sequential(model, torch.nn.Linear(WIDTH, 1))
     torch.nn.init.ones_(whole[1].weight)
     with torch.autocast("cpu"):
         loss = whole(IDS).sum()
     loss.backward()
-    assert torch.nn.utils.clip_grad_norm_(whole.parameters(), 0.1, "inf") == 1
+    assert torch.nn.utils.clip_grad_norm_(whole[1].parameters(), 0.1, "inf") == 1
     torch.optim.AdamW(whole.parameters()).step()
     assert steps_of(model) == 1
 
@@ -170,8 +169,9 @@ def test_an_optimizer_does_not_leave_a_table_untrained(model):
     model[0][0].lr = None
     with pytest.raises(RuntimeError, match="nothing trains"):
         loss_of(model).backward()
-    loss_of(model.eval()).backward()
-    loss_of(model.train().requires_grad_(False)).backward()
+    with pytest.raises(RuntimeError, match="nothing trains"):
+        loss_of(model.eval()).backward()
+    loss_of(model.requires_grad_(False)).backward()
 
 
 def test_a_table_that_cannot_learn_needs_no_freezing(job):  # noqa: F811

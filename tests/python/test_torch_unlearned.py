@@ -1,0 +1,254 @@
+"""A table learns whenever PyTorch's weights would, or else something raises."""
+
+import copy
+import copyreg
+import gc
+import io
+import pickle
+import weakref
+
+import numpy as np
+import pytest
+import torch
+from test_torch_optimizers import job, names, store  # noqa: F401
+from torch.utils.flop_counter import FlopCounterMode
+
+import fairfetch.torch as far
+from fairfetch import _pooling
+
+IDS = torch.tensor([[1]])
+ONES = torch.ones(4, 2)
+
+
+def sealed(job):  # noqa: F811
+    return job.store(next(names), ONES)
+
+
+def learnt(module):
+    return [bool(table[1][0] != 1) for table in module.tables]
+
+
+@pytest.mark.parametrize("lr", [None, 1])
+def test_a_table_learns_in_evaluation_mode(job, lr):  # noqa: F811
+    module = far.Embedding(store(job, ONES), lr=lr).eval()
+    optimizers = [] if lr else [far.SGD(module, 1)]
+    module(IDS).sum().backward()
+    for each in optimizers:
+        each.step()
+    assert learnt(module) == [True]
+
+
+def test_an_optimizer_refuses_a_sealed_table_until_its_module_is_frozen(job):  # noqa: F811
+    model = torch.nn.ModuleList(map(far.Embedding, [store(job, ONES), sealed(job)]))
+    model.append(far.Embedding(job.store(next(names), ONES.int())))  # No integer can learn.
+    with pytest.raises(ValueError, match="is sealed"):
+        far.SGD(model)
+    model[1].requires_grad_(False)
+    far.SGD(copy.deepcopy(model))
+
+
+def test_a_collection_is_trained_only_if_it_names_its_sealed_tables(job):  # noqa: F811
+    read_only = np.broadcast_to(np.ones(2, "f4"), (4, 2))
+    tables = [store(job, ONES), sealed(job), read_only, store(job, ONES)]
+    for frozen in [], [1], [2]:
+        with pytest.raises(ValueError, match="is sealed"):
+            far.SGD(far.EmbeddingBagCollection(tables, frozen=frozen))
+        with pytest.raises(ValueError, match="is sealed"):
+            far.EmbeddingBagCollection(tables, lr=1, frozen=frozen)
+    bags = far.EmbeddingBagCollection(tables, lr=1, frozen=[1, 2, -1])
+    pickle.loads(pickle.dumps(bags))([IDS] * 4, concatenate=True).sum().backward()
+    assert learnt(bags) == [True, False, False, False]
+    bags.frozen = [1, 2]
+    bags([IDS] * 4, concatenate=True).sum().backward()
+    assert learnt(bags) == [True, False, False, True]
+    for frozen in [4], [True]:
+        with pytest.raises(ValueError, match="places among the 4 tables"):
+            bags.frozen = frozen
+
+
+@pytest.mark.parametrize("statement", ["bags.tables = [table, other]", "bags.frozen = []"])
+def test_a_step_refuses_a_table_that_has_since_become_unable_to_learn(job, statement):  # noqa: F811
+    table, other = store(job, ONES), sealed(job)
+    first, frozen = (other, [1]) if "frozen" in statement else (store(job, ONES), [])
+    optimizer = far.SGD(bags := far.EmbeddingBagCollection([table, first], frozen=frozen), 1)
+    exec(statement)
+    bags([IDS] * 2, concatenate=True).sum().backward()
+    with pytest.raises(ValueError, match="is sealed"):
+        optimizer.step()
+    assert learnt(bags) == [False, False]
+
+
+def test_a_collection_serves_the_tables_that_it_is_given_later(job):  # noqa: F811
+    bags, new = far.EmbeddingBagCollection([sealed(job)]), store(job, 2 * ONES)
+    with pytest.raises(TypeError):
+        bags.tables[0] = new
+    for wrong in [new, new], [store(job, ONES.double())], [store(job, ONES.T)]:
+        with pytest.raises(ValueError, match="in place of|are not like"):
+            bags.tables = wrong
+    assert bags([IDS])[0].tolist() == [[1, 1]]
+    bags.tables = [new]
+    assert bags([IDS])[0].tolist() == [[2, 2]]
+
+
+def test_the_number_of_embeddings_follows_appends(job):  # noqa: F811
+    module = far.EmbeddingBag(store(job, ONES))
+    job.table(module.table.region.name).append(ONES)
+    assert module.num_embeddings == 8
+
+
+@pytest.mark.parametrize(
+    "make, message",
+    [
+        (lambda table: far.EmbeddingBagCollection({"items": table}), r"give their values\(\)"),
+        (lambda table: far.Embedding("items"), r"not str: .* job.table\(name\)"),
+    ],
+)
+def test_what_is_no_table_is_refused_with_the_remedy(job, make, message):  # noqa: F811
+    with pytest.raises(TypeError, match=message):
+        make(sealed(job))
+
+
+LOOPS = [
+    "torch.nn.init.constant_(p, 0.5)",
+    "torch.nn.init.xavier_uniform_(p) if p.dim() > 1 else None",
+    "p.data.normal_()",
+    "p.detach()[0] = 0",
+    "p.data = torch.ones_like(p)",
+    "p.data.copy_(other.data)",
+    "p.data.lerp_(other, 0.5)",
+    "torch._foreach_mul_([p.data], 0.5)",
+    "torch.ops.aten.mul_(p.data, 0.5)",
+    "p.data -= 0.1 * p.grad",
+    "p.square().sum()",
+    "torch.norm(p)",
+    "(p - other.detach().clone()).abs()",
+    "p.detach().cpu().numpy()",
+    "torch.nn.utils.parameters_to_vector([p])",
+    "torch.compile(lambda: p.square().sum(), backend='aot_eager')()",
+]
+
+
+@pytest.mark.parametrize("statement", LOOPS)
+@pytest.mark.parametrize("copied", [copy.deepcopy, lambda x: pickle.loads(pickle.dumps(x))])
+def test_a_loop_over_the_parameters_cannot_pass_a_table_by(job, statement, copied):  # noqa: F811
+    module = copied(far.Embedding(store(job, ONES))).double().float()
+    optimizer = far.SGD(module)
+    module(IDS).sum().backward()
+    for (p,), (other,) in [(module.parameters(), copied(module).parameters())]:
+        with pytest.raises(RuntimeError, match="`table_switch`"):
+            exec(statement, {"torch": torch, "p": p, "other": other})
+    optimizer.step()
+    assert learnt(module) == [True]
+
+
+def test_a_loop_that_needs_no_values_takes_the_switch_as_any_parameter(job):  # noqa: F811
+    (p,) = far.Embedding(store(job, ONES)).parameters()
+    assert isinstance(p, torch.nn.Parameter) and p.is_leaf and p in {p} and p.numel() == len(p) == 1
+    assert torch.ones(1).double().to(p).type_as(p).item() == p.new_ones(1).item() == 1
+    assert (p.device.type, p.type(), f"{p}") == ("cpu", "torch.FloatTensor", repr(p))
+
+
+@pytest.mark.parametrize(
+    "mode", [lambda: torch.device("cpu"), lambda: FlopCounterMode(display=False)]
+)
+def test_a_mode_changes_nothing_in_what_is_refused(job, mode):  # noqa: F811
+    with mode():
+        module = far.Embedding(store(job, ONES), lr=1).double().float()
+        for _ in range(2):
+            module(IDS).sum().backward()
+        torch.optim.swa_utils.AveragedModel(module).update_parameters(module)
+        with pytest.raises(RuntimeError, match="would miss the table"):
+            torch.nn.init.normal_(module.table_switch)
+        with pytest.raises(RuntimeError, match="took its step in backward"):
+            torch.nn.utils.clip_grad_norm_(module.parameters(), 1)
+    assert module.table[1][0] == -1
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="no tensor gives an array there")
+def test_a_frozen_table_can_be_looked_up_under_func_grad(job):  # noqa: F811
+    module = far.Embedding(sealed(job))
+    assert torch.func.grad(lambda x: (module(IDS) * x).sum())(torch.ones(())) == 2
+
+
+class Descent(torch.optim.Optimizer):
+    def step(self):
+        for each in self.param_groups[0]["params"]:
+            if each.grad is not None:
+                each.data -= each.grad
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "torch.nn.utils.clip_grad_norm_(given, 1)",
+        "torch.nn.utils.clip_grad_norm_(given, 1, foreach=True)",
+        "torch.nn.utils.clip_grad_value_(given, 1)",
+        "torch.nn.utils.clip_grad_value_(given, 1, foreach=True)",
+        "far.clip_grad_norm_(given, 1)",
+        "given[0].grad /= 2",
+        "given[0].grad = given[0].grad / 2",
+        "given[0].grad.data.clamp_(0, 1)",
+        "given[0].grad.detach().norm()",
+    ],
+)
+@pytest.mark.parametrize("by_groups", [False, True])
+def test_a_gradient_that_an_lr_has_spent_cannot_be_clipped(job, statement, by_groups):  # noqa: F811
+    model = torch.nn.Sequential(far.Embedding(store(job, ONES), lr=1), torch.nn.Linear(2, 1))
+    optimizer = Descent(model.parameters(), {})
+    given = optimizer.param_groups[0]["params"] if by_groups else list(model.parameters())
+    for step in range(3):
+        optimizer.zero_grad(set_to_none=step == 1)
+        model(IDS).sum().backward()
+        with pytest.raises(RuntimeError, match="took its step in backward"):
+            exec(statement, globals() | {"given": given})
+        assert given[0].grad.isfinite().all()
+        torch.nn.utils.clip_grad_norm_(model[1].parameters(), 1)
+        optimizer.step()
+
+
+class OfRelease040(pickle.Pickler):
+    """Its switch had one axis, and its collections named no frozen tables."""
+
+    def reducer_override(self, value):
+        if isinstance(value, _pooling.Pooler):
+            return _pooling.Pooler, (value.tables, value._sealed)
+        if isinstance(value, torch.nn.Parameter) and value.shape == (1, 1):
+            return torch.nn.Parameter, (torch.zeros(1),)
+        if isinstance(value, torch.optim.Adam):
+            return copyreg.__newobj__, (type(value),), value.__getstate__() | value.former
+        return NotImplemented
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_training_that_release_0_4_pickled_goes_on(job, order):  # noqa: F811
+    bags = far.EmbeddingBagCollection([store(job, ONES), sealed(job)], frozen=[1])
+    model = torch.nn.ModuleList([bags, far.Embedding(store(job, ONES), lr=1), torch.nn.PReLU()])
+    dense = torch.optim.Adam(given := list(model[1:].parameters()))
+    moments = {"step": torch.tensor(1.0), "exp_avg": torch.zeros(1), "exp_avg_sq": torch.zeros(1)}
+    groups = [dense.param_groups[0] | {"params": given}]
+    dense.former = {"state": dense.state, "param_groups": groups}
+    dense.state[given[0]] = moments
+    OfRelease040(file := io.BytesIO()).dump([model, far.SGD(bags, 1), dense][::order])
+    model, *optimizers = pickle.loads(file.getvalue())[::order]
+    for _ in range(2):
+        model[2](model[0]([IDS] * 2, concatenate=True).sum() + model[1](IDS).sum()).backward()
+        for each in optimizers:
+            each.step()
+            each.zero_grad()
+    assert learnt(model[0]) + learnt(model[1]) == [True, False, True]
+    with pytest.raises(RuntimeError, match="`table_switch`"):
+        torch.nn.init.xavier_uniform_(model[1].table_switch)
+
+
+@pytest.mark.parametrize("kind", [far.Embedding, far.EmbeddingBag])
+def test_a_lookup_is_freed_by_the_pass_that_does_not_retain_it(job, kind):  # noqa: F811
+    module = kind(store(job, ONES), lr=1)
+    loss = module(IDS).sum()
+    (lookup,) = (weakref.ref(x) for x in gc.get_objects() if type(x) is _pooling._Lookup
+                 and x.pooler is module._pooler)
+    loss.backward(retain_graph=True)
+    loss.backward()
+    assert lookup() is None
+    with pytest.raises(RuntimeError, match="backward through the graph a second time"):
+        loss.backward()
+    assert module.table[1][0] == -1
