@@ -6,8 +6,6 @@ Each of these open bugs was looked at again. In each, two programs that need dif
 |---|---|---|
 | [Polars' refused rewrite](bugs/mount-publishes-at-any-close.md) | Under strace, Polars 1.44 opens with `O_WRONLY`, `O_CREAT`, `O_TRUNC` and `O_CLOEXEC`, and closes. Python's `open(path, "w").close()` uses the same flags. | Nothing was built. Putting the old bytes back would undo an acknowledged write. Polars must stop emptying the file. |
 | [A mapping's last writes](bugs/mount-lookup-overtakes-a-release.md) | `munmap` waits only for its pages' writes, and none says that it is the last. | The mount was built to publish before it answers each. Filling 64 MiB then published 64 versions and took 12 s, against 0.5. With `--local 16M`, 4 MiB published 377, nearly all half written, and took 14.5 s, against 0.08. It was undone. |
-| [`sendfile` after a mapping](bugs/mount-sendfile-gives-old-bytes.md) | It sends the mount no request. | Nothing was built. Refusing every page of an unsealed region would end mappings of tables with `SIGBUS`. |
-| [A second `O_RDWR` open](bugs/mount-in-a-pid-namespace.md), and [an exit](bugs/mount-holds-an-exiting-program.md), outside the PID namespace | Every such caller has the id 0. A writer's lookup is a reader's, and an exit's close is any other. | Nothing was built. Ending every such close after 20 s would let programs that ignore its result go on without their file. |
 
 ## Recognising DuckDB
 

@@ -17,6 +17,6 @@ spec/file_appends.pml is unchanged: a doubt is settled before appends move to a 
 
 **Tried and dropped.** A lookup at every append to a file that has no version yet. Missing names aren't cached, so each took 1.8 ms on a loaded machine. Only the first append to such a file looks.
 
-**Still open.** Appends that have been accepted are lost if another node then makes the file too large to copy. Room for that can't be taken ahead: versions would have to share their blocks. `test_a_written_append_outlasts_the_files_growth`
+**Appends that can't be published** [are kept in `$TMPDIR`](../conflicts-on-the-mount.md), and `close` fails. That happens if another node then makes the file too large to copy. Room for that can't be taken ahead: versions would have to share their blocks. `test_a_written_append_outlasts_the_files_growth`
 
 **What it broke.** Independent testing found that an appender whose file had been renamed could truncate the next file with its name. That gives `ESTALE` again: `test_an_appender_cannot_cut_the_file_that_has_taken_its_name`. Two handles of one mount could also publish their appends [out of order](one-mounts-appends-change-order.md).

@@ -12,4 +12,4 @@
 
 **Cost.** In a long outage, a program that never closes its file can end before other nodes see it. Its own mount's readers wait.
 
-**Left.** The mount can't see that a caller outside its PID namespace is exiting, so that one waits until the outage or the mount ends. `test_it_is_let_go_as_any_other_is` is expected to fail.
+**Outside the PID namespace** the mount can't see that a caller is exiting. So each such close gives `EIO` once it has waited as long, and its release publishes the file. A program that ignores the error goes on before other nodes see its file. `EINTR` would be worse, since Python takes it from `close` for success. The test is in tests/python/test_mount_unseen_exits.py.

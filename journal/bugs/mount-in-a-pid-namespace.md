@@ -14,4 +14,5 @@
 
 **Missed at first.** Every opening with `O_RDWR` was sent to the shared inode, and so could give another caller `ESTALE` or the draft's size. Now the first takes an inode of its own, which becomes the shared one: see `test_one_of_them_that_opens_to_read_and_write_disturbs_no_other`.
 
-**Left.** A second such opening, while the first is open, still does that. It must get the first one's inode, or their mappings would overwrite each other's pages. Only a lookup can give an inode, and a lookup carries nothing that tells it from a reader's. `test_nor_does_a_second_that_opens_to_read_and_write` is expected to fail.
+**A second such opening** must get the first one's inode, or their mappings would not share pages. Only a lookup can give an inode, and a lookup carries nothing that tells it from a reader's. Readers then got `ESTALE` or an unpublished size, by chance.
+Now all unknown callers follow the writers from that opening until the last such writer has closed, as on a local disk: `test_readers_follow_several_of_them_that_can_map_a_file_and_get_no_error`. Doing so for every `O_RDWR` opening is simpler, but would show half-written files to readers who never had that problem. Refusing the second opening would fail programs that share a file under locks.

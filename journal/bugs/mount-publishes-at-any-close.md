@@ -14,6 +14,6 @@ Putting every empty file off until the release was tried. The kernel doesn't wai
 
 **Cost.** Closing an empty file reads the opener's descriptors in /proc. A caller outside the mount's PID namespace can't be seen there, so its first close publishes the empty file.
 
-**Left.** Polars' `write_parquet` opens the file with `O_TRUNC`, closes its only descriptor, and opens it again, as strace shows. Those are the very calls of a program that means to empty the file, and the manual promises to publish that. Putting the earlier version back after the refusal would undo a confirmed change that readers may have seen. So a refused rewrite by Polars leaves an empty file, as on a local disk. `test_a_refused_rewrite_that_begins_as_polars_does_leaves_the_old_version` is expected to fail.
+**Left.** Polars' `write_parquet` opens the file with `O_TRUNC`, closes its only descriptor, and opens it again, as strace shows. Those are the very calls of a program that means to empty the file, and the manual promises to publish that. Putting the earlier version back after the refusal would undo a confirmed change that readers may have seen. So a refused rewrite by Polars leaves an empty file, as on a local disk. `test_a_refused_rewrite_like_polars_does_no_worse_than_a_local_disk` compares the two.
 
 Putting that first publication off doesn't help either. Until the second opening, which may never come, the calls are those of `open(path, "w").close()`, after which a reader on any node must find the file empty. And a program that empties a file on purpose, and is later refused room, must not get the old bytes back.

@@ -1,19 +1,23 @@
-# `sendfile` gave old bytes of a writable region
+# `sendfile` and mappings gave old bytes of a writable region
 
 **Found by.** Independent testing of the mount.
 
-**How it showed.** A second `sendfile` from one descriptor missed an acknowledged write.
+**How it showed.** A second `sendfile` from one descriptor missed an acknowledged write. So did `numpy.load(mmap_mode="r")` of a table.
 
 **Cause.** It reads through the kernel's cache, and doesn't ask the mount for a page that is there.
 
-**Fix.** A page of an unsealed region is refused with `EINVAL` if /proc shows that its caller is in `sendfile` or `splice`. Dropping the page after the reply was rejected: the mount isn't told when the call ends, so the next one could come first.
+**Fix.** The kernel gets no page of an unsealed region. Keeping such pages fresh would make every writer wait for every mount's kernel, even a stopped one.
 
-**Test.** `test_sendfile_gives_no_old_bytes_of_a_writable_region`, in tests/python/test_mount_faults.py.
+That alone ends a mapping with `SIGBUS`, so a refusal of `mmap` was looked for.
 
-**Cost.** Each fault on such a region reads a file in /proc.
+| option | outcome |
+|---|---|
+| `direct_io` without `FUSE_DIRECT_IO_ALLOW_MMAP` | That flag is for the whole mount, so sealed files couldn't be mapped shared either. Nor does it stop a private mapping. |
+| Refuse the open | A reader's open is a mapper's. |
+| **A backing file that can't be mapped** | Kept. With both passthrough and `direct_io`, reads come to the mount and `mmap` goes to that file. A namespace's file in /proc gives `ENODEV`, and can't be read either, so no mistake could return its bytes. |
 
-**Missed at first.** `copy_file_range` splices too: see `test_copy_file_range_keeps_no_pages_of_one`, in tests/python/test_mount_tables.py.
+The kernel allows backing files only with `CAP_SYS_ADMIN`, so other mounts still give `SIGBUS`. It opens the backing file with the program's flags, which is why `O_DIRECT` is refused.
 
-**Left.** The mount can't refuse a page that a mapping has brought in, or a caller that it may not trace. Those get the page as it was when first touched since the file's last opening.
+**Tests.** `test_sendfile_gives_no_old_bytes_of_one`, `test_a_mapping_of_one_is_refused` and `test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one`, in tests/python/test_mount_tables.py.
 
-No fix is possible while such a region can be mapped. A mapping and `sendfile` of one descriptor use the same page, and for a page that is there the kernel sends no request. So the page would have to go before each write returns, on any node. Every writer would then wait for every mount that has touched the page, and for its kernel, even a stopped one. `test_nor_does_it_once_a_mapping_has_touched_them` is expected to fail.
+**Missed at first.** The first fix refused a page only if /proc showed its caller in `sendfile`, `splice` or `copy_file_range`. That missed pages which a mapping had brought in, and callers that the mount may not trace.

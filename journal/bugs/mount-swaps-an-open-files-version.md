@@ -10,4 +10,4 @@
 
 **Test.** `test_a_writer_keeps_its_version_when_another_opens_the_next` and `test_a_mere_creation_hides_nothing_from_a_later_writer`, in tests/python/test_mount_writers.py.
 
-**Cost.** Of two such drafts, the last to be closed wins, as between nodes.
+**Cost.** The earlier draft's changes [give `ESTALE`](../conflicts-on-the-mount.md), as between nodes.

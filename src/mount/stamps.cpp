@@ -8,6 +8,10 @@
 namespace ff::mount {
 namespace {
 
+// Each comparison also counts as this many names, so that those of a small folder end too.
+constexpr std::size_t kNamesPerCall = 300;
+constexpr std::size_t kMostComparedNames = 10'000;
+
 timespec as_timespec(std::int64_t time_ns) {
   return absl::ToTimespec(absl::FromUnixNanos(time_ns));
 }
@@ -56,12 +60,22 @@ std::optional<std::uint64_t> Stamps::digest_of(const std::string& folder) {
 void Stamps::note_listing(const std::string& folder, std::uint64_t digest) {
   if (digest_of(folder).value_or(digest) != digest) note_change(folder);
   record_of(folder).digest = digest;
+  record_of(folder).compared_names = 0;
+}
+
+void Stamps::note_comparison(const std::string& folder, std::size_t names) {
+  record_of(folder).compared_names += kNamesPerCall + names;
+}
+
+void Stamps::note_lookup_in(const std::string& folder) {
+  if (record_of(folder).compared_names >= kMostComparedNames) note_change(folder);
 }
 
 void Stamps::note_change(const std::string& folder) {
   Folder& record = record_of(folder);
   record.time_ns = now_ns();
   record.digest.reset();
+  record.compared_names = 0;
 }
 
 void Stamps::forget_within(const std::string& folder) {

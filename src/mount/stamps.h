@@ -28,6 +28,11 @@ class Stamps {
   // Of the listing that programs may have, unless the folder's time has changed since.
   std::optional<std::uint64_t> digest_of(const std::string& folder);
   void note_listing(const std::string& folder, std::uint64_t digest);
+  void note_comparison(const std::string& folder, std::size_t names);
+  // A program that stats a folder for each of its files would list it as often. So once that has
+  // cost enough, the time moves on, which ends the need. Doing so only at a lookup in the folder
+  // spares tar, which fails if the time changes between its opening and its listing.
+  void note_lookup_in(const std::string& folder);
   void note_change(const std::string& folder);
   // For when it is renamed, since its inode and those below it take their numbers along.
   void forget_within(const std::string& folder);
@@ -39,6 +44,7 @@ class Stamps {
   };
   struct Folder : Stamp {
     std::optional<std::uint64_t> digest;
+    std::size_t compared_names = 0;  // Since it was last listed.
   };
 
   // Versions then take 26 MB at most, and folders with short paths about as much.

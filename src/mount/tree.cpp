@@ -163,6 +163,7 @@ Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   Facts facts = look_up_path(path, caller);
   std::move(on_failure).Cancel();
   const std::scoped_lock lock(mutex_);
+  stamps_.note_lookup_in(inodes_.at(parent).second.path);
   // One that is found after it was unlinked had been renamed by another node.
   std::uint64_t& unlinking = inodes_.at(facts.number).second.unlinking;
   if (unlinking <= earlier_unlinkings) unlinking = 0;

@@ -6,16 +6,10 @@
 namespace ff::mount {
 namespace {
 
-// Each stat of a folder that has been listed lists it again. For a larger one that would cost too
-// much, so its time just moves on after each listing.
-constexpr std::size_t kMostComparedNames = 1000;
-constexpr std::uint64_t kNoDigest = 0;
-
 std::uint64_t digest_of(const std::vector<Entry>& entries) {
-  if (entries.size() > kMostComparedNames) return kNoDigest;
   std::uint64_t digest = 0;
   for (const Entry& entry : entries) digest = absl::HashOf(digest, entry.path, entry.id);
-  return digest | 1;
+  return digest;
 }
 
 }  // namespace
@@ -56,13 +50,13 @@ timespec Tree::time_of_folder(const std::string& path) {
   std::unique_lock lock(mutex_);
   const auto listed = stamps_.digest_of(path);
   lock.unlock();
-  bool is_same = !listed;
-  if (listed && listed != kNoDigest) {
-    // A stat needs no controller, so in an outage the folder counts as changed.
-    Patience::unless_in_outage([&] { is_same = digest_of(list(path)) == listed; });
-  }
+  std::optional<std::vector<Entry>> entries;
+  if (listed) Patience::unless_in_outage([&] { entries = list(path); });
+  const auto present = entries ? std::optional(digest_of(*entries)) : std::nullopt;
   lock.lock();
-  if (!is_same) stamps_.note_change(path);
+  // A stat needs no controller, so in an outage the folder counts as changed.
+  if (present != listed) stamps_.note_change(path);
+  if (entries) stamps_.note_comparison(path, entries->size());
   return stamps_.time_of(path);
 }
 

@@ -48,14 +48,24 @@ def test_a_folders_time_follows_other_nodes_changes(folder, there, change, is_li
     assert folder.stat().st_mtime_ns != before
 
 
-def test_a_large_folders_time_follows_other_nodes_changes(folder, here):
+def test_a_large_folder_can_be_archived_and_its_time_follows_changes(folder, here, tmp_path):
     with fairfetch.Job(node=1) as job:
         names = [f"{here.name}/folder/{number}" for number in range(1001)]
         job.publish_many(job.create_many(dict.fromkeys(names, 0)))
+        output("tar", "-cf", tmp_path / "archive", "-C", here, "folder")
         before = folder.stat().st_mtime_ns
         os.listdir(folder)
         job.delete(names[-1])
     assert folder.stat().st_mtime_ns != before
+
+
+def test_a_folder_that_is_often_looked_at_is_not_listed_each_time(folder, there):
+    os.listdir(folder)
+    for _ in range(50):
+        (folder / "file").resolve()
+    before = folder.stat().st_mtime_ns
+    (there / "folder/new").touch()
+    assert folder.stat().st_mtime_ns == before  # No listing has been given since that time.
 
 
 def test_python_imports_a_module_that_another_node_has_added(folder, there):

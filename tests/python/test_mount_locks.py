@@ -63,6 +63,16 @@ def test_a_lock_holds_through_another_nodes_renaming(here, there, moved, is_rewr
 
 
 @pytest.mark.timed
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has a new name and a new version")
+def test_a_lock_holds_when_another_node_rewrites_and_renames_its_file(here, there):
+    (here / "lock").touch()
+    with locker(here / "lock", "flock(file, LOCK_EX)"):
+        (there / "lock").write_bytes(b"owner")
+        os.rename(there / "lock", there / "moved")
+        assert is_locked(here / "moved")
+
+
+@pytest.mark.timed
 def test_a_lock_holds_when_another_node_moves_its_file_over_an_open_one(here, there):
     for name in "lock", "other":
         (here / name).touch()
@@ -86,7 +96,16 @@ def test_a_locks_holder_reads_no_version_that_was_replaced_before(here, there, l
         assert bystander.read() == b"0"
 
 
-def test_a_processs_lock_guards_its_other_descriptors(here):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel keeps a version's size")
+def test_a_locks_holder_gets_no_old_size(here):
+    (here / "file").touch()
+    with open(here / "file", "rb") as file, contextlib.suppress(OSError):
+        (here / "file").write_bytes(b"new")
+        fcntl.flock(file, fcntl.LOCK_SH)
+        assert os.fstat(file.fileno()).st_size == 3
+
+
+def test_a_lock_of_a_process_guards_its_other_descriptors(here):
     (here / "count").write_bytes(b"0")
     with open(here / "count", "rb", 0) as early:
         (here / "count").write_bytes(b"1")
@@ -159,6 +178,30 @@ def test_one_of_two_that_wait_for_each_other_is_told(here):
                 assert other.wait() == 1
             except OSError as error:
                 assert error.errno == errno.EDEADLK
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FUSE doesn't say that a lock is OFD")
+def test_crossed_ofd_locks_wait(here):
+    def lock(number, start):
+        try:
+            range_ = struct.pack("hhqqq", fcntl.F_WRLCK, 0, start, 1, 0)
+            fcntl.fcntl(files[number], fcntl.F_OFD_SETLKW, range_)
+        except OSError as error:
+            return error.errno
+
+    def unlock_all():
+        for file in files:
+            fcntl.fcntl(file, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_UNLCK, 0, 0, 0, 0))
+
+    with open(here / "lock", "ab") as first, open(here / "lock", "ab") as second:
+        files = first, second
+        assert lock(0, 0) is lock(1, 1) is None
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            waits = [threads.submit(lock, 0, 1), threads.submit(lock, 1, 0)]
+            concurrent.futures.wait(waits, 20, concurrent.futures.FIRST_COMPLETED)
+            while not all(each.done() for each in waits):
+                unlock_all()
+    assert [each.result() for each in waits] == [None, None]
 
 
 def test_random_ranges_are_locked_as_on_a_local_disk(here, tmp_path):
