@@ -39,6 +39,22 @@ class EtcdTest : public DeploymentTest {
 
 TIMED_SUITE(EtcdTest);
 
+using EtcdMemory = DeploymentTest;
+
+// Only a snapshot lets it drop the commits that it keeps in memory.
+TEST_F(EtcdMemory, ALocalOneTakesASnapshotAfterTenThousandCommits) {
+  up();
+  parallel_for(50, 50, [&](std::size_t /*thread*/) {
+    EtcdClient client(patient(cluster->config()));
+    for (int count = 0; count < 202; ++count) client.call("kv/put", {{"key", "eA=="}});
+  });
+  const auto is_snapshot = [](const fs::path& file) { return file.extension() == ".snap"; };
+  EXPECT_TRUE(wait_until(kPatience, [&] {
+    return std::ranges::any_of(fs::directory_iterator(directory / "etcd/member-0/member/snap"),
+                               is_snapshot);
+  }));
+}
+
 TEST_F(EtcdTest, AServerWithAnotherClustersDataIsNamed) {
   up();
   cluster->kill(Role::kServer, 1);

@@ -175,8 +175,9 @@ void LocalEtcd::launch(std::size_t id, const std::string& state) {
        "--initial-advertise-peer-urls=" + peer_url(id), "--initial-cluster=" + members,
        "--initial-cluster-state=" + state, "--pre-vote", "--heartbeat-interval=50",
        alone ? "--election-timeout=250" : "--election-timeout=500",
-       "--auto-compaction-mode=revision", "--auto-compaction-retention=1000", "--logger=zap",
-       "--log-level=warn"},
+       "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
+       "--snapshot-count=10000",  // It keeps that many commits in memory, whatever is compacted.
+       "--logger=zap", "--log-level=warn"},
       folder(), own_environment().data());
 }
 
