@@ -41,6 +41,8 @@ class Agent final : public Machine {
   // The program is served nothing more from its cache. Returns what is left of the job, which takes
   // long to free.
   std::map<JobId, Job>::node_type detach(Job& job, Nanos now);
+  // Drops the counters of a tenant that has no job here.
+  void forget(TenantId tenant);
 
   // Handles are counted. The job may write if any was opened for that, until it is forbidden.
   void open(Job& job, const RegionInfo& region, Nanos now);

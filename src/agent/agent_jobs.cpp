@@ -43,6 +43,12 @@ std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   return node_.jobs.extract(job.id);
 }
 
+void Agent::forget(TenantId tenant) {
+  node_.loads.erase(tenant);
+  node_.counters.skips.erase(tenant);
+  absl::erase_if(node_.counters.use, [&](const auto& use) { return use.first.first == tenant; });
+}
+
 void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
   const auto [open, is_new] = job.regions.try_emplace(region.id, OpenRegion{region});
   ++open->second.handles;

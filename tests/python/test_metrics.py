@@ -82,12 +82,13 @@ def test_a_server_counts_rows_as_the_blocks_that_they_would_fill(scrape):
         assert count("prefetches_offered") >= count("prefetch_blocks")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing erases a tenant's meters")
 @pytest.mark.parametrize("scrape", ["node"], indirect=True)
 def test_an_agent_forgets_a_removed_tenant(scrape):
     with fairfetch.Job(credential=output(FAIRFETCH, "tenant", "add", "passing").strip()) as job:
         job.store("rows", np.arange(5000))[:]
     tenants = json.loads(output(FAIRFETCH, "tenant", "list", "--json"))
     (number,) = [each["id"] for each in tenants if each["name"] == "passing"]
+    token = output(FAIRFETCH, "metrics-token").strip()
+    assert f'tenant="{number}"' in scrape(token)
     output(FAIRFETCH, "tenant", "remove", "passing", "--delete-regions")
-    assert f'tenant="{number}"' not in scrape(output(FAIRFETCH, "metrics-token").strip())
+    wait_for(lambda: f'tenant="{number}"' not in scrape(token))

@@ -155,6 +155,7 @@ void follow_catalog(const JobServices& node, const std::stop_token& stop) {
 
 void tidy_up(const JobServices& node, const std::stop_token& stop) try {
   node.runtime.threads().sweep_desks();
+  node.runtime.forget_removed_tenants();
   node.catalog.settle();
   node.claims.sweep();
   node.holds.sweep(node.claims.is_in_grace());

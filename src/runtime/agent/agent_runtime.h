@@ -34,6 +34,8 @@ class AgentRuntime {
   AgentThreads& threads() { return threads_; }
   nlohmann::json stats();
   Tally tally();
+  // Drops what it keeps of removed tenants whose jobs have left.
+  void forget_removed_tenants();
 
  private:
   struct Holdings {
@@ -59,6 +61,7 @@ class AgentRuntime {
   std::mutex stats_mutex_;
   std::map<TenantId, double> demand_p99_us_;
   Nanos latencies_taken_at_ = 0;
+  std::uint64_t corrupt_answers_of_removed_ = 0;  // The node's total must not fall.
 };
 
 }  // namespace ff

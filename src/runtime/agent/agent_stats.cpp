@@ -28,6 +28,19 @@ AgentCounters AgentRuntime::counters() {
   return threads_.locked([](Agent& agent, Nanos /*now*/) { return agent.counters(); });
 }
 
+// No job can attach meanwhile.
+void AgentRuntime::forget_removed_tenants() {
+  const MapPtr current = map();
+  const std::scoped_lock lock(stats_mutex_, mutex_);
+  std::erase_if(holdings_, [&](const auto& entry) {
+    const auto& [tenant, held] = entry;
+    if (held.jobs != 0 || current->losses_of(tenant).credentials != UINT64_MAX) return false;
+    corrupt_answers_of_removed_ += threads_.forget(tenant);
+    demand_p99_us_.erase(tenant);
+    return true;
+  });
+}
+
 nlohmann::json AgentRuntime::stats() {
   const std::scoped_lock one_at_a_time(stats_mutex_);
   const bool takes_latencies = clock_now() - latencies_taken_at_ >= kShortestLatencyPeriod;
@@ -49,7 +62,7 @@ nlohmann::json AgentRuntime::stats() {
 
   auto use = use_by_tenant(counters);
   auto tenants = nlohmann::json::array();
-  std::uint64_t corrupt_blocks = counters.corrupt_blocks;
+  std::uint64_t corrupt_blocks = counters.corrupt_blocks + corrupt_answers_of_removed_;
   for (const auto& [id, tenant] : meters) {
     corrupt_blocks += tenant.corrupt_answers;
     const TenantSkips skips = counters.skips.contains(id) ? counters.skips.at(id) : TenantSkips{};

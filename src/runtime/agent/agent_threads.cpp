@@ -139,4 +139,15 @@ void AgentThreads::add_meters(std::map<TenantId, TenantMeter>& totals, bool take
   for (const auto& job : jobs_) job->desk_keeper.add_counts(totals[job->tenant]);
 }
 
+std::uint64_t AgentThreads::forget(TenantId tenant) {
+  locked([&](Agent& agent, Nanos /*now*/) {
+    meters_.erase(tenant);
+    agent.forget(tenant);
+  });
+  for (CourierThread& courier : crew_) courier.forget(tenant);
+  const std::scoped_lock lock(jobs_mutex_);
+  const auto counts = counts_of_leavers_.extract(tenant);
+  return counts ? counts.mapped().corrupt_answers : 0;
+}
+
 }  // namespace ff

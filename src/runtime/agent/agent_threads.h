@@ -48,6 +48,8 @@ class AgentThreads {
   [[nodiscard]] WireLoad wire(Nanos now) const { return host_->wire(now); }
   // Adds what each tenant has done here, and starts its latencies afresh if asked to.
   void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
+  // Drops the meters of a tenant that has no job here. Gives its count of corrupt answers.
+  std::uint64_t forget(TenantId tenant);
 
  private:
   AgentOptions with_wakers(AgentOptions options);

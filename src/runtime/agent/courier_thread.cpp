@@ -75,6 +75,11 @@ void CourierThread::add_meters(std::map<TenantId, TenantMeter>& totals, bool tak
   add_each_meter(meters_, totals, takes_latencies, [&] { return std::scoped_lock(meters_mutex_); });
 }
 
+void CourierThread::forget(TenantId tenant) {
+  const std::scoped_lock lock(meters_mutex_);
+  meters_.erase(tenant);
+}
+
 // ---- For the courier ----
 
 LinkId CourierThread::connect(const ServerEntry& server) {

@@ -41,6 +41,7 @@ class CourierThread final : private CourierHost, private WorkSource {
   void adopt(LinkId line, FileDescriptor socket);
   // Adds what each tenant has done here, and starts its latencies afresh if asked to.
   void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
+  void forget(TenantId tenant);
 
  private:
   LinkId connect(const ServerEntry& server) override;
