@@ -69,6 +69,7 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_servers_forgotten", "1 if an operator has given the server up for good."},
     {"controller_servers_group", "The number of the server's group."},
     {"controller_servers_heard", "1 if this controller hears the server."},
+    {"controller_servers_runs_unheard", "1 if the server answers only at its admin port."},
     {"controller_servers_map_epoch", "The newest map that the server has reported."},
     {"controller_servers_disk_bytes", "Of the sealed regions' files on its disk."},
     {"controller_servers_unsaved_bytes", "Of the sealed regions that it has yet to write."},
