@@ -229,7 +229,7 @@ struct HoldRecord {
   std::vector<RegionId> regions;
   std::vector<Holder> holders;  // A region that none of them has is held for whoever may return.
   // The catalog adds these once the agent has gone. Its programs may live and have them open, or
-  // the host may never return. So they stay until their room is needed.
+  // the host may never return. So they stay until an operator deletes them.
   std::vector<RegionId> doubted;
   Sequence doubted_at = 0;  // No later commit has replaced any of those.
   Sequence settled = 0;     // The agent had heard of every replacement up to this commit.

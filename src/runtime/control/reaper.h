@@ -3,7 +3,7 @@
 // Private regions can't be replaced, so they go only when the agent's own host proves its death,
 // and that of their owners.
 // A replaced version goes too when none of its holders has been allowed to read it for as long. If
-// no controller or server has a link to them, it goes only once its room is needed.
+// no controller or server has a link to them, it stays until an operator deletes it.
 //
 // A dead or long silent agent can't say which replaced versions its node holds, so its host's file
 // is read instead.
