@@ -35,7 +35,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 # These have their bounds in their files.
 FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "ownership", "permits"]
 FIXED += ["lock_free_reads", "disks", "appends", "file_appends"]
-FIXED += ["intents", "receipts", "doubts"]
+FIXED += ["intents", "folder_moves", "receipts", "doubts"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
 FIXED += ["searches", "synced_names"]
 # Each set of bounds, with the rules whose absence it exposes.

@@ -191,6 +191,10 @@ FF_API ff_status ff_unlink(ff_job* job, const char* name);
  * that has the new name is replaced as by ff_seal or ff_publish, or without `replace` gives
  * FF_EXISTS. Grants belong to names, so those on the old one end. */
 FF_API ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace);
+/* Renames every region in one of the tenant's folders, however many, in one step. The folders are
+ * spelled as in listings, with the last '/' or without. It gives FF_EXISTS if there is a folder
+ * `to`, unless that is empty and `replace` is set. */
+FF_API ff_status ff_rename_folder(ff_job* job, const char* from, const char* to, int replace);
 /* Makes one of the tenant's regions at least this large, unless it has been sealed. The new bytes
  * are zero, but for any that a write of the whole last block has set. Every handle, on any node,
  * can use them at once: it asks for the size when it is given an offset past the end. */

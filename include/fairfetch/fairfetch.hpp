@@ -158,6 +158,9 @@ class Job {
   void rename(const std::string& from, const std::string& to, bool replace = false) const {
     check(ff_rename(get(), from.c_str(), to.c_str(), replace ? 1 : 0));
   }
+  void rename_folder(const std::string& from, const std::string& to, bool replace = false) const {
+    check(ff_rename_folder(get(), from.c_str(), to.c_str(), replace ? 1 : 0));
+  }
   void sync() const { check(ff_sync(get())); }
   // Calls visit(const ff_entry&) for the entries of every page: see ff_list_page.
   template <typename Visit>

@@ -211,6 +211,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_free_page": (None, c_void_p),
     "ff_unlink": (c_int, c_void_p, c_char_p),
     "ff_rename": (c_int, c_void_p, c_char_p, c_char_p, c_int),
+    "ff_rename_folder": (c_int, c_void_p, c_char_p, c_char_p, c_int),
     "ff_grow": (c_int, c_void_p, c_uint64),
     "ff_refresh": (c_int, c_void_p),
     "ff_refresh_to": (c_int, c_void_p, c_uint64),

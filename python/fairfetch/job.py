@@ -152,6 +152,10 @@ class Job:
         """In one step. Whoever has the region open keeps it."""
         check(lib.ff_rename(self._handle, text(name), text(new_name), replace))
 
+    def rename_folder(self, name: str, new_name: str, *, replace: bool = False) -> None:
+        """All its regions in one step. With `replace`, an empty folder may be in the way."""
+        check(lib.ff_rename_folder(self._handle, text(name), text(new_name), replace))
+
     def sync(self) -> None:
         """Waits until all that the tenant has sealed is on the servers' disks."""
         check(lib.ff_sync(self._handle))

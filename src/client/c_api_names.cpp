@@ -1,5 +1,6 @@
 // The C ABI's calls on names: listing, renaming and unlinking.
 #include <cstring>
+#include <random>
 
 #include "client/c_api_rows.h"
 #include "client/c_api_sync.h"
@@ -67,7 +68,21 @@ ff_status ff_list_page(ff_job* job, const char* prefix, const char* after, int b
 
 void ff_free_page(ff_page* page) { delete static_cast<OwnedPage*>(page); }
 
+ff_status ff::begin_change(ff_job* job, ChangeId* change) {
+  return guarded([&] {
+    std::random_device random;
+    const JobCall call{.verb = JobVerb::kCountReceipts};
+    *change = {std::uniform_int_distribution<std::uint64_t>(1)(random),
+               job->client.link().call(call, job->client.call_deadline()).receipts};
+  });
+}
+
 ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) {
+  return ff::rename_region(job, from, to, replace != 0, {});
+}
+
+ff_status ff::rename_region(ff_job* job, const char* from, const char* to, bool replaces,
+                            const ChangeId& change) {
   return ff::guarded([&] {
     ff::require(job, from, to);
     ff::check_length(to, "region's name");
@@ -75,8 +90,12 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
       ff::fail(FF_INVALID, "'{}' is an optimizer's state, which its table finds by that name",
                from);
     }
-    const ff::JobCall call{
-        .verb = ff::JobVerb::kRename, .name = from, .replace = replace != 0, .new_name = to};
+    const ff::JobCall call{.verb = ff::JobVerb::kRename,
+                           .name = from,
+                           .replace = replaces,
+                           .new_name = to,
+                           .change = change.id,
+                           .since = change.since};
     while (true) {  // Another region may have got the old name meanwhile.
       try {
         job->client.link().call(call, job->client.call_deadline());
@@ -91,15 +110,26 @@ ff_status ff_rename(ff_job* job, const char* from, const char* to, int replace) 
   });
 }
 
+ff_status ff_rename_folder(ff_job* job, const char* from, const char* to, int replace) {
+  return ff::rename_folder(job, from, to, replace != 0, {});
+}
+
 ff_status ff::rename_folder(ff_job* job, const char* from, const char* to, bool replaces,
-                            bool merges, bool* has_more) {
+                            const ChangeId& change) {
   return guarded([&] {
+    require(job, from, to);
+    const auto as_listed = [](const char* name) {
+      check_length(name, "folder's name");
+      const std::string folder = name + (*name == '/' ? 1 : 0);
+      return folder.empty() || folder.ends_with('/') ? folder : folder + '/';
+    };
     const JobCall call{.verb = JobVerb::kRenameFolder,
-                       .name = from,
+                       .name = as_listed(from),
                        .replace = replaces,
-                       .new_name = to,
-                       .merges = merges};
-    *has_more = job->client.link().call(call, job->client.call_deadline()).listed.has_more;
+                       .new_name = as_listed(to),
+                       .change = change.id,
+                       .since = change.since};
+    job->client.link().call(call, job->client.call_deadline());
   });
 }
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "controller/receipts.h"
 #include "fairfetch/fairfetch.h"
 
 namespace ff {
@@ -21,10 +22,14 @@ ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor
 // it last asked. Their status is that of an outage.
 bool has_met_disk_failure();
 
-// Renames the regions in one of the tenant's folders at one moment: all, or of a large folder the
-// first. The names are as listings spell them. It gives FF_EXISTS if there is a folder `to`, unless
-// it `merges`, or that is empty and it `replaces`.
-ff_status rename_folder(ff_job* job, const char* from, const char* to, bool replaces, bool merges,
-                        bool* has_more);
+// For a renaming that is repeated after outages. It changes nothing itself.
+ff_status begin_change(ff_job* job, ChangeId* change);
+
+// As ff_rename and ff_rename_folder. Of all the calls with one `change`, one at most takes effect,
+// and the later ones then succeed, for as long as the catalog keeps its receipt.
+ff_status rename_region(ff_job* job, const char* from, const char* to, bool replaces,
+                        const ChangeId& change);
+ff_status rename_folder(ff_job* job, const char* from, const char* to, bool replaces,
+                        const ChangeId& change);
 
 }  // namespace ff

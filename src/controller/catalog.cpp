@@ -26,6 +26,9 @@ Catalog::Catalog(const Catalog& other)
   for (const auto& [id, tenant] : other.tenants_) apply_tenant(id, pack(tenant));
   for (const auto& [id, region] : other.regions_) apply_region(id, pack(region));
   for (const auto& [node, holds] : other.holds_) apply_holds(node, pack(holds));
+  moves_ = other.moves_;
+  lagging_ = other.lagging_;
+  for (const auto& [number, id] : lagging_) regions_.at(id).lags_since = number;
 }
 
 void Catalog::apply(const std::string& key, const std::optional<std::string>& value) {
@@ -48,6 +51,8 @@ void Catalog::apply(const std::string& key, const std::optional<std::string>& va
     lost_grants_ = value ? unpack<TenantCounts>(*value) : TenantCounts{};
   } else if (key.starts_with(Receipts::kKeyPrefix)) {
     receipts_.apply(id(), value);
+  } else if (key.starts_with(kMovePrefix)) {
+    apply_move(std::stoull(key.substr(kMovePrefix.size())), value);
   } else if (key == kIntentKey) {
     intent_ = value ? std::optional(unpack<Intent>(*value)) : std::nullopt;
   }
@@ -88,6 +93,10 @@ void Catalog::apply_region(RegionId id, const std::optional<std::string>& value)
   if (!value) return;
   RegionRecord& region = regions_[id] = unpack<RegionRecord>(*value);
   region.info.key = key_of(region);
+  for (auto move = moves_.upper_bound(region.named_at); move != moves_.end(); ++move) {
+    if (is_moved_by(region, move->first, move->second))
+      follow_move(region, move->first, move->second);
+  }
   index(region);
 }
 
@@ -109,6 +118,7 @@ void Catalog::index(const RegionRecord& region) {
     if (!regions_.contains(table)) loose_states_.insert(id);
   }
   for (const RegionId state : optimizer_states(id)) loose_states_.erase(state);
+  if (region.lags_since != 0) lagging_.emplace(region.lags_since, id);
   requests_[region.request] = id;
   count_room(region, 1);
   holdings_[region.tenant].regions.insert(id);
@@ -140,6 +150,7 @@ void Catalog::unindex(const RegionRecord& region) {
   optimizer_states_.erase({region.info.state_of, id});
   loose_states_.erase(id);
   for (const RegionId state : optimizer_states(id)) loose_states_.insert(state);
+  lagging_.erase({region.lags_since, id});
   erase_entry(requests_, region.request, id);
   count_room(region, -1);
   Holdings& held = holdings_.at(region.tenant);

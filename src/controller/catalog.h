@@ -32,8 +32,6 @@ inline constexpr std::size_t kMaxRegionsPerTenant = 1 << 18;
 inline constexpr std::size_t kMaxRegions = 6 * kMaxRegionsPerTenant;
 inline constexpr std::size_t kOwnRegionsPerTenant = 4096;
 inline constexpr std::size_t kMaxGrantsPerTenant = 4096;
-// Of a folder, at one moment. All other changes, and new maps, wait while their records follow.
-inline constexpr std::size_t kMaxMovedRegions = 4096;
 inline constexpr double kMinWeight = 0.001;
 inline constexpr double kMaxWeight = 1000;
 // In a grant: all the owner's regions, future ones included.
@@ -179,6 +177,9 @@ enum class Syncing : std::uint8_t {
   kBegun,  // It was sealed for that while it was hidden, when no other sync covers a region.
 };
 
+// The renamings of folders are counted from 1.
+using MoveNumber = std::uint64_t;
+
 struct RegionRecord {
   RegionInfo info;
   NewRegion spec;
@@ -197,14 +198,18 @@ struct RegionRecord {
   Syncing syncing = Syncing::kOwed;  // Releases that kept no record of syncs may have had one.
   // The lowest of the versions that it has replaced. A sync of those waits for this one instead.
   std::uint32_t inherited_count = std::numeric_limits<std::uint32_t>::max();
+  MoveNumber named_at = 0;  // Only later moves of a folder change this name.
+  // The first move that has changed the name since the record was stored, or 0. It is not stored.
+  MoveNumber lags_since = 0;
 
   FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
-            renamed_by, is_unlinked, seal_count, syncing, inherited_count)
+            renamed_by, is_unlinked, seal_count, syncing, inherited_count, named_at)
   [[nodiscard]] std::uint32_t first_seal_count() const {
     return std::min(seal_count, inherited_count);
   }
   // What it counts for towards the limits on regions. A long name takes as much memory as the rest.
-  [[nodiscard]] std::size_t places() const { return 1 + spec.name.size() / 256; }
+  [[nodiscard]] std::size_t places() const { return places_for(spec.name.size()); }
+  static std::size_t places_for(std::size_t name_bytes) { return 1 + name_bytes / 256; }
   [[nodiscard]] Lineage as_lineage() const { return {tenant, spec.name, lineage}; }
   [[nodiscard]] HiddenRegion as_hidden() const {
     return {info.full_id(), creator, spec.owner, tenant, lifetime, spec.machine};
@@ -256,24 +261,23 @@ struct VersionMove {
   FF_FIELDS(from, to)
 };
 
-// The names in one folder, up to the last, go on in another. Both folders end with '/'.
+// The names in one folder go on in another. Both folders end with '/'.
 struct FolderMove {
   TenantId owner = 0;
   std::string from;
   std::string to;
-  bool replace = false;       // The new folder may exist, if it is empty.
-  bool merges = false;        // It need not be empty.
+  bool replace = false;  // The new folder may exist, if it is empty.
+  bool unused = false;
   std::uint64_t request = 0;  // Random.
-  std::string last;           // The catalog chooses it.
+  std::string last;           // In an Intent, it takes no later name.
 
-  FF_FIELDS(owner, from, to, replace, merges, request, last)
-  [[nodiscard]] bool takes(const std::string& name) const { return from <= name && name <= last; }
+  FF_FIELDS(owner, from, to, replace, unused, request, last)
   [[nodiscard]] std::string destination_of(const std::string& name) const {
     return to + name.substr(from.size());
   }
 };
 
-// Hidden regions that get their names, or versions or a folder that move, when this is committed.
+// Hidden regions that get their names, or versions that move, when this is committed.
 // Their records may need many commits to follow. Nothing else is decided until they have, and
 // nothing is answered from a catalog that has only some of them.
 struct Intent {
@@ -281,7 +285,7 @@ struct Intent {
   std::vector<RegionId> regions;
   Epoch map_epoch = 0;
   VersionMove versions;
-  FolderMove folder;
+  FolderMove folder;  // Only format 5 has recorded one here.
 
   FF_FIELDS(job, regions, map_epoch, versions, folder)
 };
@@ -308,6 +312,8 @@ class Catalog {
   // The names that such an edit gives another meaning or size. An empty one stands for all that
   // its owner uses.
   [[nodiscard]] std::vector<Path> names_in(const Edit& edit) const;
+  // Such an edit can't be undone once it is applied, and must have a commit to itself.
+  [[nodiscard]] bool moves_a_folder(const Edit& edit) const { return move_in(edit).has_value(); }
   [[nodiscard]] std::vector<RegionId> optimizer_states(RegionId table) const;
   // What a node that has these regions open, and has missed changes, must know.
   [[nodiscard]] std::vector<RegionChange> states_of(std::span<const RegionId> regions) const;
@@ -389,9 +395,13 @@ class Catalog {
   // The region takes the new name as a publication would, and loses the old as in a deletion.
   // Returns whether that may take a right from a grantee.
   bool rename(const Renaming& renaming, Edit& edit) const;
-  // Records the intent to rename its first regions, and returns whether it has more. It replaces
-  // nothing but the new folder's own name.
-  bool rename_folder(FolderMove move, Edit& edit) const;
+  // Renames all its regions by one record. It replaces nothing but the new folder's own name.
+  // Returns whether that may take a right from a grantee.
+  bool rename_folder(const FolderMove& move, Edit& edit) const;
+  [[nodiscard]] bool has_moves() const { return !moves_.empty(); }
+  // Stores the new names in some regions' own records, and erases the moves that no record needs
+  // any more. That changes no answer, so it may wait for any time.
+  void retire_moves(Edit& edit) const;
   // Does nothing to a region that has that size, or more.
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId id, std::uint64_t size_bytes,
                   const ClusterMap& map, Edit& edit) const;
@@ -477,8 +487,10 @@ class Catalog {
     TenantCounts late_ids;  // How many of the second half of the regions' ids each has taken.
     std::uint32_t asked_seals = 0;  // These two are as in TenantRecord, for operators' syncs.
     std::uint32_t synced_seals = 0;
+    MoveNumber moves = 0;
 
-    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids, asked_seals, synced_seals)
+    FF_FIELDS(next_tenant, next_region, unused, run, seals, late_ids, asked_seals, synced_seals,
+              moves)
   };
   struct Holdings {
     std::uint64_t blocks = 0;
@@ -487,10 +499,15 @@ class Catalog {
   };
 
   using NameKey = std::pair<TenantId, std::uint32_t>;  // An owner, and a grant's name_number.
+  // Names that regions leave, each with the next. That is empty if the region gets none.
+  using NextNames = std::map<std::string, std::string>;
 
   void apply_granted_name(NameKey key, const std::optional<std::string>& value);
   void apply_tenant(TenantId id, const std::optional<std::string>& value);
   void apply_region(RegionId id, const std::optional<std::string>& value);
+  void apply_move(MoveNumber number, const std::optional<std::string>& value);
+  static bool is_moved_by(const RegionRecord& region, MoveNumber number, const FolderMove& move);
+  static void follow_move(RegionRecord& region, MoveNumber number, const FolderMove& move);
   void index(const RegionRecord& region);
   void unindex(const RegionRecord& region);
   void count_room(const RegionRecord& region, int sign);
@@ -536,20 +553,27 @@ class Catalog {
   // A renaming that has been checked. True if a grantee loses.
   bool change_name(const RegionRecord& source, const std::string& name, std::uint64_t request,
                    Edit& edit) const;
-  [[nodiscard]] std::size_t check_move(const RegionRecord& source, const FolderMove& move) const;
-  // False if none is left.
+  void check_move(const FolderMove& move) const;
+  [[nodiscard]] NextNames names_with_grants(const FolderMove& move) const;
+  // One that the edit adds.
+  [[nodiscard]] std::optional<FolderMove> move_in(const Edit& edit) const;
+  // Empty if there are too many to tell each node of each.
+  [[nodiscard]] std::vector<const RegionRecord*> few_regions_of(const FolderMove& move) const;
+  [[nodiscard]] std::vector<CatalogChange> changes_of_move(const Edit& edit) const;
+  // A step of an intent's folder. False if none is left.
   bool move_next_region(const FolderMove& move, Edit& edit) const;
+  // Takes the region's name away, and keeps it for those who hold it if it is sealed.
+  static void unname(RegionRecord region, Edit& edit);
   // Leaves those that don't fit in the edit to an intent.
   void move_versions(const VersionMove& move, Edit& edit) const;
   // False if some are left.
   bool move_some_versions(const VersionMove& move, Edit& edit) const;
-  void end_grants(const RegionRecord& region, Edit& edit,
-                  const std::string* next_name = nullptr) const;
+  void end_grants(TenantId owner, const NextNames& names, Edit& edit) const;
   // Its first folder, if a tenant's name begins so. Otherwise empty.
   [[nodiscard]] std::string tenants_folder_in(const std::string& name) const;
-  [[nodiscard]] bool hides_a_tenant(const RegionRecord& named) const;
-  // For a region that leaves its name for another, or with null for none. True if a grantee loses.
-  bool move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const;
+  [[nodiscard]] bool hides_a_tenant(TenantId owner, const std::string& name) const;
+  // True if a grantee loses.
+  bool move_grants(TenantId owner, const NextNames& names, Edit& edit) const;
   void count_lost_grants(const std::set<TenantId>& grantees, Edit& edit) const;
   [[nodiscard]] TenantLosses losses(TenantId tenant) const;
   [[nodiscard]] bool has_outlasted_region(TenantId owner, const RegionGrant& grant) const;
@@ -575,6 +599,7 @@ class Catalog {
   std::map<NodeId, HoldRecord> holds_;
   Receipts receipts_;
   std::optional<Intent> intent_;
+  std::map<MoveNumber, FolderMove> moves_;  // `regions_` has the names that these leave.
   std::map<NameKey, std::string> granted_names_;
   TenantCounts lost_grants_;  // One record, since one renaming may take a right from every tenant.
 
@@ -588,6 +613,7 @@ class Catalog {
   std::set<RegionId> doubted_versions_;  // Those that would be loose, but are doubted.
   std::set<std::pair<RegionId, RegionId>> optimizer_states_;  // Each after its table.
   std::set<RegionId> loose_states_;                           // Those whose table is deleted.
+  std::set<std::pair<MoveNumber, RegionId>> lagging_;         // By `lags_since`, unless it is 0.
   std::map<NodeId, std::set<RegionId>> hidden_;
   std::map<std::uint64_t, RegionId> requests_;
   std::map<TenantId, Holdings> holdings_;

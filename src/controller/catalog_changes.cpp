@@ -3,6 +3,12 @@
 #include "controller/catalog_keys.h"
 
 namespace ff {
+namespace {
+
+// Beyond this many regions in a folder that moves, it costs less to have nodes forget all names.
+constexpr std::size_t kMostToldSingly = 4096;
+
+}  // namespace
 
 std::uint64_t Catalog::hash_name(TenantId owner, std::string_view name) {
   return std::hash<std::string_view>()(name) + mix(owner);
@@ -18,19 +24,59 @@ std::string Catalog::tenants_folder_in(const std::string& name) const {
   return is_a_tenants ? folder : "";
 }
 
-bool Catalog::hides_a_tenant(const RegionRecord& named) const {
-  if (!named.published || named.replaced) return false;
-  const std::string folder = tenants_folder_in(named.spec.name);
-  return !folder.empty() && !has_folder(named.tenant, folder);
+bool Catalog::hides_a_tenant(TenantId owner, const std::string& name) const {
+  const std::string folder = tenants_folder_in(name);
+  return !folder.empty() && !has_folder(owner, folder);
+}
+
+std::vector<const RegionRecord*> Catalog::few_regions_of(const FolderMove& move) const {
+  std::vector<const RegionRecord*> regions;
+  for (const RegionRecord* next = first_within(move.owner, move.from); next != nullptr;
+       next = first_within(move.owner, move.from, next->spec.name)) {
+    if (regions.size() == kMostToldSingly) return {};
+    regions.push_back(next);
+  }
+  return regions;
+}
+
+std::vector<CatalogChange> Catalog::changes_of_move(const Edit& edit) const {
+  const std::optional<FolderMove> added = move_in(edit);
+  if (!added) return {};
+  const FolderMove& move = *added;
+  std::vector<CatalogChange> changes;
+  const std::vector<const RegionRecord*> regions = few_regions_of(move);
+  for (const RegionRecord* region : regions) {
+    const std::uint64_t name = hash_name(move.owner, region->spec.name);
+    changes.push_back({{0, region->info.id, ChangeKind::kRenamed}, name, 0, move.owner});
+  }
+  std::set<TenantId> askers;  // Those for whom every name is looked up anew.
+  if (regions.empty()) {
+    for (const RegionGrant& grant : tenant(move.owner).grants) askers.insert(grant.grantee);
+  }
+  if (regions.empty() || hides_a_tenant(move.owner, move.to)) askers.insert(move.owner);
+  for (const TenantId asker : askers) {
+    changes.push_back(
+        {{0, asker, ChangeKind::kNewFolder}, hash_name(move.owner, "/"), 0, move.owner});
+  }
+  return changes;
 }
 
 std::vector<Path> Catalog::names_in(const Edit& edit) const {
   std::vector<Path> names;
-  const auto add = [&](const RegionRecord& region) {
-    if (!region.published || region.replaced) return;
-    const std::string& name = region.spec.name;
-    names.push_back({region.tenant, tenants_folder_in(name).empty() ? name : ""});
+  const auto add_name = [&](TenantId owner, const std::string& name) {
+    names.push_back({owner, tenants_folder_in(name).empty() ? name : ""});
   };
+  const auto add = [&](const RegionRecord& region) {
+    if (region.published && !region.replaced) add_name(region.tenant, region.spec.name);
+  };
+  if (const std::optional<FolderMove> move = move_in(edit)) {
+    const std::vector<const RegionRecord*> regions = few_regions_of(*move);
+    if (regions.empty()) add_name(move->owner, "");
+    for (const RegionRecord* region : regions) {
+      add(*region);
+      add_name(move->owner, move->destination_of(region->spec.name));
+    }
+  }
   for (const auto& [key, value] : edit) {
     const RegionId id = region_in_key(key);
     if (id == 0) continue;
@@ -41,7 +87,7 @@ std::vector<Path> Catalog::names_in(const Edit& edit) const {
 }
 
 std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
-  std::vector<CatalogChange> changes;
+  std::vector<CatalogChange> changes = changes_of_move(edit);
   for (const auto& [key, value] : edit) {
     const RegionId id = region_in_key(key);
     const auto found = regions_.find(id);
@@ -74,7 +120,7 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
       changes.push_back({{0, id, ChangeKind::kReplaced}, name, 0, owner});
     if (next.renamed_by != old.renamed_by)
       changes.push_back({{0, id, ChangeKind::kRenamed}, name, 0, owner});
-    if (hides_a_tenant(next))
+    if (next.published && !next.replaced && hides_a_tenant(next.tenant, next.spec.name))
       changes.push_back(
           {{0, next.tenant, ChangeKind::kNewFolder}, hash_name(next.tenant, "/"), 0, next.tenant});
   }

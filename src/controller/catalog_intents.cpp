@@ -46,6 +46,14 @@ void Catalog::pursue_intent(Edit& edit) const {
   }
 }
 
+bool Catalog::move_next_region(const FolderMove& move, Edit& edit) const {
+  const RegionRecord* next = first_within(move.owner, move.from);
+  if (next == nullptr || move.last < next->spec.name) return false;
+  // Its grants may need all of an edit.
+  if (edit.empty()) change_name(*next, move.destination_of(next->spec.name), move.request, edit);
+  return true;
+}
+
 void Catalog::move_versions(const VersionMove& move, Edit& edit) const {
   if (move_some_versions(move, edit)) return;
   const FolderMove rest = intent_ ? intent_->folder : FolderMove{};
@@ -62,6 +70,7 @@ bool Catalog::move_some_versions(const VersionMove& move, Edit& edit) const {
     if (!version.is_unlinked) {
       version.spec.name = move.to.name;
       version.lineage = move.to.first;
+      version.named_at = counters_.moves;
     }
     edit[region_key(id)] = pack(version);
   }

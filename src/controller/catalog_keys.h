@@ -12,7 +12,12 @@ namespace ff {
 inline constexpr std::string_view kCountersKey = "counters";
 inline constexpr std::string_view kIntentKey = "intent";
 inline constexpr std::string_view kLostGrantsKey = "lost-grants";
+inline constexpr std::string_view kMovePrefix = "move/";
 
+// They sort by number.
+inline std::string move_key(MoveNumber number) {
+  return fmt::format("{}{:020}", kMovePrefix, number);
+}
 inline std::string tenant_key(TenantId id) { return fmt::format("tenant/{}", id); }
 inline std::string region_key(RegionId id) { return fmt::format("region/{}", id); }
 inline std::string agent_key(NodeId id) { return fmt::format("agent/{}", id); }

@@ -5,22 +5,6 @@
 #include "controller/names.h"
 
 namespace ff {
-namespace {
-
-// Names are UTF-8, so this follows all that begin with the prefix, and precedes all later ones.
-std::string past(const std::string& prefix) { return prefix + '\xff'; }
-
-// Catalog::permission for all grantees, in one pass.
-std::map<TenantId, Permission> permissions_on(std::string_view name, const TenantRecord& owner) {
-  std::map<TenantId, Permission> all;
-  for (const RegionGrant& grant : owner.grants) {
-    if (grant.region == name) all[grant.grantee] = grant.permission;
-    if (grant.region == kEveryRegion) all.try_emplace(grant.grantee, grant.permission);
-  }
-  return all;
-}
-
-}  // namespace
 
 const RegionRecord& Catalog::region(TenantId owner, const std::string& name) const {
   check_region_name(name);
@@ -160,6 +144,7 @@ std::vector<RegionId> Catalog::earlier_versions(TenantId owner, const std::strin
 
 void Catalog::take_name(RegionRecord& region, Edit& edit) const {
   region.lineage = region.info.id;
+  region.named_at = counters_.moves;
   const RegionRecord* present = named(region.tenant, region.spec.name);
   if (present == nullptr) return;
   RegionRecord old = *present;
@@ -196,43 +181,46 @@ bool Catalog::change_name(const RegionRecord& source, const std::string& name,
   moved.renamed_by = request;
   take_name(moved, edit);
   edit[region_key(moved.info.id)] = pack(moved);
-  const bool takes_a_right = move_grants(source, &name, edit);
+  const bool takes_a_right = move_grants(source.tenant, {{source.spec.name, name}}, edit);
   // Whoever has an earlier version open keeps it, until the new name is deleted.
   move_versions({source.as_lineage(), moved.as_lineage()}, edit);
   return takes_a_right;
 }
 
+void Catalog::unname(RegionRecord region, Edit& edit) {
+  region.replaced = region.is_unlinked = true;
+  edit[region_key(region.info.id)] =
+      region.info.kind == RegionKind::kSealed ? std::optional(pack(region)) : std::nullopt;
+}
+
 bool Catalog::unlink(const Lineage& lineage, Edit& edit) const {
   const RegionRecord* source = latest(lineage);
   if (source == nullptr) return false;
-  RegionRecord last = *source;
-  last.replaced = last.is_unlinked = true;
-  edit[region_key(last.info.id)] =
-      last.info.kind == RegionKind::kSealed ? std::optional(pack(last)) : std::nullopt;
-  move_grants(*source, nullptr, edit);
+  unname(*source, edit);
+  move_grants(source->tenant, {{source->spec.name, ""}}, edit);
   move_versions({source->as_lineage()}, edit);
   return true;
 }
 
-bool Catalog::move_grants(const RegionRecord& region, const std::string* name, Edit& edit) const {
-  const TenantId owner = region.tenant;
-  const std::string& old_name = region.spec.name;
-  const std::string new_name = name != nullptr ? *name : std::string(kEveryRegion);
-  end_grants(region, edit, name);
-  // What follows the region also binds the versions that it replaces.
-  const bool replaces = name != nullptr &&
-                        (named(owner, *name) != nullptr || !earlier_versions(owner, *name).empty());
-  const TenantRecord& record = tenant(owner);
-  auto on_old = permissions_on(old_name, record);
-  auto on_new = permissions_on(new_name, record);
-  auto on_all = permissions_on(kEveryRegion, record);
+bool Catalog::move_grants(TenantId owner, const NextNames& names, Edit& edit) const {
+  end_grants(owner, names, edit);
+  std::map<std::string_view, std::map<TenantId, Permission>> entries;
+  for (const RegionGrant& grant : tenant(owner).grants) {
+    if (tenants_.contains(grant.grantee)) entries[grant.region][grant.grantee] = grant.permission;
+  }
+  auto& on_all = entries[kEveryRegion];
   std::set<TenantId> losers;
-  for (const RegionGrant& grant : record.grants) {
-    if (!tenants_.contains(grant.grantee)) continue;
-    const Permission before = on_old[grant.grantee];
-    const Permission there = on_new[grant.grantee];
-    if (there < before || (replaces && before < there && before < on_all[grant.grantee]))
-      losers.insert(grant.grantee);
+  for (const auto& [old_name, name] : names) {
+    // What follows the region also binds the versions that it replaces.
+    const bool replaces = named(owner, name) != nullptr || !earlier_versions(owner, name).empty();
+    auto on_old = entries[old_name];
+    auto on_new = entries[name];
+    for (const auto& [grantee, given] : on_old) on_new.try_emplace(grantee, on_all[grantee]);
+    for (const auto& [grantee, there] : on_new) {
+      const Permission before = on_old.try_emplace(grantee, on_all[grantee]).first->second;
+      if (there < before || (replaces && before < there && before < on_all[grantee]))
+        losers.insert(grantee);
+    }
   }
   if (!losers.empty()) count_lost_grants(losers, edit);
   return !losers.empty();

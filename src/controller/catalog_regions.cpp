@@ -30,17 +30,18 @@ const RegionGrant* grant_on(const std::string& name, TenantId grantee, const Ten
   return best;
 }
 
-// False if nothing changes.
-bool follow(const std::vector<RegionGrant>& grants, const std::string& name, TenantRecord& owner) {
-  std::map<TenantId, std::size_t> places;
-  for (std::size_t at = 0; at < owner.grants.size(); ++at) {
-    if (owner.grants[at].region == name) places[owner.grants[at].grantee] = at;
-  }
+// The grants have their new names. False if nothing changes.
+bool follow(std::vector<RegionGrant> grants, TenantRecord& owner) {
+  if (grants.empty()) return false;
+  std::ranges::stable_sort(grants, {}, &RegionGrant::region);  // Neighbours share a long name.
+  std::map<std::pair<std::string, TenantId>, std::size_t> places;
+  for (std::size_t at = 0; at < owner.grants.size(); ++at)
+    places[{owner.grants[at].region, owner.grants[at].grantee}] = at;
   bool has_changed = false;
   for (const RegionGrant& grant : grants) {
-    const auto [place, is_new] = places.try_emplace(grant.grantee, owner.grants.size());
-    if (is_new)
-      owner.grants.push_back({name, grant.grantee, grant.permission, 0, /*has_followed=*/true});
+    const auto [place, is_new] =
+        places.try_emplace({grant.region, grant.grantee}, owner.grants.size());
+    if (is_new) owner.grants.push_back(grant);
     RegionGrant& there = owner.grants[place->second];
     const bool narrows = there.has_followed && grant.permission < there.permission;
     if (narrows) there.permission = grant.permission;
@@ -286,7 +287,7 @@ void Catalog::remove(RegionId id, Edit& edit) const {
     if (edit.size() < kMaxEdit - 1 && !regions_.at(version).is_unlinked)
       edit[region_key(version)].reset();
   }
-  end_grants(region, edit);
+  end_grants(region.tenant, {{region.spec.name, ""}}, edit);
 }
 
 bool Catalog::remove(const Lineage& lineage, Edit& edit) const {
@@ -298,25 +299,26 @@ bool Catalog::remove(const Lineage& lineage, Edit& edit) const {
 // Nobody gains a right to a later region of the same name. So the grants on the name end, but for
 // those that give less than a grant on all regions would. Those also follow the region to its next
 // name, unless an operator has given that an entry for the grantee.
-void Catalog::end_grants(const RegionRecord& region, Edit& edit,
-                         const std::string* next_name) const {
-  TenantRecord owner = tenant(region.tenant);
+void Catalog::end_grants(TenantId owner_id, const NextNames& names, Edit& edit) const {
+  TenantRecord owner = tenant(owner_id);
   std::map<TenantId, Permission> on_all;
   for (const RegionGrant& grant : owner.grants) {
     if (grant.region == kEveryRegion) on_all[grant.grantee] = grant.permission;
   }
   const auto ends = [&](const RegionGrant& grant) {
     return is_spent(owner.id, grant) ||
-           (grant.region == region.spec.name && grant.permission >= on_all[grant.grantee]);
+           (names.contains(grant.region) && grant.permission >= on_all[grant.grantee]);
   };
   bool has_changed = std::erase_if(owner.grants, ends) > 0;
   std::vector<RegionGrant> lasting;
-  std::ranges::copy_if(owner.grants, std::back_inserter(lasting), [&](const RegionGrant& grant) {
-    return grant.region == region.spec.name && tenants_.contains(grant.grantee);
-  });
-  if (next_name != nullptr) has_changed |= follow(lasting, *next_name, owner);
+  for (const RegionGrant& grant : owner.grants) {
+    const auto next = names.find(grant.region);
+    if (next != names.end() && !next->second.empty() && tenants_.contains(grant.grantee))
+      lasting.push_back({next->second, grant.grantee, grant.permission, 0, /*has_followed=*/true});
+  }
+  has_changed |= follow(std::move(lasting), owner);
   if (!has_changed) return;
-  if (next_name != nullptr) fit_grants(owner, edit);
+  if (!names.empty() && !names.begin()->second.empty()) fit_grants(owner, edit);
   update_tenant(owner, edit);
 }
 

@@ -21,4 +21,7 @@ inline std::string without_root(const std::string& name) {
   return name.substr(name.starts_with('/') ? 1 : 0);
 }
 
+// Names are UTF-8, so this follows all that begin with the prefix, and precedes all later ones.
+inline std::string past(const std::string& prefix) { return prefix + '\xff'; }
+
 }  // namespace ff

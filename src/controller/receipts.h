@@ -24,6 +24,7 @@ class Receipts {
   static constexpr std::string_view kKeyPrefix = "receipts/";
   static constexpr std::uint64_t kInAPage = 32;
   static constexpr std::uint64_t kPages = 1024;  // A new one takes the key of the oldest.
+  static constexpr std::uint64_t kAlwaysKept = (kPages - 1) * kInAPage;
 
   void apply(std::uint64_t slot, const std::optional<std::string>& value);
 

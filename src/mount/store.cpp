@@ -1,7 +1,6 @@
 #include "mount/store.h"
 
 #include <algorithm>
-#include <set>
 #include <thread>
 #include <utility>
 
@@ -40,11 +39,6 @@ void check_replacement(ff_status status) {
     throw std::system_error(EIO, std::system_category(), ff_last_error());
   }
   fairfetch::check(status);
-}
-
-[[noreturn]] void fail_in_doubt(const std::string& from) {
-  throw std::system_error(EIO, std::system_category(),
-                          "can't tell whether '" + from + "' was renamed in the outage");
 }
 
 void read_range(const fairfetch::Region& version, std::uint64_t offset,
@@ -209,60 +203,37 @@ Version Store::claim(const std::string& path, Room room) {
   return succeeds({FF_EXISTS}, take_name) ? room.region : nullptr;
 }
 
-// After an error programs copy, and a copy lacks the optimizers' states and the revocations.
-void Store::rename(const std::string& from, const std::string& to, bool replaces,
-                   std::uint64_t id) {
-  const auto is_at = [&](const std::string& path) {
-    return find_listed(path).value_or(Found{}).id == id;
-  };
-  const auto try_once = [&] {
-    check_replacement(
-        ff_rename(changes_.get(), own(from).c_str(), own(to).c_str(), replaces ? 1 : 0));
-  };
-  int tries = 0;
+// After an error programs copy, and a copy lacks the optimizers' states and the revocations. So a
+// renaming waits out an outage, and the catalog's receipt says what an earlier try has done.
+void Store::change_once(const std::function<void(const ChangeId&)>& try_once) {
+  std::optional<ChangeId> first;
   patiently([&] {
-    if (++tries == 1) return try_once();
-    // An earlier try may have taken effect, or may do so yet.
-    if (is_at(from) && succeeds({FF_NOT_FOUND, FF_EXISTS}, try_once)) return;
-    if (is_at(to)) return;
-    if (is_at(from)) refuse(EEXIST);
-    fail_in_doubt(from);
+    ChangeId next;
+    fairfetch::check(begin_change(changes_.get(), &next));
+    if (!first) first = next;
+    if (next.since - first->since > Receipts::kAlwaysKept) {
+      throw std::system_error(EIO, std::system_category(),
+                              "too much has changed in the outage to tell what a renaming did");
+    }
+    try_once(*first);
   });
   last_change_at_ = clock_now();
 }
 
-// A try that fails in an outage may have taken effect, which only the regions' places can show.
-void Store::rename_folder(const std::string& from, const std::string& to, bool replaces,
-                          std::span<const Entry> entries) {
-  std::set<std::uint64_t> ids;
-  for (const Entry& entry : entries) ids.insert(entry.id);
-  const auto has_any = [&](const std::string& folder) {
-    return std::ranges::any_of(list(folder, Listed::kAllBelow),
-                               [&](const Entry& entry) { return ids.contains(entry.id); });
-  };
-  for (bool has_more = true, merges = false; has_more; merges = true) {
-    int tries = 0;
-    patiently([&] {
-      // Another folder may have taken the old name since.
-      if (++tries > 1 && !has_any(from)) {
-        if (!merges && !has_any(to)) fail_in_doubt(from);
-        has_more = false;
-        return;
-      }
-      const ff_status status =
-          ff::rename_folder(changes_.get(), from.c_str(), to.c_str(), replaces, merges, &has_more);
-      const bool may_have_met_itself = tries > 1 && (status == FF_NOT_FOUND || status == FF_EXISTS);
-      if (merges && status == FF_NOT_FOUND) {
-        has_more = false;
-      } else if (!merges && may_have_met_itself && has_any(to)) {
-        has_more = has_any(from);
-      } else if (status == FF_EXISTS && replaces) {
-        refuse(ENOTEMPTY);
-      } else {
-        fairfetch::check(status);
-      }
-    });
-  }
+void Store::rename(const std::string& from, const std::string& to, bool replaces) {
+  change_once([&](const ChangeId& change) {
+    check_replacement(
+        rename_region(changes_.get(), own(from).c_str(), own(to).c_str(), replaces, change));
+  });
+}
+
+void Store::rename_folder(const std::string& from, const std::string& to, bool replaces) {
+  change_once([&](const ChangeId& change) {
+    const ff_status status =
+        ff::rename_folder(changes_.get(), from.c_str(), to.c_str(), replaces, change);
+    if (status == FF_EXISTS && replaces) refuse(ENOTEMPTY);
+    fairfetch::check(status);
+  });
 }
 
 void Store::remove(const std::string& path) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/clock.h"
+#include "controller/receipts.h"
 #include "files/listing.h"
 #include "files/whole_regions.h"
 #include "mount/patience.h"
@@ -74,16 +75,15 @@ class Store {
   Sealing seal(const Version& loaded, const Predecessor& predecessor);
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
-  // `id` is that of the version which lately had the old name.
-  void rename(const std::string& from, const std::string& to, bool replaces, std::uint64_t id);
-  // `entries` are those that were lately in it. It replaces only an empty folder.
-  void rename_folder(const std::string& from, const std::string& to, bool replaces,
-                     std::span<const Entry> entries);
+  void rename(const std::string& from, const std::string& to, bool replaces);
+  // It replaces only an empty folder.
+  void rename_folder(const std::string& from, const std::string& to, bool replaces);
   void remove(const std::string& path);
 
  private:
   // It takes no handle, and always asks a controller.
   [[nodiscard]] std::optional<Found> find_listed(const std::string& path) const;
+  void change_once(const std::function<void(const ChangeId&)>& try_once);
   // Tries again after FF_FULL while the room of a version that this mount has ended may come free.
   void with_freed_room(const std::function<void()>& call) const;
   // Makes a hidden region in place of the room's.

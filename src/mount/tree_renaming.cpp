@@ -106,7 +106,7 @@ void Tree::rename_folder(const std::string& from, const std::string& to, bool re
   for (const std::string& path : paths_of_drafts(from)) {
     if (!all_drafts_of(path).empty()) plan_moves(path, destination_of(path), moves);
   }
-  rename_with(moves, [&] { store_.rename_folder(from, to, replaces, entries); });
+  rename_with(moves, [&] { store_.rename_folder(from, to, replaces); });
   move_open_files(from, to);
   move_inodes(from, to);
   coming_writers_.follow(from, to);
@@ -121,8 +121,7 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
   const std::string to = find(new_parent).path + new_name;
   if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
   const bool is_unpublished = publish_before_renaming(from, to, caller);
-  const std::uint64_t id = store_.find(from).value_or(Found{}).id;
-  const bool is_file = id != 0;
+  const bool is_file = store_.find(from).has_value();
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
   if (parent != new_parent) keep_folder(folder);
   std::set<InodeNumber> unlinked;
@@ -130,12 +129,11 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
     Room trial;
     store_.reserve(trial, to, 0);  // That checks the name.
     const auto change = [&] {
-      const auto found = store_.find(from);
-      if (found) store_.rename(from, to, replaces, found->id);
+      if (store_.find(from)) store_.rename(from, to, replaces);
     };
     unlinked = move_file(from, to, change, replaced_id);
   } else if (is_file) {
-    const auto change = [&] { store_.rename(from, to, replaces, id); };
+    const auto change = [&] { store_.rename(from, to, replaces); };
     unlinked = move_file(from, to, change, replaced_id);
   } else {
     rename_folder(from + '/', to + '/', replaces);

@@ -15,7 +15,7 @@
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 6;
+inline constexpr std::uint32_t kJobProtocolVersion = 7;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
@@ -90,7 +90,8 @@ enum class JobVerb : std::uint8_t {
   kEach,     // Its parts all create, open, reopen, publish, delete or sync. Each has its own reply.
   // The snapshot's targets, at one moment. The reply's region has only their sealed_epoch.
   kPublishAll,
-  kRenameFolder  // The reply's `listed` says whether the old folder has more.
+  kRenameFolder,
+  kCountReceipts
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.
@@ -149,7 +150,9 @@ struct JobCall {
   std::uint64_t sync_up_to = 0;
   // The hidden region whose room a creation takes, or the only version that a publication replaces.
   std::optional<FullRegionId> predecessor;
-  bool merges = false;  // A folder that is renamed may add to one that is not empty.
+  // For a renaming that the program may repeat: see ChangeId.
+  std::uint64_t change = 0;
+  std::uint64_t since = 0;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
@@ -157,7 +160,7 @@ struct JobCall {
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
             first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks, like,
-            snapshot, sync_up_to, predecessor, merges)
+            snapshot, sync_up_to, predecessor, change, since)
 };
 
 // The part of ff_job_stats that the agent counts.
@@ -188,9 +191,10 @@ struct JobReply {
   std::vector<JobReply> parts;
   SnapshotProgress snapshot;
   SyncState sync;
+  std::uint64_t receipts = 0;
 
   FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
-            predictor_bytes, listed, restored, parts, snapshot, sync)
+            predictor_bytes, listed, restored, parts, snapshot, sync, receipts)
 };
 
 // A reply that doesn't fit in one message goes in pieces, each after one of these bytes.

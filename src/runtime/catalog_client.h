@@ -118,10 +118,13 @@ class CatalogClient {
   // The answers have no region. If it `unlinks`, sealed versions stay while they are open.
   virtual RegionAnswers remove(TenantId tenant, const std::vector<std::string>& names, bool unlinks,
                                Nanos deadline) = 0;
+  // Of all the calls with one `change`, one at most takes effect, and the later ones then succeed.
+  // Its id is 0 if there will be no other.
   virtual void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
-                      Nanos deadline) = 0;
-  // As Catalog::rename_folder.
-  virtual bool rename_folder(FolderMove move, Nanos deadline) = 0;
+                      const ChangeId& change, Nanos deadline) = 0;
+  virtual void rename_folder(FolderMove move, const ChangeId& change, Nanos deadline) = 0;
+  // As Receipts::count.
+  virtual std::uint64_t count_receipts() = 0;
   virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,
                           std::uint64_t size_bytes, Nanos deadline) = 0;
   // For await_sync: each of one sealed region, or with 0 of all the tenant's.

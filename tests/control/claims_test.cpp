@@ -56,9 +56,11 @@ class MockCatalog : public CatalogClient {
   MOCK_METHOD(Epoch, publish_all, (const Intent&, Nanos), (override));
   MOCK_METHOD(RegionAnswers, remove, (TenantId, const std::vector<std::string>&, bool, Nanos),
               (override));
-  MOCK_METHOD(void, rename, (TenantId, const std::string&, const std::string&, bool, Nanos),
+  MOCK_METHOD(void, rename,
+              (TenantId, const std::string&, const std::string&, bool, const ChangeId&, Nanos),
               (override));
-  MOCK_METHOD(bool, rename_folder, (FolderMove, Nanos), (override));
+  MOCK_METHOD(void, rename_folder, (FolderMove, const ChangeId&, Nanos), (override));
+  MOCK_METHOD(std::uint64_t, count_receipts, (), (override));
   MOCK_METHOD(RegionInfo, grow, (TenantId, const JobRef&, FullRegionId, std::uint64_t, Nanos),
               (override));
   MOCK_METHOD(std::vector<SyncAnswer>, sync,

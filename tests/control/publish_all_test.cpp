@@ -4,7 +4,9 @@
 #include "client/c_api_versions.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
+#include "controller/catalog_keys.h"
 #include "runtime/catalog_client.h"
+#include "runtime/control/etcd_client.h"
 #include "runtime/http/admin_client.h"
 
 namespace ff {
@@ -34,10 +36,10 @@ class PublishAllTest : public ControlTest {
   static std::uint64_t generation(const fairfetch::Job& job, std::size_t at) {
     return job.open(name(at)).info().size_bytes;
   }
-  void take_no_steps() {
-    relay.value().follow([has_intent = false](const Json& request, const auto& pass_on) mutable {
-      if (!has_intent || !EtcdRelay::writes(request, "head")) pass_on();
-      has_intent |= EtcdRelay::writes(request, "intent");
+  void take_no_commit_after(const std::string& key) {
+    relay.value().follow([key, has_key = false](const Json& request, const auto& pass_on) mutable {
+      if (!has_key || !EtcdRelay::writes(request, "head")) pass_on();
+      has_key |= EtcdRelay::writes(request, key);
     });
   }
   // etcd takes the intent of a second generation, and no commit after it.
@@ -47,7 +49,7 @@ class PublishAllTest : public ControlTest {
     relay.emplace(*cluster);
     const fairfetch::Job job = attach();
     const auto regions = stage(job, 2, /*replace=*/1);
-    take_no_steps();
+    take_no_commit_after("intent");
     EXPECT_THAT([&] { publish_all(regions); }, Fails(FF_UNAVAILABLE, ""));
   }
   void expect_second_generation() {
@@ -97,9 +99,8 @@ TIMED_TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHal
   publish_all(stage(attach(), 1, /*replace=*/1));
   relay.emplace(*cluster);
   const fairfetch::Job job = attach();
-  take_no_steps();
-  bool has_more = false;
-  EXPECT_NE(rename_folder(job.get(), "a/", "b/", false, false, &has_more), FF_OK);
+  take_no_commit_after(move_key(1));
+  std::ignore = ff_rename_folder(job.get(), "a", "b", 0);
   const auto expect_moved = [&] {
     const auto catalog = make_catalog_client(cluster->config());
     EXPECT_THAT(catalog->list(1, {.prefix = "a/"}).names, testing::IsEmpty());
@@ -110,6 +111,32 @@ TIMED_TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHal
   restart(Role::kController, 0);
   store("later", 100);
   expect_moved();
+
+  EtcdClient etcd(patient(cluster->config()));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return etcd.read({{move_key(1)}}).empty(); }));
+  cluster->kill(Role::kController, 0);
+  restart(Role::kController, 0);
+  expect_moved();
+}
+
+TEST_F(PublishAllTest, AProgramsRepeatOfARenamingTakesNothingThatHasGotTheOldName) {
+  up();
+  const fairfetch::Job job = attach();
+  std::ignore = job.create("a/x", {1});
+  ChangeId of_folder;
+  ChangeId of_region;
+  ASSERT_EQ(begin_change(job.get(), &of_folder), FF_OK);
+  ASSERT_EQ(begin_change(job.get(), &of_region), FF_OK);
+  const auto rename_both = [&] {
+    EXPECT_EQ(rename_folder(job.get(), "a/", "b/", false, of_folder), FF_OK);
+    EXPECT_EQ(rename_region(job.get(), "/b/x", "/y", true, of_region), FF_OK);
+  };
+  rename_both();
+  rename_both();
+  for (const char* name : {"a/x", "b/x"}) std::ignore = job.create(name, {2});
+  rename_both();
+  for (const char* name : {"a/x", "b/x"}) EXPECT_EQ(job.open(name).info().size_bytes, 2);
+  EXPECT_EQ(job.open("y").info().size_bytes, 1);
 }
 
 TEST_F(PublishAllTest, IntentsThatComeTogetherAreAllCarriedOut) {

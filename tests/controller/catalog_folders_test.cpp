@@ -1,9 +1,10 @@
 // The renaming of a folder, and of regions that have many grants.
 #include "base/clock.h"
+#include "base/pack.h"
+#include "base/random.h"
 #include "controller/catalog.h"
 #include "controller/maps.h"
 #include "fails.h"
-#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -15,6 +16,7 @@ class CatalogFoldersTest : public testing::Test {
   static constexpr TenantId kAnn = 1;
   static constexpr TenantId kBob = 2;
   static constexpr JobRef kJob{0, 1, 1};
+  static constexpr std::size_t kMany = 5000;
 
   void SetUp() override {
     for (const char* name : {"ann", "bob"}) {
@@ -28,7 +30,8 @@ class CatalogFoldersTest : public testing::Test {
   void commit() {
     while (!edit.empty()) {
       EXPECT_LE(edit.size(), Catalog::kMaxEdit);
-      for (const auto& [key, value] : std::exchange(edit, {})) catalog.apply(key, value);
+      for (const auto& [key, value] : std::exchange(edit, {}))
+        catalog.apply(key, stored[key] = value);
       catalog.pursue_intent(edit);
     }
   }
@@ -46,10 +49,21 @@ class CatalogFoldersTest : public testing::Test {
     while (all.size() < count) all.push_back(fmt::format("{}{:05}", folder, all.size()));
     return all;
   }
-  bool rename(const std::string& from, const std::string& to, bool merges = false) {
-    const bool has_more = catalog.rename_folder({kAnn, from, to, true, merges, ++request}, edit);
+  bool rename(const std::string& from, const std::string& to) {
+    const bool takes_a_right = catalog.rename_folder({kAnn, from, to, true, {}, ++request}, edit);
     commit();
-    return has_more;
+    return takes_a_right;
+  }
+  void restart() {
+    catalog = {};
+    for (const auto& [key, value] : stored) catalog.apply(key, value);
+  }
+  [[nodiscard]] std::vector<std::uint32_t> told(ChangeKind kind) const {
+    std::vector<std::uint32_t> subjects;
+    for (const CatalogChange& change : catalog.changes_in(edit)) {
+      if (change.kind == kind) subjects.push_back(change.subject);
+    }
+    return subjects;
   }
   [[nodiscard]] std::vector<std::string> names() const {
     std::vector<std::string> all;
@@ -67,6 +81,7 @@ class CatalogFoldersTest : public testing::Test {
 
   Catalog catalog;
   Edit edit;
+  Edit stored;
   ClusterMap map = first_map(7, entries(3), 0);
   std::uint64_t request = 0;
 };
@@ -96,19 +111,114 @@ TEST_F(CatalogFoldersTest, ARefusalOfAnyNameLeavesAll) {
   EXPECT_THAT([&] { catalog.rename_folder(without_replacing, edit); }, Fails(FF_EXISTS, ""));
 }
 
-TEST_F(CatalogFoldersTest, ALargeOneMovesInPartsThatReplaceNothing) {
-  make(numbered("a/", kMaxMovedRegions + 1));
-  EXPECT_TRUE(rename("a/", "b/"));
-  EXPECT_FALSE(rename("a/", "b/", /*merges=*/true));
-  EXPECT_EQ(names(), numbered("b/", kMaxMovedRegions + 1));
-  make({"a/00000"});
-  EXPECT_THAT([&] { rename("a/", "b/", /*merges=*/true); }, Fails(FF_EXISTS, "b/00000"));
+TEST_F(CatalogFoldersTest, NoFolderThatMovesMaySpellATenantsName) {
+  catalog.add_tenant({.name = "ann/b/inner", .credential_hash = "other"}, edit);
+  commit();
+  make({"a/first", "a/inner/x"});
+  EXPECT_THAT([&] { rename("a/", "b/"); }, Fails(FF_INVALID, "tenant 'ann/b/inner'"));
 }
 
-TEST_F(CatalogFoldersTest, NobodySeesThoseParts) {
-  make(numbered("a/", kMaxMovedRegions + 1));
+TEST_F(CatalogFoldersTest, ALargeFolderMovesWholeInOneCommit) {
+  make(numbered("a/", kMany));
   rename("a/", "b/");
-  expect_known_issue([&] { EXPECT_EQ(names().front(), "b/00000"); });
+  EXPECT_EQ(names(), numbered("b/", kMany));
+  EXPECT_THAT([&] { rename("a/", "c/"); }, Fails(FF_NOT_FOUND, ""));
+}
+
+TEST_F(CatalogFoldersTest, AControllerThatStartsAtAnyPointHasTheSameNames) {
+  make({"a/old", "c/x"});
+  make(numbered("a/", 2 * Catalog::kMaxEdit));
+  rename("a/", "b/");
+  make({"a/old"});
+  rename("c/", "a/inner/");
+  rename("b/", "c/");
+  const std::vector<std::string> expected = names();
+  EXPECT_THAT(expected, testing::IsSupersetOf({"a/inner/x", "a/old", "c/00000", "c/old"}));
+  do {
+    restart();
+    ASSERT_EQ(names(), expected);
+    catalog.retire_moves(edit);
+    EXPECT_THAT(catalog.changes_in(edit), testing::IsEmpty());
+    commit();
+  } while (catalog.has_moves());
+  restart();
+  EXPECT_EQ(names(), expected);
+}
+
+TEST_F(CatalogFoldersTest, NodesHearOfEachRegionOfASmallFolder) {
+  make({"a/x", "b", "a/y"});
+  catalog.rename_folder({kAnn, "a/", "c/"}, edit);
+  EXPECT_THAT(told(ChangeKind::kRenamed), ElementsAre(1, 3));
+  EXPECT_THAT(told(ChangeKind::kNewFolder), ElementsAre());
+  catalog.rename_folder({kAnn, "a/", "bob/"}, edit = {});
+  EXPECT_THAT(told(ChangeKind::kNewFolder), ElementsAre(kAnn));
+}
+
+TEST_F(CatalogFoldersTest, ALargeFoldersOwnerAndGranteesForgetAllNames) {
+  make(numbered("a/", kMany));
+  revoke({});
+  catalog.rename_folder({kAnn, "a/", "b/"}, edit);
+  EXPECT_THAT(told(ChangeKind::kNewFolder), ElementsAre(kAnn, kBob));
+}
+
+// The first region has more open versions than one step moves. That release had checked no name
+// after the last.
+TEST_F(CatalogFoldersTest, AnIntentOfTheFifthFormatIsCarriedOut) {
+  HoldRecord holds{0, 1, 1};
+  while (holds.regions.size() < 2 * Catalog::kMaxEdit) {
+    const RegionRecord draft{{}, {"a/x", 0, RegionKind::kSealed, true}, kAnn, kJob, ++request};
+    holds.regions.push_back(catalog.create(draft, map, edit).id);
+    commit();
+    catalog.publish(kJob, holds.regions.back(), 5, edit);
+    commit();
+  }
+  make({"a/y", "a/z"});
+  const std::tuple folder(kAnn, std::string("a/"), std::string("b/"), true, false, 77,
+                          std::string("a/y"));
+  edit["intent"] = pack(std::tuple(JobRef{}, std::vector<RegionId>{}, 0, VersionMove{}, folder));
+  commit();
+  EXPECT_THAT(names(), ElementsAre("a/z", "b/x", "b/y"));
+  for (const RegionId id : holds.regions) EXPECT_EQ(catalog.regions().at(id).spec.name, "b/x");
+}
+
+TEST_F(CatalogFoldersTest, RevocationsWhoseNamesFitInNoCommitStopTheMove) {
+  const std::vector<std::string> files = numbered("a/" + std::string(700, 'x'), 450);
+  make(files);
+  revoke({});
+  for (const std::string& name : files) {
+    catalog.grant(catalog.tenant(kAnn), {name, kBob, Permission::kNone}, edit);
+    commit();
+  }
+  EXPECT_THAT([&] { rename("a/", "b/"); }, Fails(FF_LIMIT, "long names"));
+}
+
+TEST_F(CatalogFoldersTest, GrantsEndAndFollowAsIfEachRegionWereRenamedAlone) {
+  const std::vector<std::string> files = numbered("a/", 4);
+  make(files);
+  Random random(1);
+  for (int turn = 0; turn < 300; ++turn) {
+    TenantRecord owner = catalog.tenant(kAnn);
+    owner.grants.clear();
+    for (const char* name : {"*", "a/00000", "a/00001", "a/gone", "b/00001", "b/00002", "c"}) {
+      const auto permission = static_cast<Permission>(random.below(3));
+      if (random.below(2) == 0) owner.grants.push_back({name, kBob, permission});
+    }
+    Catalog::update_tenant(owner, edit);
+    commit();
+    const Catalog before = catalog;
+    bool has_lost = false;
+    for (const std::string& name : files) {
+      has_lost |= catalog.rename({catalog.resolve_own(kAnn, name), 'b' + name.substr(1)}, edit);
+      commit();
+    }
+    const Catalog singly = std::exchange(catalog, before);
+    EXPECT_EQ(rename("a/", "b/"), has_lost);
+    for (const char* folder : {"a/", "b/"}) {
+      for (const std::string& name : numbered(folder, files.size()))
+        ASSERT_EQ(catalog.permission(kBob, kAnn, name), singly.permission(kBob, kAnn, name));
+    }
+    catalog = before;
+  }
 }
 
 TEST_F(CatalogFoldersTest, RevocationsFollowOrNothingMoves) {
@@ -118,8 +228,9 @@ TEST_F(CatalogFoldersTest, RevocationsFollowOrNothingMoves) {
   revoked.insert(revoked.end(), files.begin(), files.end());
   revoke(revoked);
   EXPECT_THAT([&] { rename("a/", "b/"); }, Fails(FF_LIMIT, "revocations"));
+  edit.clear();
   revoke({revoked.begin() + 1, revoked.end()});
-  EXPECT_FALSE(rename("a/", "b/"));
+  rename("a/", "b/");
   for (const std::string& name : numbered("b/", files.size()))
     EXPECT_EQ(catalog.permission(kBob, kAnn, name), Permission::kNone);
 }

@@ -2,8 +2,9 @@
 // vanishes or loses its folder. They are played on the catalog, beside a plain table of names.
 #include <gtest/gtest.h>
 
+#include "base/pack.h"
 #include "base/random.h"
-#include "controller/catalog.h"
+#include "controller/catalog_keys.h"
 #include "controller/maps.h"
 
 namespace ff {
@@ -20,6 +21,7 @@ class CatalogHistory {
   void step() {
     const std::uint64_t choice = random_.below(40);
     if (has_folders_ && random_.below(6) == 0) return rename_folder();
+    if (has_folders_ && random_.below(8) == 0) return retire_moves();
     if (choice == 0) return open_many_versions(any_name());
     if (choice == 1) return start_agent(/*lacks_holds=*/random_.below(4) == 0);
     if (choice == 2) return visit_another_machine();
@@ -61,7 +63,7 @@ class CatalogHistory {
     EXPECT_LE(edit_.size(), Catalog::kMaxEdit);
     for (const auto& [key, value] : std::exchange(edit_, {}))
       catalog_.apply(key, stored_[key] = value);
-    if (!catalog_.has_intent() || random_.below(8) != 0) return;
+    if (!(catalog_.has_intent() || catalog_.has_moves()) || random_.below(8) != 0) return;
     catalog_ = {};  // The controller is killed.
     for (const auto& [key, value] : stored_) catalog_.apply(key, value);
   }
@@ -113,20 +115,29 @@ class CatalogHistory {
   }
   void rename_folder() {
     std::string& from = any_folder();
-    const std::string to = random_.below(2) == 0 ? any_folder() : std::to_string(random_()) + '/';
-    const FolderMove move{.owner = kTenant, .from = from, .to = to, .request = random_()};
+    const std::string to = std::string(1, static_cast<char>('a' + random_.below(6))) + '/';
+    FolderMove move{.owner = kTenant, .from = from, .to = to, .request = random_()};
     const auto moved = within(from);
     if (moved.empty() || !within(to).empty()) {
       EXPECT_THROW(catalog_.rename_folder(move, edit_), Error);
       return;
     }
-    EXPECT_FALSE(catalog_.rename_folder(move, edit_));
+    if (random_.below(4) == 0) {  // As a controller of format 5 has left it.
+      move.last = moved.rbegin()->first;
+      edit_[std::string(kIntentKey)] = pack(Intent{.folder = move});
+    } else {
+      EXPECT_FALSE(catalog_.rename_folder(move, edit_));
+    }
     commit();
     for (const auto& [name, id] : moved) {
       names_.erase(name);
       names_[move.destination_of(name)] = id;
     }
-    from = to;
+    if (random_.below(2) == 0) from = to;  // Otherwise it gets new regions.
+  }
+  void retire_moves() {
+    catalog_.retire_moves(edit_);
+    commit();
   }
 
   void register_agent(const FolderHistory& folder) {
@@ -212,7 +223,9 @@ TEST(Histories, EachChangeTakesEffectWholeAndOnceAndNoOpenVersionGoesInVain) {
   play_histories(/*has_folders=*/false);
 }
 
-TEST(Histories, SoDoesTheRenamingOfAFolder) { play_histories(/*has_folders=*/true); }
+TEST(Histories, AFolderIsRenamedWholeWhateverHasBeenStoredOfIt) {
+  play_histories(/*has_folders=*/true);
+}
 
 }  // namespace
 }  // namespace ff

@@ -52,6 +52,7 @@ def fill(folder, names):
 
 
 NAMES = [f"{number:04}" for number in range(60)]
+MANY = [f"{number:04}" for number in range(9000)]
 
 
 def test_it_replaces_an_empty_folder(here, there, old):
@@ -61,13 +62,14 @@ def test_it_replaces_an_empty_folder(here, there, old):
     assert contents(there / "new") == before and os.listdir(there) == ["new"]
 
 
-def test_of_two_nodes_that_move_it_one_gets_all(here, there):
-    fill(here / "old", NAMES)
+@pytest.mark.parametrize("names", [NAMES, MANY], ids=len)
+def test_of_two_nodes_that_move_it_one_gets_all(here, there, names):
+    fill(here / "old", names)
     outcomes = together(*[(os.rename, root / "old", root / name)
                           for root, name in [(here, "0"), (there, "1")]])
     assert sorted(outcomes) == [0, errno.ENOENT]
     [winner] = here.iterdir()
-    assert winner.name == str(outcomes.index(0)) and sorted(os.listdir(winner)) == NAMES
+    assert winner.name == str(outcomes.index(0)) and sorted(os.listdir(winner)) == names
 
 
 def test_of_two_folders_that_go_to_one_name_one_stays(here, there):
@@ -88,7 +90,56 @@ def test_another_node_sees_all_of_it_or_none(here):
         renaming.result()
 
 
-def test_a_folder_too_large_for_one_moment_moves_too(here, there):
+def test_no_node_finds_a_large_folders_first_name_moved_and_then_its_last_not(here):
+    def exists(name):
+        return bool(list(job.entries(f"{here.name}/{name}")))
+
+    fill(here / "old", MANY)
+    with fairfetch.Job(node=1) as job, concurrent.futures.ThreadPoolExecutor() as threads:
+        renaming = threads.submit(os.rename, here / "old", here / "new")
+        while not renaming.done():
+            assert not (exists(f"new/{MANY[0]}") and exists(f"old/{MANY[-1]}"))
+        renaming.result()
+
+
+@pytest.mark.parametrize("names", [NAMES, MANY], ids=len)
+def test_no_node_remembers_an_old_name_once_the_folder_has_moved(here, there, names):
+    fill(here / "old", names)
+    with open(there / "old" / names[0]), fairfetch.Job() as job:
+        job.rename_folder(f"{here.name}/old", f"{here.name}/new")
+        (here / "old").mkdir()
+        assert not (there / "old" / names[0]).exists() and (there / "new" / names[0]).exists()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_job_renames_folders_as_a_local_filesystem_does(here, tmp_path, seed):
+    def any_folder():
+        return "/".join(chance.choices("abc", k=chance.randint(1, 2)))
+
+    def is_done(rename, *paths):
+        try:
+            rename(*paths)
+        except (OSError, ValueError, fairfetch.Error):
+            return False
+        return True
+
+    chance, local = random.Random(seed), tmp_path / "local"
+    with fairfetch.Job() as job:
+        for turn in range(60):
+            old, new = any_folder(), any_folder()
+            for root in here, local:
+                (root / new).parent.mkdir(parents=True, exist_ok=True)
+                if turn % 3 == 0:
+                    (root / old).mkdir(parents=True, exist_ok=True)
+                if turn % 6 == 0:
+                    (root / old / str(turn)).write_text(old)
+            assert old == new or is_done(os.rename, local / old, local / new) == is_done(
+                lambda *paths: job.rename_folder(*paths, replace=True),
+                f"{here.name}/{old}", f"{here.name}/{new}")
+            assert contents(here) == contents(local)
+
+
+def test_a_large_folders_open_file_goes_along(here, there):
     names = [f"{number:04}" for number in range(4200)]
     fill(here / "old", names)
     with open(here / "old" / names[-1], "ab", 0) as file:

@@ -128,10 +128,15 @@ class JobSession {
       case JobVerb::kClose:
         return close(call.handle);
       case JobVerb::kRename:
-        node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace, deadline_of(call));
+        node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace,
+                             {call.change, call.since}, deadline_of(call));
         return {};
       case JobVerb::kRenameFolder:
-        return rename_folder(call);
+        node_.catalog.rename_folder({tenant_.id, call.name, call.new_name, call.replace},
+                                    {call.change, call.since}, deadline_of(call));
+        return {};
+      case JobVerb::kCountReceipts:
+        return {.receipts = node_.catalog.count_receipts()};
       case JobVerb::kSnapshot:
         return snapshot(call.snapshot);
       case JobVerb::kGrow:
@@ -175,11 +180,6 @@ class JobSession {
   // The tenant's next openings go to a controller, which settles what became of a change.
   void doubt_names() const {
     node_.runtime.leases().on_changes({{{1, tenant_.id, ChangeKind::kNewFolder}}}, 0);
-  }
-
-  JobReply rename_folder(const JobCall& call) {
-    const FolderMove move{tenant_.id, call.name, call.new_name, call.replace, call.merges};
-    return {.listed = {.has_more = node_.catalog.rename_folder(move, deadline_of(call))}};
   }
 
   [[nodiscard]] JobReply describe(RegionInfo region) const { return {.region = std::move(region)}; }

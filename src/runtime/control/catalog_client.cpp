@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/pack.h"
+#include "controller/names.h"
 #include "runtime/control/combiner.h"
 #include "runtime/control/crypto.h"
 #include "runtime/http/admin_client.h"
@@ -30,6 +31,12 @@ RegionAnswers answers_in(const Json& replies) {
   RegionAnswers answers(replies.size());
   std::ranges::transform(replies, answers.begin(), answer_in);
   return answers;
+}
+
+Json as_try_of(const ChangeId& change, Json request) {
+  if (change.id != 0)
+    request.update({{"change", change.id}, {"since", change.since}, {"is_repeat", true}});
+  return request;
 }
 
 class RemoteCatalog final : public CatalogClient {
@@ -154,23 +161,29 @@ class RemoteCatalog final : public CatalogClient {
   }
 
   void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
-              Nanos deadline) override {
+              const ChangeId& change, Nanos deadline) override {
     const Json resolved = call(
         "/region/resolve",
         {{"tenant", tenant}, {"each", each_with("name", std::array{from, replace ? to : from})}});
-    if (resolved.at(0).is_object()) answer_in(resolved[0]).check();
-    const Renaming renaming{unpack<Lineage>(resolved[0].at(0).get<std::string>()), to, replace,
-                            random_id()};
-    change_once("/region/rename", {{"renaming", pack(renaming)}}, resolved, deadline);
+    // If an earlier call has taken the name, this one gets its receipt. No region has this lineage.
+    Lineage lineage{tenant, without_root(from), std::numeric_limits<RegionId>::max()};
+    if (const Json& source = resolved.at(0); source.is_array()) {
+      lineage = unpack<Lineage>(source.at(0).get<std::string>());
+    } else if (change.id == 0 || answer_in(source).status != FF_NOT_FOUND) {
+      answer_in(source).check();
+    }
+    const Json request{{"renaming", pack(Renaming{lineage, to, replace, random_id()})}};
+    change_once("/region/rename", as_try_of(change, request), resolved, deadline);
   }
 
-  bool rename_folder(FolderMove move, Nanos deadline) override {
+  void rename_folder(FolderMove move, const ChangeId& change, Nanos deadline) override {
     move.request = random_id();
     const Json request{{"move", pack(move)}, {"incarnation", start_.incarnation}};
-    const std::uint64_t receipts = call("/receipts", Json::object());
-    return controllers_.change_once("/region/rename_folder", addressed(request), receipts,
-                                    deadline);
+    controllers_.change_once("/region/rename_folder", addressed(as_try_of(change, request)),
+                             change.id != 0 ? change.since : count_receipts(), deadline);
   }
+
+  std::uint64_t count_receipts() override { return call("/receipts", Json::object()); }
 
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,
                   Nanos deadline) override {
@@ -260,7 +273,8 @@ class RemoteCatalog final : public CatalogClient {
     return controllers_.change(path, addressed(std::move(request)), deadline, was_repeated);
   }
 
-  // `resolved` has the catalog's answers on the names concerned, of which it knows one at least.
+  // `resolved` has the catalog's answers on the names concerned. It knows one at least, unless the
+  // request has its own "since".
   Json change_once(const std::string& path, Json request, const Json& resolved,
                    Nanos deadline) const {
     request["incarnation"] = start_.incarnation;

@@ -494,12 +494,8 @@ struct Audience {
     concerns.is_everything |= region.renamed_by != 0;
   }
   void add_move(const FolderMove& move, bool is_repeat, const Catalog& catalog) {
-    if (is_repeat) return add_everyone();
     concerns.is_everything = true;
     add_naming(move.owner, move.to, /*replace=*/true, is_repeat, catalog);
-    needs_map |= std::ranges::any_of(catalog.tenant(move.owner).grants, [&](const auto& each) {
-      return each.region.starts_with(move.from) || each.region.starts_with(move.to);
-    });
   }
   void add_removal(const Json& request, const Catalog& catalog) {
     concerns.ends_handles = true;
@@ -527,6 +523,7 @@ struct Audience {
       needs_map |= reply.get<bool>();
     } else if (call == rename_folder) {
       add_move(packed<FolderMove>(request, "move"), is_repeat, catalog);
+      needs_map |= reply.get<bool>();
     } else if (call == remove_region) {
       add_removal(request, catalog);
     } else if (call == grow_region) {
@@ -750,8 +747,8 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
     return after_showing({{"status", error.status()}, {"error", error.what()}}, *silence);
   }
   if (needs_room(call)) enforcer.await_room();
-  // Any call carries their intents out.
-  if (call == publish_all || call == rename_folder) ledger.update([](const State&, Edit&) {});
+  // Any call carries its intent out.
+  if (call == publish_all) ledger.update([](const State&, Edit&) {});
   if (call == register_agent && reply.contains("registration") &&
       packed<Registration>(reply, "registration").must_wait) {
     keeper.reflect_catalog();

@@ -66,6 +66,17 @@ bool share_a_region(const Edit& edit, const Edit& earlier) {
   });
 }
 
+// Empty if the call is refused, which it then says.
+Edit edit_of(auto& call, const Ledger::State& state) try {
+  Edit edit;
+  call.error = nullptr;
+  call.decide(state, edit);
+  return edit;
+} catch (const std::exception&) {
+  call.error = std::current_exception();
+  return {};
+}
+
 void take_step_of_intent(const Ledger::State& state, Edit& edit) {
   state.catalog.pursue_intent(edit);
 }
@@ -277,19 +288,17 @@ std::size_t Ledger::decide_all(const Calls& calls, Edit& merged) {
     const bool is_step = state_.catalog.has_intent() && !had_intent;
     if (!is_step && count == calls.size()) break;
     Call& call = is_step ? step : *calls[count];
-    Edit edit;
-    call.error = nullptr;
-    try {
-      call.decide(state_, edit);
-    } catch (const std::exception&) {
-      call.error = std::current_exception();
-      edit.clear();
-    }
-    if (step.error || share_a_region(edit, merged)) break;
+    Edit edit = edit_of(call, state_);
+    const bool is_lone = state_.catalog.moves_a_folder(edit);
+    if (step.error || share_a_region(edit, merged) || (is_lone && !merged.empty())) break;
     call.changed = !edit.empty();
     if (!is_step) ++count;
     // All are decided again once the announcement is committed.
     if (call.changed && call.is_announced && !has_announcement()) break;
+    if (is_lone) {  // It could not be undone, so no later call is decided.
+      merged = std::move(edit);
+      return count;
+    }
     for (auto& [key, value] : edit) {
       state_.apply(key, value);
       bytes += records_.note_keys(key, value, keys);

@@ -19,6 +19,13 @@ bool still_applies(const ClusterMap& proposal, const Ledger::State& state) {
          can_add_second_copies(proposal, state.catalog.reserved_blocks());
 }
 
+// The edits share commits. Returns whether the last changed anything.
+bool repeat(Ledger& ledger, std::size_t times, const Ledger::Decision& decide) {
+  const auto last = ledger.update_each(std::vector(times, decide), false).back();
+  if (last.error) std::rethrow_exception(last.error);
+  return last.changed;
+}
+
 }  // namespace
 
 void MapKeeper::start() {
@@ -96,7 +103,7 @@ void MapKeeper::run(const std::stop_token& stop) {
     lock.unlock();
     std::string problem;
     try {
-      if (exchange(proposal)) catalog_changed();
+      if (exchange(proposal) || retire_moves()) catalog_changed();
     } catch (const std::exception& error) {
       problem = error.what();
     }
@@ -105,6 +112,16 @@ void MapKeeper::run(const std::stop_token& stop) {
     is_failing_ = !problem.empty();
     if (is_failing_) wake_by(clock_now() + timing_.brisk_heartbeat_ns());
   }
+}
+
+// A few commits at a time, so that calls and new maps come in between.
+bool MapKeeper::retire_moves() {
+  bool has_moves = false;
+  ledger_.peek([&](const Ledger::State& state) { has_moves = state.catalog.has_moves(); });
+  if (!has_moves) return false;
+  constexpr std::size_t kEditsAtOnce = 8;
+  return repeat(ledger_, kEditsAtOnce,
+                [](const Ledger::State& state, Edit& edit) { state.catalog.retire_moves(edit); });
 }
 
 bool MapKeeper::exchange(const MapPtr& proposal) {
@@ -126,13 +143,10 @@ bool MapKeeper::exchange(const MapPtr& proposal) {
     if (state.map) ledger_.probe(edit);
   });
   if (!has_more) return false;
-  constexpr std::size_t kEditsAtOnce = 32;  // They share commits.
-  const Ledger::Decision sweep = [](const Ledger::State& state, Edit& edit) {
+  constexpr std::size_t kEditsAtOnce = 32;
+  return repeat(ledger_, kEditsAtOnce, [](const Ledger::State& state, Edit& edit) {
     state.catalog.sweep_orphans(edit, *state.leases);
-  };
-  const auto last = ledger_.update_each(std::vector(kEditsAtOnce, sweep), false).back();
-  if (last.error) std::rethrow_exception(last.error);
-  return last.changed;
+  });
 }
 
 }  // namespace ff

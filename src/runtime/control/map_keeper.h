@@ -35,6 +35,8 @@ class MapKeeper final : public MapStore {
   void run(const std::stop_token& stop);
   // True if it has found orphans, of which there may be more.
   bool exchange(const MapPtr& proposal);
+  // Returns whether there may be more to do.
+  bool retire_moves();
   void note_reading(Nanos began_at, const Ledger::State& state);
   void log(const std::string& problem);
   void wake_by(Nanos time);

@@ -208,7 +208,8 @@ Json ControllerClient::change(const std::string& path, const Json& request, Nano
 
 Json ControllerClient::change_once(const std::string& path, Json request, std::uint64_t receipts,
                                    Nanos deadline) const {
-  request.update({{"change", random_id()}, {"since", receipts}});
+  request.emplace("change", random_id());
+  request.emplace("since", receipts);
   return change(path, request, deadline);
 }
 

@@ -76,7 +76,8 @@ class ControllerClient {
   Json change(const std::string& path, const Json& request, Nanos deadline = kNever,
               bool* was_repeated = nullptr) const;
   // A change that takes effect once and gives its true result, however often it is sent. The
-  // catalog has said that it had so many `receipts`. See controller/receipts.h.
+  // catalog has said that it had so many `receipts`. See controller/receipts.h. The request may
+  // have a "change" and a "since" of its own.
   Json change_once(const std::string& path, Json request, std::uint64_t receipts,
                    Nanos deadline = kNever) const;
   // A change that has failed may have been decided on, and its commit held up. Any other commit
