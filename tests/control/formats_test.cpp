@@ -1,6 +1,7 @@
 // Clusters that earlier releases saved, and those releases' controllers.
 #include "base/pack.h"
 #include "control/deployment_fixture.h"
+#include "files/folders.h"
 #include "runtime/control/operator_client.h"
 #include "runtime/control/provenance.h"
 
@@ -44,7 +45,7 @@ TEST_P(SavedCluster, OpensWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster,
-                         testing::Values("1", "2", "3", "3-admitted", "4", "5"));
+                         testing::Values("1", "2", "3", "3-admitted", "4", "5", "5-released"));
 
 // A program had also renamed a region, deleted one, and taken a step of Adagrad with gradients
 // of 3.
@@ -65,6 +66,32 @@ TIMED_TEST_F(Formats, TheFifthKeepsItsGrantsReceiptsAndStates) {
   EXPECT_EQ(std::ranges::count(sums, 9.0F), 2);
   job.remove("table");
   EXPECT_THAT([&] { return job.open(state); }, Fails(FF_NOT_FOUND, ""));
+}
+
+// A table had taken a step of Adagrad with gradients of 3, and been copied by a snapshot, and that
+// by `get`. Its folder was renamed after the guest had lost its right to it.
+TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInTheSixth) {
+  put_in_place("5-released");
+  up();
+  const fairfetch::Job job = attach();
+  job.rename_folder("model", "moved");
+  put_folder(job, "again", directory / "copy", {});
+  cluster->down();
+  up();
+  for (const char* table : {"moved/table", "epoch/table", "again/table"}) {
+    const fairfetch::Job later = attach();
+    const fairfetch::Region state =
+        later.open(fmt::format(".state/{}.adagrad", later.open(table).id()));
+    std::array<float, kBlockBytes / sizeof(float)> sums{};
+    state.read(state.info().blocks - 1, std::as_writable_bytes(std::span(sums)));
+    EXPECT_EQ(std::ranges::count(sums, 9.0F), 2) << table;
+  }
+  const Json revocation = OperatorClient(cluster->config()).tenants()[0]["grants"].back();
+  EXPECT_EQ(revocation["region"], "moved/table");
+  EXPECT_EQ(revocation["read"], false);
+  std::string head;
+  ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHead).get<std::string>(), &head));
+  EXPECT_EQ((unpack<std::pair<Head, std::uint32_t>>(head).second), 6);
 }
 
 // Controllers of formats 1 and 2 read the head so, before they use any record.
