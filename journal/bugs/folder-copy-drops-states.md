@@ -19,5 +19,5 @@ It refuses, before it copies anything, a file of states whose table is missing o
 
 **Cost.** One listing for each 128 files of `get`, and one `stat` for each file. A trained table takes commits of its own.
 
-**Left.** `mv` from the mount to another filesystem still drops the states. The kernel gives `EXDEV` without asking the mount, which then sees a read and an `unlink`, just as when a checkpoint is loaded and removed.
-An extended attribute can't carry a state, since it has 64 KiB at most. `test_nor_is_a_table_that_is_moved_to_another_filesystem` is expected to fail.
+**Left, and [fixed later](../states-as-files.md).** `mv` from the mount to another filesystem still dropped the states. The kernel gives `EXDEV` without asking the mount, which then sees a read and an `unlink`, just as when a checkpoint is loaded and removed.
+An extended attribute can't carry a state, since it has 64 KiB at most.

@@ -8,6 +8,8 @@
 
 **Fix.** It repeats the call only while some of the regions are still in the old folder. If they are in neither folder it gives `EIO`, as it does for a file.
 
+**Later.** [The mount chooses the call's id](../renaming-a-folder-in-one-commit.md#repeats), so the catalog's receipt answers a repeat, and the looking is gone.
+
 **Test.** `test_its_repeat_takes_no_other_folder_of_that_name`. A first form paused etcd to hold the commit, and passed without the fix.
 
 **Cost.** One listing for each repeat.

@@ -197,6 +197,10 @@ void put_batch(const PutShape& shape, const fairfetch::Job& job, Items items,
 
 void get_file(const fairfetch::Job& job, const Item& item, const fairfetch::Region& region,
               std::span<const Entry> states, ProgressBar& progress) {
+  if (!states.empty() && item.path.parent_path().filename() == kLocalStateFolder) {
+    get_with_states(job, region, states, item.path, [](Bytes /*rows*/) {});
+    return progress.add(1, item.size_bytes);
+  }
   Output output(find_place(item.path, STDOUT_FILENO));
   const auto append = [&](Bytes bytes) {
     output.append(bytes);
@@ -226,14 +230,23 @@ void get_batch(const fairfetch::Job& job, Items items, ProgressBar& progress) {
   }
 }
 
-// All but the states of the tables among them, which go with those.
+// All but the states of the tables among them, which go with those. They also replace a file
+// that an earlier table of that name has left.
 std::vector<Entry> entries_to_get(const fairfetch::Job& job, const std::string& prefix) {
   std::vector<Entry> entries = list_names(job, prefix, Listed::kAllBelow);
-  std::set<std::uint64_t> states;
+  const auto states = list_names(job, std::string(kStateFolder), Listed::kAllBelow);
+  std::set<std::string> state_names;
+  std::set<std::string> state_files;
   for (const Entry& entry : entries) {
-    for (const Entry& state : states_of(entry.id, entries)) states.insert(state.id);
+    for (const Entry& state : states_of(entry.id, states)) {
+      state_names.insert(state.path);
+      state_files.insert(states_path(entry.path));
+    }
   }
-  std::erase_if(entries, [&](const Entry& entry) { return states.contains(entry.id); });
+  std::erase_if(entries, [&](const Entry& entry) {
+    if (!state_files.contains(entry.path)) return state_names.contains(entry.path);
+    return !states_of(entry.id, states).empty() || is_file_of_states(job.open('/' + entry.path));
+  });
   return entries;
 }
 

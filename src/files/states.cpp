@@ -1,6 +1,7 @@
 #include "files/states.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/checksum.h"
 #include "base/interrupt.h"
@@ -8,6 +9,7 @@
 #include "base/printable.h"
 #include "client/c_api_regions.h"
 #include "client/c_api_rows.h"
+#include "client/c_api_versions.h"
 #include "client/state_names.h"
 
 namespace ff {
@@ -44,30 +46,58 @@ Shape shape_of(const fairfetch::Region& region, std::string rule, std::uint64_t 
   return {std::move(rule), size_bytes, info.block_bytes, info.first_block_bytes, info.extents};
 }
 
-std::optional<Footer> read_footer(const Input& file) {
+std::string rule_of(const Entry& state, const fairfetch::Region& table) {
+  return state.path.substr(state_prefix(table.id()).size());
+}
+
+// The footer and its length. The checksum always takes four bytes, so the size is known before it.
+std::string tail_of(Footer footer) {
+  const std::uint32_t checksum = std::exchange(footer.table_checksum, UINT32_MAX);
+  std::string tail = pack(footer);
+  const auto length = static_cast<FooterLength>(tail.size());
+  for (std::size_t at = 0; at < sizeof checksum; ++at)
+    tail.rbegin()[static_cast<std::ptrdiff_t>(at)] = static_cast<char>(checksum >> (8 * at));
+  return tail.append(reinterpret_cast<const char*>(&length), sizeof length);
+}
+
+ByteSource bytes_of(const Input& file) {
+  return [&](std::uint64_t offset, std::span<std::byte> out) { file.read(offset, out); };
+}
+
+ByteSource bytes_of(const fairfetch::Region& region) {
+  return [&](std::uint64_t offset, std::span<std::byte> out) {
+    if (!out.empty()) region.gather({&offset, 1}, out.size(), out);
+  };
+}
+
+std::optional<Footer> read_footer(const ByteSource& file, std::uint64_t size_bytes) {
+  constexpr FooterLength kMostBytes = 1 << 20;
   FooterLength length = 0;
-  if (file.size_bytes() < sizeof length) return std::nullopt;
-  std::uint64_t rest = file.size_bytes() - sizeof length;
-  file.read(rest, std::as_writable_bytes(std::span(&length, 1)));
-  if (length > rest) return std::nullopt;
+  if (size_bytes < sizeof length) return std::nullopt;
+  std::uint64_t rest = size_bytes - sizeof length;
+  file(rest, std::as_writable_bytes(std::span(&length, 1)));
+  if (length > rest || length > kMostBytes) return std::nullopt;
   std::string packed(length, '\0');
-  file.read(rest -= length, std::as_writable_bytes(std::span(packed)));
+  file(rest -= length, std::as_writable_bytes(std::span(packed)));
   try {
     const auto footer = unpack<Footer>(packed);
-    for (const Shape& state : footer.states) rest -= state.size_bytes;
+    for (const Shape& state : footer.states) {
+      if (state.size_bytes > rest) return std::nullopt;
+      rest -= state.size_bytes;
+    }
     return rest == 0 && footer.format == kFormat ? std::optional(footer) : std::nullopt;
   } catch (const Error&) {
     return std::nullopt;
   }
 }
 
-std::uint32_t checksum_of(const Input& file) {
+std::uint32_t checksum_of(const ByteSource& file, std::uint64_t size_bytes) {
   std::vector<std::byte> buffer(1 << 20);
   std::uint32_t sum = 0;
-  for (std::uint64_t offset = 0; offset < file.size_bytes(); offset += buffer.size()) {
+  for (std::uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
     throw_if_interrupted();
-    const auto part = std::span(buffer).first(std::min(buffer.size(), file.size_bytes() - offset));
-    file.read(offset, part);
+    const auto part = std::span(buffer).first(std::min(buffer.size(), size_bytes - offset));
+    file(offset, part);
     sum = extend_checksum(sum, part);
   }
   return sum;
@@ -79,9 +109,46 @@ std::uint32_t checksum_of(const Input& file) {
 }
 
 Footer checked_footer(const Input& file, const fs::path& path, std::uint64_t table_bytes) {
-  const auto footer = read_footer(file);
+  const auto footer = read_footer(bytes_of(file), file.size_bytes());
   if (!footer || footer->table.size_bytes != table_bytes) refuse_states(path);
   return *footer;
+}
+
+fairfetch::Region create_hidden(const fairfetch::Job& job, std::string name, ff_region_kind kind,
+                                const Shape& shape, const Likeness& like) {
+  const JobCall call{.verb = JobVerb::kCreate,
+                     .name = std::move(name),
+                     .size_bytes = shape.size_bytes,
+                     .kind = static_cast<RegionKind>(kind),
+                     .replace = like.state_of == 0,
+                     .hidden = true,
+                     .block_bytes = shape.block_bytes,
+                     .first_block_bytes = shape.first_block_bytes,
+                     .like = like};
+  return {nullptr, add_region(job.get(), call)};
+}
+
+// They are hidden.
+std::vector<fairfetch::Region> load_states(const fairfetch::Job& job,
+                                           const fairfetch::Region& table, const Footer& footer,
+                                           const ByteSource& file) {
+  std::vector<fairfetch::Region> states;
+  const std::uint64_t id = table.id();
+  std::uint64_t start = 0;
+  for (const Shape& state : footer.states) {
+    states.push_back(create_hidden(job, '/' + state_prefix(id) + state.rule, table.info().kind,
+                                   state, {id, id, state.extents}));
+    load_region(states.back(),
+                [&](std::uint64_t offset, std::span<std::byte> out) { file(start + offset, out); });
+    start += state.size_bytes;
+  }
+  return states;
+}
+
+void publish_together(std::span<const fairfetch::Region> regions) {
+  std::vector<ff_region*> handles;
+  for (const fairfetch::Region& region : regions) handles.push_back(region.get());
+  publish_all(handles);
 }
 
 }  // namespace
@@ -101,19 +168,16 @@ void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
   Footer footer{std::string(kFormat)};
   for (const Entry& entry : states) {
     const fairfetch::Region state = job.open('/' + entry.path);
-    const std::string rule = entry.path.substr(state_prefix(table.id()).size());
     const auto size_bytes = unload_region(state, std::bind_front(&Output::append, &output));
-    footer.states.push_back(shape_of(state, rule, size_bytes));
+    footer.states.push_back(shape_of(state, rule_of(entry, table), size_bytes));
   }
   const auto table_bytes = unload_region(table, [&](Bytes bytes) {
     footer.table_checksum = extend_checksum(footer.table_checksum, bytes);
     append_rows(bytes);
   });
   footer.table = shape_of(table, "", table_bytes);
-  const std::string packed = pack(footer);
-  const auto length = static_cast<FooterLength>(packed.size());
-  output.append(std::as_bytes(std::span(packed)));
-  output.append(std::as_bytes(std::span(&length, 1)));
+  const std::string tail = tail_of(footer);
+  output.append(std::as_bytes(std::span(tail)));
   output.commit();
 }
 
@@ -121,7 +185,7 @@ void check_states(const fs::path& table) {
   const fs::path path = states_path(table);
   const Input rows({table});
   const Footer footer = checked_footer(Input({path}), path, rows.size_bytes());
-  if (footer.table_checksum != checksum_of(rows)) refuse_states(path);
+  if (footer.table_checksum != checksum_of(bytes_of(rows), rows.size_bytes())) refuse_states(path);
 }
 
 void put_with_states(const fairfetch::Job& job, const std::string& name,
@@ -129,32 +193,75 @@ void put_with_states(const fairfetch::Job& job, const std::string& name,
                      const fs::path& path) {
   const Input file({path});
   const Footer footer = checked_footer(file, path, options.size_bytes);
-  std::vector<fairfetch::Region> regions;
-  std::vector<ff_region*> handles;
-  const auto create = [&](std::string new_name, const Shape& shape, const Likeness& like) {
-    const JobCall call{.verb = JobVerb::kCreate,
-                       .name = std::move(new_name),
-                       .size_bytes = shape.size_bytes,
-                       .kind = static_cast<RegionKind>(options.kind),
-                       .replace = true,
-                       .hidden = true,
-                       .block_bytes = shape.block_bytes,
-                       .first_block_bytes = shape.first_block_bytes,
-                       .like = like};
-    handles.push_back(regions.emplace_back(nullptr, add_region(job.get(), call)).get());
-  };
-  create(name, footer.table, {});
-  load_region(regions.back(), table);
-  const std::uint64_t id = regions.back().id();
-  std::uint64_t start = 0;
-  for (const Shape& state : footer.states) {
-    create('/' + state_prefix(id) + state.rule, state, {id, id, state.extents});
-    load_region(regions.back(), [&](std::uint64_t offset, std::span<std::byte> out) {
-      file.read(start + offset, out);
-    });
-    start += state.size_bytes;
+  fairfetch::Region rows = create_hidden(job, name, options.kind, footer.table, {});
+  load_region(rows, table);
+  std::vector<fairfetch::Region> regions = load_states(job, rows, footer, bytes_of(file));
+  regions.insert(regions.begin(), std::move(rows));
+  publish_together(regions);
+}
+
+bool is_file_of_states(const fairfetch::Region& region) {
+  return read_footer(bytes_of(region), region.info().size_bytes).has_value();
+}
+
+bool adopt_states(const fairfetch::Job& job, const std::string& name,
+                  const fairfetch::Region& table, const ByteSource& file,
+                  std::uint64_t file_bytes) {
+  const auto footer = read_footer(file, file_bytes);
+  if (!footer || footer->states.empty() || footer->table.size_bytes != table.info().size_bytes ||
+      footer->table_checksum != checksum_of(bytes_of(table), footer->table.size_bytes)) {
+    return false;
   }
-  publish_all(handles);
+  if (footer->table.block_bytes == table.block_bytes() &&
+      footer->table.first_block_bytes == table.first_block_bytes()) {
+    publish_together(load_states(job, table, *footer, file));
+    return true;
+  }
+  if (table.info().kind != FF_REGION_SEALED) return false;
+  const fairfetch::Region padded = create_hidden(job, name, FF_REGION_SEALED, footer->table, {});
+  load_region(padded, bytes_of(table));
+  // Nobody finds them before their table has its name, and they go with it if it never does.
+  publish_together(load_states(job, padded, *footer, file));
+  const ff_status status = seal_after(padded.get(), table.id());
+  if (status != FF_EXISTS) fairfetch::check(status);
+  return status == FF_OK;
+}
+
+StatesFile::StatesFile(const fairfetch::Job& job, std::shared_ptr<const fairfetch::Region> table,
+                       std::span<const Entry> states)
+    : table_(std::move(table)) {
+  const auto size_of = [&](const fairfetch::Region& region) {
+    if (region.info().kind != FF_REGION_SEALED) region.refresh_to(UINT64_MAX);
+    id_ = mix(mix(id_ + region.id()) + region.info().size_bytes);
+    return region.info().size_bytes;
+  };
+  Footer footer{std::string(kFormat), shape_of(*table_, "", size_of(*table_))};
+  for (const Entry& entry : states) {
+    fairfetch::Region state = job.open('/' + entry.path);
+    const std::uint64_t size_bytes = size_of(state);
+    footer.states.push_back(shape_of(state, rule_of(entry, *table_), size_bytes));
+    states_.emplace_back(std::move(state), size_bytes);
+    size_bytes_ += size_bytes;
+  }
+  tail_ = tail_of(footer);
+  size_bytes_ += tail_.size();
+}
+
+std::size_t StatesFile::read(std::uint64_t offset, std::span<std::byte> out) const {
+  std::span rest = out;
+  const auto read_part = [&](std::uint64_t part_bytes, const ByteSource& part) {
+    const std::size_t length = std::min(rest.size(), part_bytes - std::min(part_bytes, offset));
+    if (length != 0) part(offset, rest.first(length));
+    rest = rest.subspan(length);
+    offset -= std::min(part_bytes, offset);
+  };
+  for (const auto& [state, size_bytes] : states_) read_part(size_bytes, bytes_of(state));
+  read_part(tail_.size(), [&](std::uint64_t start, std::span<std::byte> piece) {
+    auto footer = unpack<Footer>(tail_.substr(0, tail_.size() - sizeof(FooterLength)));
+    footer.table_checksum = checksum_of(bytes_of(*table_), footer.table.size_bytes);
+    std::memcpy(piece.data(), &tail_of(footer)[start], piece.size());
+  });
+  return out.size() - rest.size();
 }
 
 }  // namespace ff

@@ -12,7 +12,8 @@ namespace ff {
 // Those of that table, from a listing of all the states.
 std::span<const Entry> states_of(std::uint64_t table, std::span<const Entry> all);
 
-// It lies beside the tables' files.
+// It lies beside the tables' files. A table that is in it has been unlinked on the mount, and is
+// kept only for its states: it stands for their file.
 inline constexpr std::string_view kLocalStateFolder = ".fairfetch-states";
 
 inline std::filesystem::path states_path(const std::filesystem::path& table) {
@@ -23,6 +24,34 @@ inline std::filesystem::path states_path(const std::filesystem::path& table) {
 void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
                      std::span<const Entry> states, const std::filesystem::path& path,
                      const std::function<void(Bytes)>& append_rows);
+
+// That file, made from the regions as it is read. Thread-safe.
+class StatesFile {
+ public:
+  StatesFile(const fairfetch::Job& job, std::shared_ptr<const fairfetch::Region> table,
+             std::span<const Entry> states);
+
+  [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+  // It changes with the table's states and their sizes, and not with their bytes.
+  [[nodiscard]] std::uint64_t id() const { return id_; }
+  // Fills as much of `out` as the file has, and returns how much. For its last bytes, which have
+  // the table's checksum, it reads the whole table.
+  [[nodiscard]] std::size_t read(std::uint64_t offset, std::span<std::byte> out) const;
+
+ private:
+  std::shared_ptr<const fairfetch::Region> table_;
+  std::vector<std::pair<fairfetch::Region, std::uint64_t>> states_;  // Each with its size.
+  std::string tail_;                                                 // With no true checksum.
+  std::uint64_t size_bytes_ = 0;
+  std::uint64_t id_ = 0;
+};
+
+bool is_file_of_states(const fairfetch::Region& region);
+
+// Gives a published table the states in a file, and replaces a sealed one if they need another
+// layout. False if they were copied with other bytes, or it has been replaced meanwhile.
+bool adopt_states(const fairfetch::Job& job, const std::string& name,
+                  const fairfetch::Region& table, const ByteSource& file, std::uint64_t file_bytes);
 
 // Throws unless the states beside that file were copied with the very bytes that it has.
 void check_states(const std::filesystem::path& table);

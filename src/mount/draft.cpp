@@ -17,11 +17,6 @@ ByteSource bytes_of(const FileDescriptor& file) {
   return std::bind_front(read_at, std::cref(file));
 }
 
-ByteSource bytes_of(const Version& version) {
-  return
-      [&](std::uint64_t offset, std::span<std::byte> out) { read_version(*version, offset, out); };
-}
-
 void append_range(const ByteSource& source, std::uint64_t begin, std::uint64_t end,
                   const FileDescriptor& file) {
   std::vector<std::byte> bytes;

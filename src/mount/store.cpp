@@ -4,7 +4,9 @@
 #include <thread>
 #include <utility>
 
+#include "client/c_api.h"
 #include "client/c_api_versions.h"
+#include "controller/names.h"
 #include "mount/transfer_turns.h"
 
 namespace ff::mount {
@@ -41,6 +43,10 @@ void check_replacement(ff_status status) {
   fairfetch::check(status);
 }
 
+Found found_in(const Version& version) {
+  return {version->id(), version->info().size_bytes, is_sealed(version), version};
+}
+
 void read_range(const fairfetch::Region& version, std::uint64_t offset,
                 std::span<std::byte> out) try {
   static TransferTurns turns;
@@ -53,11 +59,12 @@ void read_range(const fairfetch::Region& version, std::uint64_t offset,
 
 }  // namespace
 
-std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
+std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
                          std::span<std::byte> out) try {
-  const std::size_t head = head_bytes(version);
+  if (const auto& states = version.states()) return states->read(offset, out);
+  const std::size_t head = head_bytes(version.region());
   const std::size_t first = std::min(head - std::min(head, offset), out.size());
-  if (first != 0) read_range(version, offset, out.first(first));
+  if (first != 0) read_range(version.region(), offset, out.first(first));
   offset += first;
   out = out.subspan(first);
   if (version.info().kind != FF_REGION_SEALED && offset + out.size() > version.info().size_bytes) {
@@ -65,7 +72,7 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
   }
   const std::uint64_t size = version.info().size_bytes;
   const std::size_t length = std::min(out.size(), size - std::min(size, offset));
-  read_range(version, offset, out.first(length));
+  read_range(version.region(), offset, out.first(length));
   return first + length;
 } catch (const fairfetch::Error& error) {
   if (error.status() != FF_NOT_FOUND) throw;
@@ -73,14 +80,15 @@ std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
   throw std::system_error(ESTALE, std::system_category(), error.what());
 }
 
-void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes) {
+void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t bytes) {
   const std::uint64_t size = version.info().size_bytes;
-  if (offset < size) version.hint({&offset, 1}, std::min(bytes, size - offset));
+  if (offset < size && !version.states())
+    version.region().hint({&offset, 1}, std::min(bytes, size - offset));
 }
 
 void sync_version(const Version& version) {
   if (!is_sealed(version)) return;
-  const ff_status status = ff_sync_region(version->get());
+  const ff_status status = ff_sync_region(version->region().get());
   if (status != FF_NOT_FOUND) fairfetch::check(status);
 }
 
@@ -88,20 +96,28 @@ Store::Store(const ff_job_options& options)
     : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {}
 
 Version Store::open(const std::string& path) const {
+  Version states = open_states(path);
+  return states ? states : open_region(path);
+}
+
+Version Store::open_region(const std::string& path) const {
   return patiently([&]() -> Version {
     ff_region* region = nullptr;
     const ff_status status = ff_open_cached(reads_.get(), own(path).c_str(), &region);
     if (status == FF_NOT_FOUND) return nullptr;
     fairfetch::check(status);
-    return std::make_shared<fairfetch::Region>(nullptr, region);
+    return std::make_shared<OpenVersion>(fairfetch::Region(nullptr, region));
   });
 }
 
 std::optional<Found> Store::find(const std::string& path) const {
-  if (Version version; succeeds({FF_LIMIT}, [&] { version = open(path); })) {
-    if (!version) return std::nullopt;
-    return Found{version->id(), version->info().size_bytes, is_sealed(version), version};
-  }
+  const Version states = open_states(path);
+  return states ? found_in(states) : find_region(path);
+}
+
+std::optional<Found> Store::find_region(const std::string& path) const {
+  if (Version version; succeeds({FF_LIMIT}, [&] { version = open_region(path); }))
+    return version ? std::optional(found_in(version)) : std::nullopt;
   return find_listed(path);
 }
 
@@ -113,18 +129,19 @@ std::optional<Found> Store::find_listed(const std::string& path) const {
 }
 
 std::string Store::any_within(const std::string& folder) const {
-  const auto first = patiently([&] { return list_names(reads_, folder, Listed::kFirstPage); });
+  const auto first = list(folder, Listed::kFirstPage);
   return first.empty() ? "" : first.front().path;
 }
 
-std::vector<Entry> Store::list(const std::string& folder, Listed listed) const {
-  return patiently([&] { return list_names(reads_, folder, listed); });
+std::vector<Entry> Store::list_regions(const std::string& prefix, Listed listed) const {
+  return patiently([&] { return list_names(reads_, prefix, listed); });
 }
 
 void Store::sync(const std::string& folder) const {
   if (succeeds({FF_DATA_LOST}, [&] { fairfetch::check(ff_sync(changes_.get())); })) return;
-  for (const Entry& entry : list(folder)) {  // The loss may be another folder's.
-    if (!entry.is_folder()) sync_version(open(entry.path));
+  for (const Entry& entry :
+       list_regions(folder, Listed::kByFolder)) {  // The loss may be another folder's.
+    if (!entry.is_folder()) sync_version(open_region(entry.path));
   }
 }
 
@@ -135,10 +152,11 @@ void Store::exchange(Room& room, const std::string& path, std::uint64_t size_byt
   const auto create = [&] {
     if (!room.region) return changes_.create(own(path), options);
     ff_region* made = nullptr;
-    fairfetch::check(create_in_place_of(*room.region->get(), own(path).c_str(), options, &made));
+    fairfetch::check(
+        create_in_place_of(*room.region->region().get(), own(path).c_str(), options, &made));
     return fairfetch::Region(nullptr, made);
   };
-  const auto take = [&] { room = {std::make_shared<fairfetch::Region>(patiently(create)), path}; };
+  const auto take = [&] { room = {std::make_shared<OpenVersion>(patiently(create)), path}; };
   if (room.region && succeeds({FF_FULL, FF_LIMIT}, take)) return;
   room = {};  // The new one may need its handle, or be too large for the servers to have both.
   take();
@@ -147,7 +165,7 @@ void Store::exchange(Room& room, const std::string& path, std::uint64_t size_byt
 // A hidden region may have been deleted while its node was cut off, or sealed by an interrupted
 // call.
 void Store::grow(Room& room, const std::string& path, std::uint64_t size_bytes) {
-  const auto extend = [&] { patiently([&] { room.region->grow(size_bytes); }); };
+  const auto extend = [&] { patiently([&] { room.region->region().grow(size_bytes); }); };
   if (room.region && succeeds({FF_NOT_FOUND, FF_READ_ONLY, FF_LIMIT}, extend)) return;
   exchange(room, path, size_bytes, /*replaces=*/true);
 }
@@ -178,15 +196,23 @@ void Store::load(Room& room, const std::string& path, std::uint64_t size_bytes,
       fits ? grow(room, path, size_bytes) : exchange(room, path, size_bytes, /*replaces=*/true);
     });
     room.path.clear();
-    const auto transfer = [&] { load_region(*room.region, source); };
+    const auto transfer = [&] { load_region(room.region->region(), source); };
     return succeeds({FF_NOT_FOUND}, [&] { turns.run(size_bytes, transfer); });
   };
   while (!patiently(try_once)) Patience::pause_for_outage();
 }
 
 Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
+  const std::string path = without_root(loaded->region().get()->handle->name);
+  const Version earlier = open_states(states_path(path));
+  const Sealing outcome = seal_region(loaded, predecessor);
+  if (outcome == Sealing::kDone) join_states(path, earlier);
+  return outcome;
+}
+
+Sealing Store::seal_region(const Version& loaded, const Predecessor& predecessor) {
   return patiently([&] {
-    const ff_status status = seal_after(loaded->get(), predecessor());
+    const ff_status status = seal_after(loaded->region().get(), predecessor());
     if (status == FF_EXISTS) return Sealing::kOvertaken;
     if (status == FF_NOT_FOUND) return Sealing::kDeleted;
     check_replacement(status);
@@ -198,7 +224,7 @@ Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
 Version Store::claim(const std::string& path, Room room) {
   const auto take_name = [&] {
     exchange(room, path, 0, /*replaces=*/false);
-    patiently([&] { room.region->seal(); });
+    patiently([&] { room.region->region().seal(); });
   };
   return succeeds({FF_EXISTS}, take_name) ? room.region : nullptr;
 }
@@ -221,22 +247,35 @@ void Store::change_once(const std::function<void(const ChangeId&)>& try_once) {
 }
 
 void Store::rename(const std::string& from, const std::string& to, bool replaces) {
+  save_states(from);
+  const Version earlier = replaces ? open_states(states_path(to)) : nullptr;
+  rename_region(from, to, replaces);
+  join_states(to, earlier);
+}
+
+void Store::rename_region(const std::string& from, const std::string& to, bool replaces) {
   change_once([&](const ChangeId& change) {
     check_replacement(
-        rename_region(changes_.get(), own(from).c_str(), own(to).c_str(), replaces, change));
+        ff::rename_region(changes_.get(), own(from).c_str(), own(to).c_str(), replaces, change));
   });
 }
 
 void Store::rename_folder(const std::string& from, const std::string& to, bool replaces) {
+  if (is_states_folder(from)) {
+    for (const Entry& entry : list(from)) save_states(entry.path);
+  }
+  if (is_states_folder(to) && !list_states(folder_above(to)).empty()) refuse(ENOTEMPTY);
   change_once([&](const ChangeId& change) {
     const ff_status status =
         ff::rename_folder(changes_.get(), from.c_str(), to.c_str(), replaces, change);
     if (status == FF_EXISTS && replaces) refuse(ENOTEMPTY);
     fairfetch::check(status);
   });
+  if (!is_states_folder(to)) return;
+  for (const Entry& entry : list_regions(to, Listed::kByFolder)) join_states(entry.path, nullptr);
 }
 
-void Store::remove(const std::string& path) {
+void Store::unlink(const std::string& path) {
   fairfetch::check(ff_unlink(changes_.get(), own(path).c_str()));
   last_change_at_ = clock_now();
 }

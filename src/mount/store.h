@@ -1,5 +1,7 @@
 // The tenant's names, as the mount needs them. A path has no leading '/'. A folder's ends with one,
 // and the root's is empty.
+//
+// A table's optimizers' states are a file beside it: see store_states.cpp.
 #pragma once
 
 #include <atomic>
@@ -8,26 +10,64 @@
 #include "base/clock.h"
 #include "controller/receipts.h"
 #include "files/listing.h"
-#include "files/whole_regions.h"
+#include "files/states.h"
 #include "mount/patience.h"
 
 namespace ff::mount {
 
-// One version of a file, which stays readable while it is open.
-using Version = std::shared_ptr<const fairfetch::Region>;
+// One version of a file, which stays readable while it is open. It is a region's bytes, or the file
+// of that region's states, which passes for a region that is not sealed.
+class OpenVersion {
+ public:
+  explicit OpenVersion(fairfetch::Region region)
+      : region_(std::make_shared<fairfetch::Region>(std::move(region))) {}
+  OpenVersion(const OpenVersion& table, const fairfetch::Job& job, std::span<const Entry> states)
+      : region_(table.region_), states_(std::in_place, job, region_, states) {}
+
+  [[nodiscard]] std::uint64_t id() const { return states_ ? states_->id() : region_->id(); }
+  [[nodiscard]] ff_region_info info() const {
+    if (!states_) return region_->info();
+    return {.size_bytes = states_->size_bytes(), .kind = FF_REGION_SHARED};
+  }
+  void refresh_to(std::uint64_t needed_bytes) const {
+    if (!states_) region_->refresh_to(needed_bytes);
+  }
+  [[nodiscard]] const fairfetch::Region& region() const { return *region_; }
+  [[nodiscard]] const std::optional<StatesFile>& states() const { return states_; }
+
+ private:
+  std::shared_ptr<const fairfetch::Region> region_;
+  std::optional<StatesFile> states_;
+};
+using Version = std::shared_ptr<const OpenVersion>;
 
 inline bool is_sealed(const Version& version) {
   return version && version->info().kind == FF_REGION_SEALED;
 }
 
 // Fills as much of `out` as the file has, and returns how much.
-std::size_t read_version(const fairfetch::Region& version, std::uint64_t offset,
+std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
                          std::span<std::byte> out);
 
-void hint_version(const fairfetch::Region& version, std::uint64_t offset, std::size_t bytes);
+// It must outlast the result.
+inline ByteSource bytes_of(const Version& version) {
+  return
+      [&](std::uint64_t offset, std::span<std::byte> out) { read_version(*version, offset, out); };
+}
+
+void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t bytes);
 
 // Returns once it is on the servers' disks, unless it is null, writable or deleted.
 void sync_version(const Version& version);
+
+// For a file or a folder.
+inline std::string folder_above(const std::string& path) {
+  return path.substr(0, path.size() < 2 ? 0 : path.rfind('/', path.size() - 2) + 1);
+}
+
+inline bool is_states_folder(const std::string& folder) {
+  return folder == folder_above(folder) + std::string(kLocalStateFolder) + '/';
+}
 
 // What a name means at one moment.
 struct Found {
@@ -81,6 +121,14 @@ class Store {
   void remove(const std::string& path);
 
  private:
+  // These know only of regions, and nothing of the files of states.
+  [[nodiscard]] Version open_region(const std::string& path) const;
+  [[nodiscard]] std::optional<Found> find_region(const std::string& path) const;
+  [[nodiscard]] std::vector<Entry> list_regions(const std::string& prefix, Listed listed) const;
+  Sealing seal_region(const Version& loaded, const Predecessor& predecessor);
+  void rename_region(const std::string& from, const std::string& to, bool replaces);
+  void unlink(const std::string& path);
+
   // It takes no handle, and always asks a controller.
   [[nodiscard]] std::optional<Found> find_listed(const std::string& path) const;
   void change_once(const std::function<void(const ChangeId&)>& try_once);
@@ -89,6 +137,22 @@ class Store {
   // Makes a hidden region in place of the room's.
   void exchange(Room& room, const std::string& path, std::uint64_t size_bytes, bool replaces);
   void grow(Room& room, const std::string& path, std::uint64_t size_bytes);
+
+  // The states of the table that has this path.
+  [[nodiscard]] std::vector<Entry> states_at(const std::string& table) const;
+  [[nodiscard]] bool has_states(const std::string& table) const {
+    return !states_at(table).empty();
+  }
+  // Null unless this is the path of a file of states that is made from a table's.
+  [[nodiscard]] Version open_states(const std::string& path) const;
+  // The files of states of the tables that lie directly in the folder.
+  [[nodiscard]] std::vector<Entry> list_states(const std::string& folder) const;
+  // Makes a region of the file of states at this path, if there is one.
+  void save_states(const std::string& path);
+  void delete_states(const std::string& table);
+  // For a region that has just got this path. `earlier` has the states of the table that it has
+  // replaced, if any. It never throws.
+  void join_states(const std::string& path, const Version& earlier);
 
   // Two ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;

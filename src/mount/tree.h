@@ -95,7 +95,7 @@ class Tree {
     std::uint64_t version_id = 0;
     bool is_twin = false;
     std::uint64_t unlinking = 0;  // Which one has taken its name, if any.
-    std::weak_ptr<const fairfetch::Region> version;
+    Version::weak_type version;
     std::weak_ptr<Draft> draft;
     std::string inhabitant;  // Of a folder. Opening that costs less than listing.
   };

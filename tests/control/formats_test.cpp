@@ -70,7 +70,7 @@ TIMED_TEST_F(Formats, TheFifthKeepsItsGrantsReceiptsAndStates) {
 
 // A table had taken a step of Adagrad with gradients of 3, and been copied by a snapshot, and that
 // by `get`. Its folder was renamed after the guest had lost its right to it.
-TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInTheSixth) {
+TIMED_TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInTheSixth) {
   put_in_place("5-released");
   up();
   const fairfetch::Job job = attach();

@@ -7,12 +7,13 @@ import os
 import shutil
 import signal
 import sys
+from pathlib import Path
 
 import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, output
-from mounts import LINUX, error_of, mounted, needs_shared_mappings, unshared
+from mounts import LINUX, contents, error_of, mounted, needs_shared_mappings, unshared
 
 
 @pytest.fixture
@@ -113,7 +114,7 @@ def test_a_table_whose_folder_is_moved_is_not_parted_from_its_state(here, job, m
     assert job.open(f".state/{table._id}.adam")._id == state._id
 
 
-def test_nor_is_one_that_is_moved_with_all_else():
+def test_a_table_that_is_moved_with_all_else_is_not_parted_from_its_state():
     credential = output(FAIRFETCH, "tenant", "add", "archivist").split()[-1]
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (root, _):
         with fairfetch.Job(credential=credential) as job:
@@ -129,12 +130,14 @@ def test_nor_is_one_that_is_moved_with_all_else():
         assert sorted(os.listdir(root)) == [".state", "archive"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mount sees a read and an unlink")
-def test_nor_is_a_table_that_is_moved_to_another_filesystem(here, job, tmp_path):
+def test_a_table_that_is_moved_to_another_filesystem_leaves_its_states(here, there, job, tmp_path):
     (here / "items").write_bytes(b"rows")
     job.create(f".state/{job.open(f'{here.name}/items')._id}.adam", 9, "shared")
-    attempt("mv", here / "items", tmp_path)
-    assert (here / "items").exists() or len(os.listdir(tmp_path)) > 1
+    output(FAIRFETCH, "get", here.name, tmp_path)
+    output("mv", here / "items", tmp_path)
+    assert contents(there).keys() == contents(tmp_path).keys() - {Path("items")}
+    states = ".fairfetch-states/items"
+    assert (there / states).read_bytes() == (tmp_path / states).read_bytes()
 
 
 @pytest.mark.parametrize("way", ["get", "mount", "file"])

@@ -1,0 +1,126 @@
+// A table's optimizers' states as the file `.fairfetch-states/NAME` beside it, as `get` writes it.
+//
+// A program that moves a table to another filesystem only reads it and unlinks it, so its states
+// must be a file to go along. While the table has them, that file is made from them as it is read.
+// A table that is unlinked is renamed to that file's path, so that the states stay with no copy.
+// A file of states gives them to the table beside it, if that has the bytes it was copied with.
+#include "client/state_names.h"
+#include "controller/catalog.h"
+#include "mount/store.h"
+
+namespace ff::mount {
+namespace {
+
+// Empty unless the path is in a folder of states.
+std::string table_of(const std::string& path) {
+  const std::string folder = folder_above(path);
+  if (path.ends_with('/') || !is_states_folder(folder)) return "";
+  return folder_above(folder) + path.substr(folder.size());
+}
+
+bool may_be_a_table(const std::string& path) {
+  return !path.ends_with('/') && table_of(path).empty();
+}
+
+}  // namespace
+
+std::vector<Entry> Store::states_at(const std::string& table) const {
+  const std::optional<Found> found = table.empty() ? std::nullopt : find_region(table);
+  return found ? list_regions(state_prefix(found->id), Listed::kAllBelow) : std::vector<Entry>();
+}
+
+Version Store::open_states(const std::string& path) const {
+  const std::string beside = table_of(path);
+  if (beside.empty() || !may_be_a_table(beside)) return nullptr;
+  const auto open_those_of = [&](const std::string& table_path) -> Version {
+    const auto states = states_at(table_path);
+    const Version table = states.empty() ? nullptr : open_region(table_path);
+    if (!table || states_of(table->id(), states).empty()) return nullptr;
+    try {
+      return std::make_shared<OpenVersion>(*table, reads_, states);
+    } catch (const fairfetch::Error& error) {
+      if (error.status() != FF_NOT_FOUND) throw;
+      return nullptr;  // They have been deleted meanwhile.
+    }
+  };
+  return patiently([&] {
+    Version file = open_those_of(beside);
+    return file || path.size() > kMaxPathBytes ? file : open_those_of(path);
+  });
+}
+
+std::vector<Entry> Store::list_states(const std::string& folder) const {
+  std::vector<Entry> files;
+  const auto states = list_regions(std::string(kStateFolder), Listed::kAllBelow);
+  if (states.empty()) return files;
+  for (const Entry& entry : list_regions(folder, Listed::kByFolder)) {
+    if (may_be_a_table(entry.path) && !states_of(entry.id, states).empty())
+      files.push_back({states_path(entry.path)});
+  }
+  return files;
+}
+
+// The files of states come last, and may repeat a region's name.
+std::vector<Entry> Store::list(const std::string& folder, Listed listed) const {
+  std::vector<Entry> entries = list_regions(folder, listed);
+  if (listed == Listed::kAllBelow) return entries;
+  if (is_states_folder(folder)) {
+    std::ranges::move(list_states(folder_above(folder)), std::back_inserter(entries));
+    for (Entry& entry : entries) {
+      if (const Version states = open_states(entry.path)) entry.id = states->id();
+    }
+  } else if (listed == Listed::kByFolder && !list_states(folder).empty()) {
+    entries.push_back({folder + std::string(kLocalStateFolder) + '/'});
+  }
+  return entries;
+}
+
+void Store::save_states(const std::string& path) {
+  const Version states = open_states(path);
+  if (!states) return;
+  Room room;
+  do {
+    load(room, path, states->info().size_bytes, bytes_of(states));
+  } while (seal_region(room.region, [] { return std::nullopt; }) != Sealing::kDone);
+}
+
+void Store::delete_states(const std::string& table) {
+  for (const Entry& state : states_at(table)) unlink(state.path);
+}
+
+void Store::remove(const std::string& path) {
+  if (const std::string table = table_of(path); has_states(table)) {
+    if (path.size() <= kMaxPathBytes && open_region(path)) unlink(path);
+    return delete_states(table);
+  }
+  if (may_be_a_table(path) && has_states(path))
+    return rename_region(path, states_path(path), /*replaces=*/true);
+  unlink(path);
+}
+
+// The change that it follows has been made. If this fails, the states are still in their file.
+void Store::join_states(const std::string& path, const Version& earlier) try {
+  const bool is_table = table_of(path).empty();
+  const std::string table_path = is_table ? path : table_of(path);
+  const std::string file_path = states_path(table_path);
+  if (!may_be_a_table(table_path) || file_path.size() > kMaxPathBytes) return;
+  const Version region = open_region(file_path);
+  if (!region && !earlier) return;
+  if (!is_table) delete_states(table_path);  // The new file has replaced theirs.
+  const bool is_spent = patiently([&] {
+    const Version table = open_region(table_path);
+    if (!table) return false;
+    if (has_states(table_path))
+      return region && (has_states(file_path) || is_file_of_states(region->region()));
+    const auto adopts = [&](const Version& file) {
+      return file && adopt_states(changes_, '/' + table_path, table->region(), bytes_of(file),
+                                  file->info().size_bytes);
+    };
+    return (region && adopts(open(file_path))) || (adopts(earlier) && !region);
+  });
+  if (is_spent && region) unlink(file_path);
+} catch (const std::exception& error) {
+  report(fmt::format("the states beside '{}' stay a file, since {}", path, error.what()));
+}
+
+}  // namespace ff::mount
