@@ -79,7 +79,7 @@ def test_a_server_counts_rows_as_the_blocks_that_they_would_fill(scrape):
         wait_for(lambda: count("demand_blocks") - before > 64)
         assert count("demand_blocks") - before < 600
         wait_for(hint)
-        assert count("prefetches_offered") >= count("prefetch_blocks")
+        assert count("prefetch_blocks") <= count("prefetches_offered")  # Both only rise.
 
 
 @pytest.mark.parametrize("scrape", ["node"], indirect=True)
