@@ -21,7 +21,7 @@ It looks just like a `ParquetWriter` that has failed, so its file was dropped in
 | Publish at every `close` | Built. 40 cases that protect a whole file failed. |
 | `close` raises the block's exception again | Chosen. A `close` that returns has not dropped its file, and a manager that passes the exception on gives the same one as before. |
 
-Raising alone made a new loss. A manager with two writers skipped the second, whose finalizer then published its part. So a finalizer's `close` publishes no file that was open when another's raised.
+Raising alone made a new loss. A manager with two writers skipped the second, whose finalizer then published its part. So the finalizer of a writer which that exit held publishes nothing. At first no finalizer of any open file did, and an unrelated failure then dropped a finished file.
 `test_a_close_that_drops_its_file_raises_the_blocks_exception_again` and `test_a_writer_whose_close_was_skipped_after_anothers_raised_publishes_nothing` show the two.
 
 ## A `close` that is handed to another thread or task
@@ -33,8 +33,18 @@ After `await asyncio.to_thread(file.close)` the closing thread has no exception 
 | Only the thread that opened a file may publish it | pyarrow opens, writes and closes on whichever of its threads is free. |
 | Follow the executor's future to whoever waits for it | The work can begin before anybody waits, so it would miss by chance. |
 | Any failed block in the process stops any `close` | One request's failure would drop another's file. |
-| A failed block stops it if its exit holds the file | Chosen. `close` looks at the other threads' stacks and at the waiting tasks. If one is in such an exit, it searches the 10,000 objects nearest to that exit's variables. |
+| A failed block stops it if its exit holds the file, among the 10,000 objects nearest to its variables | Built, and narrowed after independent testing, since holding is not asking. A pool's exit holds its queue, so one failed call dropped the finished files of three of five others. One request's rollback dropped the service's log. It also missed a `ParquetWriter`, which holds its file in C++, a manager with many objects, and a block in an asynchronous generator. |
+| A failed block stops it if its exit waits for the task, the pool's call or the thread that closes | Chosen. It is the rule for one thread, carried across waits. |
 
-A false match raises, and stores nothing. A miss does what a local file does. It misses a file that the exit reaches only through a module, a class or a queue's reader, and the tasks of an event loop that isn't asyncio's own.
-A `close` that comes after the exit has returned is the program's own, as one in an `except` clause is.
-`test_a_close_that_is_handed_over_publishes_unless_its_block_fails` has the cases.
+`close` follows the callbacks of its own future or task to the tasks that wait for it, which works in uvloop too, and looks for that future among the variables of the exits under way.
+The work that opened a file is exempt. Holding still counts where waiting can't be seen: if the exit's own thread or task opened the file, or if the exit is running and no task waits for the pool's call yet.
+
+A handed-over `close` that raises ends its exit's wait, so the second of two gathered closes found no exit and published its part. The futures that such an exit had are now marked, and their closes raise too.
+
+A false match raises, and stores nothing. A miss does what a local file does. Two kinds remain, each with an expected failure:
+
+- The exit only signals a thread that has opened the file itself. That thread makes the same calls as a healthy writer which the exit merely joins, and whose file must be stored.
+- The block is in a suspended coroutine that is no task of asyncio's, as Trio's are. Only a walk of the whole heap at each `close` could find it.
+
+Refusing such a write before it begins would refuse every writer that has a thread of its own, since nothing is known by then of how it will be closed.
+A `close` that comes after the exit has returned is the program's own, as one in an `except` clause is. tests/python/test_fsspec_failed_blocks.py has the cases.

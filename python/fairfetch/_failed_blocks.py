@@ -2,24 +2,32 @@
 
 import asyncio
 import collections
+import concurrent.futures
 import contextlib
 import dis
 import functools
 import gc
-import sys
 import threading
 from types import CodeType, FrameType, FunctionType, ModuleType
-from typing import Any, Iterable, Iterator, Optional
+from typing import Any, Iterable, Optional
 
 from ._calls import frames
+from ._waits import (
+    FUTURES, Stack, Work, every_task, other_threads, present_work, stacks_of, with_waiters
+)
+from ._weak import WeakSet
 
 _EXITS = "__exit__", "__aexit__"
 # What an `await` is made of, in one release of Python or another.
 _AWAIT = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "YIELD_FROM", "RESUME"}
-# These lead to all that a program has, and not to what one manager holds.
-_SHARED = type, ModuleType, FrameType, threading.Thread, asyncio.AbstractEventLoop, asyncio.Future
-_MOST_OBJECTS = 10_000  # That are searched for a file, from the nearest.
-_RUN_FOREVER = asyncio.BaseEventLoop.run_forever.__code__
+# These lead to all that a program has, or to others' work, and not to what one manager holds.
+_SHARED = (
+    type, ModuleType, FrameType, threading.Thread, asyncio.AbstractEventLoop, asyncio.Future,
+    concurrent.futures.Executor,
+)
+_MOST_OBJECTS = 10_000  # That are searched for what an exit holds, from the nearest.
+
+_abandoned: "WeakSet[Any]" = WeakSet()  # Futures that an exit had when a `close` cut it short.
 
 
 def _has_swallowed(frame: FrameType) -> bool:
@@ -52,31 +60,6 @@ def _failed_exit(calls: Iterable[FrameType]) -> Optional[list[FrameType]]:
     return None
 
 
-def is_leaving_failed_block() -> bool:
-    """Whether this thread is within the exit of a block whose exception is still going on."""
-    return _failed_exit(frames()) is not None
-
-
-def _awaits(coroutine: Any) -> Iterator[FrameType]:
-    """Inwards, for as long as each waits for another coroutine."""
-    while frame := getattr(coroutine, "cr_frame", None):
-        yield frame
-        coroutine = coroutine.cr_await
-
-
-def _other_stacks() -> Iterator[list[FrameType]]:
-    """Of the other threads, and of the tasks that wait in any thread's event loop."""
-    tops = sys._current_frames()
-    tops[threading.get_ident()] = sys._getframe(1)  # A cycle with this frame would keep files open.
-    stacks = {thread: list(frames(top)) for thread, top in tops.items()}
-    calls = (frame for stack in stacks.values() for frame in stack)
-    loops = [frame.f_locals["self"] for frame in calls if frame.f_code is _RUN_FOREVER]
-    del stacks[threading.get_ident()]
-    yield from stacks.values()
-    for task in (task for loop in loops for task in asyncio.all_tasks(loop)):
-        yield list(_awaits(task.get_coro()))[::-1]
-
-
 def _used_globals(code: CodeType, every: dict[str, Any]) -> list[Any]:
     return [every.get(name) for name in code.co_names]
 
@@ -89,25 +72,113 @@ def _parts(whole: object) -> list[Any]:
     return [] if is_shared else gc.get_referents(whole)
 
 
-def _holds(holders: list[Any], file: object) -> bool:
-    waiting, seen = collections.deque(holders), set(map(id, holders))
-    while waiting and len(seen) < _MOST_OBJECTS and id(file) not in seen:
-        parts = [part for part in _parts(waiting.popleft()) if id(part) not in seen]
-        waiting += filter(gc.is_tracked, parts)
-        seen.update(map(id, filter(gc.is_tracked, parts)))
-    return id(file) in seen
+def _have_one_in_common(some: Iterable[Any], others: Iterable[Any]) -> bool:
+    return not set(map(id, some)).isdisjoint(map(id, others))
 
 
-def exception_that_closes(file: object) -> Optional[BaseException]:
-    """Of a block in another thread or task, whose exit is under way and holds the file.
+def unknown_failure() -> OSError:
+    return OSError("the file was closed for a block that has raised, and is not stored")
 
-    Such an exit may have handed the `close` over, as `asyncio.to_thread` does.
+
+class FailedExit:
+    """The exit of a block that has raised, which is under way in a task or in a thread's stack."""
+
+    def __init__(self, owner: object, calls: list[FrameType]) -> None:
+        self.owner, self._calls = owner, calls
+        self.is_running = not isinstance(owner, asyncio.Task)
+        self._variables = [each for frame in calls[::-1] for each in list(frame.f_locals.values())]
+        groups = (each for each in self._variables if type(each) in (list, tuple, set))
+        members = (part for each in groups if len(each) < _MOST_OBJECTS for part in list(each))
+        self._at_hand = [owner, *self._variables, *members]
+        exceptions = (each for each in self._at_hand if issubclass(type(each), BaseException))
+        self.exception: BaseException = next(exceptions, unknown_failure())
+
+    def has_at_hand(self, waiters: list[Any]) -> bool:
+        return _have_one_in_common(self._at_hand, waiters)
+
+    def holdings(self) -> tuple[dict[int, Any], bool]:
+        """The objects that it reaches, by their ids, and whether the search has found them all."""
+        used = [x for frame in self._calls for x in _used_globals(frame.f_code, frame.f_globals)]
+        found = {id(each): each for each in self._variables + used}
+        waiting = collections.deque(found.values())
+        while waiting and len(found) < _MOST_OBJECTS:
+            parts = {id(x): x for x in _parts(waiting.popleft()) if gc.is_tracked(x)}
+            waiting += (each for key, each in parts.items() if key not in found)
+            found.update(parts)
+        return found, not waiting
+
+    def holds(self, file: object) -> bool:
+        return id(file) in self.holdings()[0]
+
+    def abandon_futures(self) -> None:
+        """An exception ends its waiting, and the closes that it has handed over go on."""
+        links = [] if self.is_running else with_waiters(present_work(), until=self.owner)
+        for each in self._at_hand + links:
+            if each is not self.owner and issubclass(type(each), FUTURES):
+                _abandoned.add(each)
+
+
+def _failed_exits(stacks: list[Stack]) -> list[FailedExit]:
+    return [FailedExit(owner, calls) for owner, stack in stacks if (calls := _failed_exit(stack))]
+
+
+def own_exit(exception: Any) -> Optional[FailedExit]:
+    """The one that this thread is within, if its block's exception is still going on."""
+    if (calls := _failed_exit(frames())) is None:
+        return None
+    others = [each for each in calls if each.f_globals.get("__package__") != __package__]
+    found = FailedExit(threading.get_ident(), others)
+    found.exception = exception
+    return found
+
+
+def exit_that_waits(work: Work) -> Optional[FailedExit]:
+    """One that waits for this work, or has its future or its thread at hand."""
+    running = _failed_exits(other_threads())
+    waiters = with_waiters(work)  # Later, since by now one of those may have begun to wait.
+    exits = _failed_exits(stacks_of(waiters[1:])) + running
+    return next((each for each in exits if each.has_at_hand(waiters)), None)
+
+
+def _is_unclaimed(waiters: list[Any]) -> bool:
+    """Whether they begin with a pool's call for which no task waits."""
+    is_awaited = any(isinstance(each, asyncio.Task) for each in waiters)
+    return isinstance(waiters[0], concurrent.futures.Future) and not is_awaited
+
+
+def exit_that_closes(file: object, opener: Optional[Work]) -> Optional[FailedExit]:
+    """One in another thread or task, which has handed this `close` over.
+
+    The work that opened a file closes it for itself, and any other for an exit that waits for it.
+    An exit that only holds the file counts if it opened it. So does a running one if this is a
+    pool's call for which no task waits, since the call may have begun before the exit's wait.
     """
-    for calls in filter(None, map(_failed_exit, _other_stacks())):
-        values = [value for frame in calls[::-1] for value in list(frame.f_locals.values())]
-        used = [value for frame in calls for value in _used_globals(frame.f_code, frame.f_globals)]
-        if _holds(values + used, file):
-            given = (part for each in values for part in (each if type(each) is tuple else [each]))
-            unknown = OSError("the file was closed for a block that has raised, and is not stored")
-            return next((each for each in given if isinstance(each, BaseException)), unknown)
+    if (work := present_work()) is opener:
+        return _borrower_of(work, file) if isinstance(work, threading.Thread) else None
+    if (waiting := exit_that_waits(work)) is not None:
+        return waiting
+    threads, waiters = other_threads(), with_waiters(work)
+    tasks = (each for each in (*every_task(waiters, threads), opener) if each is not work)
+    for each in _failed_exits(threads + stacks_of(tasks)):
+        may_have_called = each.is_running and _is_unclaimed(waiters)
+        is_opener = each.owner == getattr(opener, "ident", opener)
+        if each.has_at_hand(waiters) or (may_have_called or is_opener) and each.holds(file):
+            return each
     return None
+
+
+def _borrower_of(thread: threading.Thread, file: object) -> Optional[FailedExit]:
+    """Pools like AnyIO's show no futures, so there one thread does many pieces of work."""
+    exits = _failed_exits(stacks_of(every_task([], other_threads())))
+    return next((each for each in exits if each.has_at_hand([thread]) and each.holds(file)), None)
+
+
+def is_abandoned(opener: Optional[Work], was_held: bool) -> bool:
+    """Whether an exit handed this `close` over, and has since been cut short by another's.
+
+    `was_held` says whether such an exit was running, and held the file.
+    """
+    if (work := present_work()) is opener:
+        return False
+    waiters = with_waiters(work)
+    return _have_one_in_common(waiters, list(_abandoned)) or was_held and _is_unclaimed(waiters)

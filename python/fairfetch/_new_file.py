@@ -4,7 +4,6 @@ import contextlib
 import errno
 import functools
 import io
-import itertools
 import os
 import sys
 import tempfile
@@ -19,9 +18,13 @@ from fsspec.transaction import Transaction
 from ._abi import Error, Status
 from ._calls import frames
 from ._duckdb import end_finder, is_duckdb_dropping_a_stream
-from ._failed_blocks import exception_that_closes, is_leaving_failed_block
+from ._failed_blocks import (
+    FailedExit, exit_that_closes, exit_that_waits, is_abandoned, own_exit, unknown_failure
+)
 from ._file_names import refuse_clashes, unrooted
 from ._new_version import NewVersion
+from ._waits import present_work
+from ._weak import WeakSet
 from .file import byte_view
 
 
@@ -33,11 +36,17 @@ class _Closing:
 
     _is_in_block = _is_wrapper_dropped = _is_closed = False
     _handled_before_block: Optional[BaseException] = None
-    _clock = itertools.count(1)
-    _last_raised = 0  # When any file's `close` last raised its block's exception.
+    _every: "WeakSet[_Closing]" = WeakSet()
+    # A `close` that raises cuts its exit short. These tell what such exits held beside that file.
+    _was_held = _was_anything_held = False
+    _held_writers: frozenset[int] = frozenset()  # The ids of the objects that have finalizers.
 
     def __init__(self) -> None:
-        self._handled_before_opening, self._opened = sys.exc_info()[1], next(self._clock)
+        self._opener = weakref.ref(work := present_work())
+        # An exit may write a file of its own, and have a pool do so.
+        waiting = None if isinstance(work, threading.Thread) else exit_that_waits(work)
+        self._handled_before_opening = None, sys.exc_info()[1], waiting and waiting.exception
+        self._every.add(self)
 
     @property
     def closed(self) -> bool:
@@ -53,18 +62,32 @@ class _Closing:
         """The wrappers of `io` call this, and then `close`, when they are collected."""
         self._is_wrapper_dropped = True
 
-    def _failure(self) -> Optional[BaseException]:
-        """That of a block whose exit is closing the file, as wrappers and writers do unasked."""
+    def _failed_exit(self) -> Optional[FailedExit]:
+        """The one that is closing the file, as those of wrappers and writers do unasked."""
         handled = sys.exc_info()[1]
-        if handled not in (None, self._handled_before_opening) and is_leaving_failed_block():
-            return handled
-        elsewhere = exception_that_closes(self)
-        return None if elsewhere is self._handled_before_opening else elsewhere
+        if handled not in self._handled_before_opening and (found := own_exit(handled)):
+            return found
+        found = exit_that_closes(self, self._opener())
+        return found if found and found.exception not in self._handled_before_opening else None
+
+    def _cut_short(self, found: FailedExit) -> BaseException:
+        """The exit's other files are left to finalizers, or to closes that it has handed over."""
+        is_handed_over = found.owner != threading.get_ident()
+        if is_handed_over:
+            found.abandon_futures()
+        held, is_whole = found.holdings()
+        writers = {key for key, each in held.items() if hasattr(type(each), "__del__")}
+        for each in self._every:
+            each._was_held |= is_handed_over and found.is_running and id(each) in held
+            each._was_anything_held |= not is_whole
+            each._held_writers |= writers
+        return found.exception
 
     def _was_skipped(self) -> bool:
-        """A manager stops at a `close` that raises, and leaves its other writers to finalizers."""
-        callers = (frame.f_code.co_name for frame in frames())
-        return self._opened < self._last_raised and "__del__" in callers
+        """Whether this is the finalizer of a writer that such an exit held."""
+        finalizers = (frame for frame in frames() if frame.f_code.co_name == "__del__")
+        writers = (next(iter(frame.f_locals.values()), None) for frame in finalizers)
+        return any(self._was_anything_held or id(each) in self._held_writers for each in writers)
 
     def close(self) -> None:
         is_unasked = self._is_wrapper_dropped or self._was_skipped()
@@ -73,12 +96,12 @@ class _Closing:
         may_be_failing = sys.exc_info()[1] not in (None, self._handled_before_block)
         if is_unasked or self._is_in_block and may_be_failing:
             return
-        if (failure := self._failure()) is None:
+        found = self._failed_exit()
+        if found is None and not is_abandoned(self._opener(), self._was_held):
             return self.finish()
         self.discard()
-        if not was_closed:
-            _Closing._last_raised = next(self._clock)
-            raise failure  # The file is not stored, so its block's exception must not be swallowed.
+        if not was_closed:  # The file is not stored, so its block's exception must not be lost.
+            raise self._cut_short(found) if found else unknown_failure()
 
     def __enter__(self) -> Any:
         self._is_in_block, self._handled_before_block = True, sys.exc_info()[1]

@@ -5,6 +5,7 @@ import concurrent.futures
 import contextlib
 import gc
 import io
+import queue
 import threading
 
 import pyarrow.parquet
@@ -170,3 +171,285 @@ def test_a_writer_whose_close_was_skipped_after_anothers_raised_publishes_nothin
         raise KeyError
     gc.collect()
     assert files.cat("*") == {"file": b"whole"}
+
+
+def parquet_writer(files, name="file"):
+    return pyarrow.parquet.ParquetWriter(name, pyarrow.schema({"n": "int8"}), files)
+
+
+def test_a_finalizer_stores_its_file_after_an_unrelated_block_has_failed(files):
+    writer = parquet_writer(files, "finished")
+    with contextlib.suppress(KeyError), parquet_writer(files):
+        raise KeyError
+    del writer
+    assert files.cat("file") == b"whole" and files.cat("finished").endswith(b"PAR1")
+
+
+def test_a_parquet_writer_whose_close_is_handed_over_replaces_nothing(files):
+    in_a_task(InThreads(parquet_writer(files)))
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.parametrize("manager", [InThreads, InAnotherTask])
+def test_a_failed_block_in_an_asynchronous_generator_may_hand_its_close_over(files, manager):
+    async def steps():
+        async with manager(files.open("file", "wb")):
+            yield
+            await asyncio.sleep(0)
+            raise KeyError
+
+    async def run():
+        return [step async for step in steps()]
+
+    with pytest.raises(KeyError):
+        asyncio.run(run())
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.parametrize("manager", [InThreads, InAnotherTask, generator_with_a_thread])
+def test_an_exit_may_hand_over_the_close_of_a_file_that_it_does_not_hold(files, manager):
+    class Output:
+        file = files.open("file", "wb")
+
+        def close(self):
+            self.file.close()
+
+    in_a_task(manager(Output()))
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.parametrize("manager", [InThreads, InAnotherTask, generator_with_a_thread])
+def test_a_close_may_be_handed_over_in_an_event_loop_of_another_kind(files, manager):
+    class Loop(asyncio.SelectorEventLoop):
+        """Like uvloop's, it runs none of asyncio's own `run_forever`."""
+
+        own = asyncio.BaseEventLoop.run_forever
+        run_forever = type(own)(own.__code__.replace(), own.__globals__)
+
+    async def run():
+        async with manager(files.open("file", "wb")):
+            raise KeyError
+
+    with contextlib.closing(Loop()) as loop, pytest.raises(KeyError):
+        loop.run_until_complete(run())
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.parametrize("close_all", [
+    lambda pool, opened: [each.result() for each in [pool.submit(x.close) for x in opened]],
+    lambda pool, opened: ([pool.submit(x.close) for x in opened], pool.shutdown()),
+])
+def test_closes_that_begin_before_their_exit_waits_replace_nothing(files, close_all):
+    opened = [files.open(name, "wb") for name in ("a", "b", "file")]
+    with concurrent.futures.ThreadPoolExecutor(3) as pool:
+        with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+            stack.callback(close_all, pool, opened)
+            raise KeyError
+    assert files.cat("*") == {"file": b"whole"}
+
+
+@pytest.mark.parametrize("is_gathered", [True, False])
+def test_a_close_that_outlasts_its_exit_after_anothers_raised_replaces_nothing(files, is_gathered):
+    def close_late():
+        has_left.wait()
+        second.close()
+
+    @contextlib.asynccontextmanager
+    async def manager():
+        try:
+            yield
+        finally:
+            start = asyncio.get_running_loop().run_in_executor
+            late, early = start(None, close_late), start(None, first.close)
+            await (asyncio.gather(late, early) if is_gathered else early)
+
+    async def run():
+        with contextlib.suppress(KeyError):
+            async with manager():
+                raise KeyError
+        has_left.set()
+
+    first, second, has_left = files.open("a", "wb"), files.open("file", "wb"), threading.Event()
+    asyncio.run(run())
+    assert files.cat("*") == {"file": b"whole"}
+
+
+def test_a_writer_that_was_skipped_after_a_handed_over_close_publishes_nothing(files):
+    @contextlib.asynccontextmanager
+    async def writers():
+        made = [parquet_writer(files, name) for name in ("first", "file")]
+        try:
+            yield
+        finally:
+            for writer in made:
+                await asyncio.to_thread(writer.close)
+
+    in_a_task(writers())
+    gc.collect()
+    assert files.cat("*") == {"file": b"whole"}
+
+
+def test_the_program_may_finish_a_file_that_a_failed_exit_has_only_held(files):
+    async def run():
+        manager = InThreads(files.open("file", "wb"))
+        manager.log = files.open("log", "wb")
+        with contextlib.suppress(KeyError):
+            async with manager:
+                raise KeyError
+        manager.log.close()
+
+    asyncio.run(run())
+    assert files.cat("*") == {"file": b"whole", "log": b""}
+
+
+def test_a_failed_task_drops_no_file_of_one_that_is_gathered_with_it(files):
+    async def fail():
+        with contextlib.suppress(KeyError):
+            async with InAnotherTask(files.open("file", "wb")):
+                raise KeyError
+        has_failed.set()
+
+    async def finish():
+        file = files.open("finished", "wb")
+        await asyncio.to_thread(lambda: has_failed.wait() and file.close())
+
+    async def run():
+        await asyncio.gather(fail(), finish())
+
+    has_failed = threading.Event()
+    asyncio.run(run())
+    assert files.cat("*") == {"file": b"whole", "finished": b""}
+
+
+class Worker(threading.Thread):
+    """It makes the calls that it is sent, until it is sent None."""
+
+    def __init__(self):
+        super().__init__(daemon=True)
+        self.calls = queue.SimpleQueue()
+        self.start()
+
+    def run(self):
+        for call, done in iter(self.calls.get, None):
+            with contextlib.suppress(KeyError):
+                self.result = call()
+            done()
+
+    async def call(self, function):
+        loop, done = asyncio.get_running_loop(), asyncio.Event()
+        self.calls.put((function, lambda: loop.call_soon_threadsafe(done.set)))
+        await done.wait()
+        return self.result
+
+
+def test_a_failed_task_may_have_the_thread_that_opened_its_file_close_it(files):
+    @contextlib.asynccontextmanager
+    async def manager():
+        file = await worker.call(lambda: files.open("file", "wb"))
+        try:
+            yield
+        finally:
+            await worker.call(file.close)
+
+    worker = Worker()
+    in_a_task(manager())
+    worker.calls.put(None)
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any finished writer")
+def test_a_failed_exit_that_only_signals_a_writing_thread_replaces_nothing(files):
+    def write():
+        file = files.open("file", "wb")
+        stop.wait()
+        file.close()
+
+    stop = threading.Event()
+    (writer := threading.Thread(target=write)).start()
+    with pytest.raises(KeyError), contextlib.ExitStack() as stack:
+        stack.callback(writer.join)
+        stack.callback(stop.set)
+        raise KeyError
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing lists that loop's tasks")
+def test_a_failed_coroutine_outside_asyncio_may_hand_its_close_over(files):
+    class Handing(Writer):
+        def __await__(self):
+            yield self.file.close
+
+        def __aexit__(self, *exception):
+            return self
+
+    async def run():
+        async with Handing(files.open("file", "wb")):
+            raise KeyError
+
+    task = run()
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        pool.submit(task.send(None)).exception()
+    with pytest.raises(KeyError):
+        task.send(None)
+    assert files.cat("file") == b"whole"
+
+
+@pytest.mark.parametrize("is_opened_ahead", [False, True])
+def test_a_pools_other_calls_store_their_files_after_one_has_failed(files, is_opened_ahead):
+    class Pool(concurrent.futures.ThreadPoolExecutor):
+        def shutdown(self, wait):
+            has_failed.set()
+            super().shutdown(wait)
+
+    def write(name):
+        has_failed.wait()
+        if not is_opened_ahead:
+            opened[name] = files.open(name, "wb")
+        opened[name].write(b"done")
+        opened[name].close()
+
+    has_failed, names = threading.Event(), ["a", "b", "c"]
+    opened = {name: files.open(name, "wb") for name in names if is_opened_ahead}
+    with pytest.raises(KeyError), Pool(1) as pool:
+        for name in names:
+            pool.submit(write, name)
+        raise KeyError
+    assert files.cat(names) == dict.fromkeys(names, b"done")
+
+
+@pytest.mark.parametrize("is_in_a_thread", [False, True])
+def test_one_requests_failure_drops_no_file_that_another_closes(files, is_in_a_thread):
+    class Service(Writer):
+        async def __aexit__(self, *exception):
+            await asyncio.wait([rotation])
+
+    async def rotate():
+        await asyncio.to_thread(log.close) if is_in_a_thread else log.close()
+
+    async def run():
+        async with service:
+            raise KeyError
+
+    async def serve():
+        request = asyncio.create_task(run())
+        await asyncio.sleep(0)
+        await rotate()
+        rotation.set_result(None)
+        await asyncio.wait([request])
+        assert isinstance(request.exception(), KeyError)
+
+    service = Service(log := files.open("file", "wb"))
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        rotation = loop.create_future()
+        loop.run_until_complete(serve())
+    assert files.cat("file") == b""
+
+
+def test_a_failed_exit_may_have_a_pool_write_a_file_of_its_own(files):
+    class Reporter(InThreads):
+        async def __aexit__(self, *exception):
+            self.file = await asyncio.to_thread(files.open, "report", "wb")
+            await super().__aexit__()
+
+    in_a_task(Reporter(None))
+    assert files.cat("report") == b""
