@@ -192,18 +192,20 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
 
     def csc(self, *arguments: Any, **keywords: Any) -> Any:
         row, starts, order = super().csc(*arguments, **keywords)
-        if isinstance(order, dict):
-            order = {each: self._edge_order(each, found) for each, found in order.items()}
-        else:
-            order = self._edge_order(None, order)
         return row, _for_all_nodes(starts, -1), order
 
-    def _edge_order(self, edge_type: EdgeType, found: Any) -> Any:
-        """PyG's sampler takes `e_id` from it. Only `from_edge_index` stores one."""
-        relation = self._relations.get(edge_type)
-        if relation is None or relation.graph._edge_ids is None:
-            return found
-        return torch.from_numpy(np.array(relation.graph._edge_ids[:], np.int64))
+    def _edge_to_layout(self, attr: data.EdgeAttr, layout: EdgeLayout, store: bool = False) -> Any:
+        """The edges of `from_edge_index` come as they would from that `edge_index`, with the order
+        from which PyG takes `e_id`. A stored conversion would lose that.
+        """
+        relation = self._relations.get(attr.edge_type)
+        if relation is None or relation.graph._edge_ids is None or attr.layout != EdgeLayout.CSC:
+            return super()._edge_to_layout(attr, layout, store)
+        if layout == EdgeLayout.COO:
+            return *relation.edge_index(), None
+        row, col, order = super()._edge_to_layout(attr, layout)
+        ids = torch.from_numpy(np.array(relation.graph._edge_ids[:], np.int64))
+        return row, col, ids if order is None else ids[order]
 
     def csr(self, *arguments: Any, **keywords: Any) -> Any:
         starts, col, order = super().csr(*arguments, **keywords)
@@ -342,15 +344,17 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
         if node_type is None or not self.is_typed:
             self._check_seeds(are_typed=node_type is not None)
             return self.relations[None].graph.vertex_count
-        counts = [
-            attr.size[end]
+        if not (counts := self._sizes(node_type)):
+            raise ValueError(f"no edges were put with a size that counts the nodes {node_type!r}")
+        return max(counts)
+
+    def _sizes(self, node_type: str) -> list[int]:
+        return [
+            int(attr.size[end])
             for attr in self.store.get_all_edge_attrs()
             for end in (0, -1)
             if attr.edge_type[end] == node_type and attr.size and attr.size[end] is not None
         ]
-        if not counts:
-            raise ValueError(f"no edges were put with a size that counts the nodes {node_type!r}")
-        return int(max(counts))
 
     def sample_from_nodes(self, index: sampler.NodeSamplerInput) -> Any:
         return node_sample(index, self._sample)
@@ -369,14 +373,17 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
 
     def _candidates(self, node_type: Optional[str]) -> int:
         """The nodes that negative samples are drawn from. A sampler is not given the features."""
-        count, call = self.node_count(node_type), arguments_of(loader.LinkLoader.collate_fn)
+        call = arguments_of(loader.LinkLoader.collate_fn)
         featured = _nodes_with_features(stores_of(call["self"]), node_type) if call else 0
+        if featured > 0 and node_type is not None and self.is_typed:
+            return max([featured, *self._sizes(node_type)])
+        count = self.node_count(node_type)
         if featured > count and not self.is_typed:
             raise ValueError(
                 f"'x' has {featured} rows, but the graph has {count} nodes: give the graph that "
                 "many as its size or vertex_count"
             )
-        return max(count, featured)
+        return count
 
     def _check_seeds(self, are_typed: bool) -> None:
         if are_typed and not self.is_typed:

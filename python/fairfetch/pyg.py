@@ -370,7 +370,7 @@ class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc
         edges = self._take_stores(features, graph, weight_attr, transform)
         self.link_sampler = NeighborSampler(edges, num_neighbors, replace)
         self._follow_stores()
-        edge_type, links = self._links(edge_label_index)
+        edge_type, links = self._links(edge_label_index, has_labels=edge_label is not None)
         labels = None if edge_label is None else torch.as_tensor(edge_label)
         if labels is not None and len(labels) != links.shape[1]:
             raise ValueError(f"got {len(labels)} labels for {links.shape[1]} links")
@@ -392,7 +392,7 @@ class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc
         has_own_generator = self.neg_sampling is None or self.num_workers > 0
         return has_own_generator and super()._may_sample_ahead()
 
-    def _links(self, given: Any) -> tuple[EdgeType, torch.Tensor]:
+    def _links(self, given: Any, has_labels: bool) -> tuple[EdgeType, torch.Tensor]:
         if _is_edge_type(given):
             given = given, None
         is_pair = isinstance(given, (tuple, list)) and len(given) == 2
@@ -402,6 +402,8 @@ class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc
         self.link_sampler._check_seeds(are_typed=edge_type is not None)
         if links is None and edge_type not in relations:
             raise ValueError(f"the graph has no edges {edge_type}, only {list(relations)}")
+        if links is None and has_labels:
+            require_given_order(relations[edge_type].graph, "edge_label")
         links = relations[edge_type].edge_index() if links is None else torch.as_tensor(links)
         if links.ndim != 2 or len(links) != 2 or links.is_floating_point():
             found = f"{links.dtype}{list(links.shape)}"

@@ -186,3 +186,39 @@ def test_a_loader_names_what_it_does_not_support(job, make):
             make(*stores, [2], **{name: value})
     with pytest.raises(TypeError, match="FeatureStore and its Graph or GraphStore, not Data"):
         make(local, [2], None)
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_negative_links_between_two_types_are_drawn_from_the_nodes_with_features(job, workers):
+    graph = Graph.from_edge_index(job, "rates", [[8, 0, 1], [0, 1, 1]], replace=True)
+    store = FeatureStore({("user", "x"): np.arange(12), ("film", "x"): np.arange(3)})
+    options = {"neg_sampling_ratio": 200, "batch_size": 3, "num_workers": workers}
+    (batch,) = LinkNeighborLoader(store, GraphStore({RATES: graph}), [-1], RATES, **options)
+    users, films = batch[RATES].edge_label_index[:, 3:]
+    assert set(batch["user"].x[users].tolist()) == set(range(12))
+    assert set(batch["film"].x[films].tolist()) == set(range(3))
+
+
+def test_labels_for_all_links_are_refused_if_the_edges_were_sorted(job):
+    graph = Graph.from_edges(job, "sorted", [([2, 0, 1, 0], [0, 2, 0, 1])], replace=True)
+    with pytest.raises(ValueError, match="edge_label can't be matched"):
+        LinkNeighborLoader(FeatureStore(), graph, [-1], edge_label=[7, 7, 8, 8])
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_each_layout_of_an_edge_index_tells_its_edges_columns(job, is_stored):
+    edges = GraphStore({None: stored(job, local := random_data(4))[1]})
+    for _ in range(2):
+        *rows, order = edges.coo(store=is_stored)
+        assert torch.equal(torch.stack(rows), local.edge_index) and order is None
+        starts, destinations, order = edges.csr(store=is_stored)
+        sources = torch.repeat_interleave(starts.diff())
+        assert torch.equal(torch.stack([sources, destinations]), local.edge_index[:, order])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its columns may have been swapped")
+@pytest.mark.filterwarnings("ignore:PyG gets")
+def test_a_batch_has_the_edges_of_from_edges_in_their_direction(job):
+    graph = Graph.from_edges(job, "by source", [([0, 1], [1, 2])], replace=True)
+    (batch,) = NeighborLoader(FeatureStore(), graph, [-1], batch_size=3)
+    assert batch.n_id[batch.edge_index].tolist() == [[0, 1], [1, 2]]
