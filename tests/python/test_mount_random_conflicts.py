@@ -97,6 +97,7 @@ def run_all(calls):
             each.result()
 
 
+@pytest.mark.timed  # It syncs a hundred times, and on a patient cluster each takes seconds.
 @needs_shared_mappings
 @pytest.mark.parametrize("seed", SEEDS)
 def test_changes_on_two_mounts_add_up_as_on_a_local_disk(here, there, tmp_path, seed):
