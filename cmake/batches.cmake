@@ -3,17 +3,18 @@
 # namespace. The release build goes file by file: it shows a missing #include, and clang-tidy reads
 # its flags.
 
-# fairfetch_batch(TARGET) divides the sources of TARGET into batches, in a sanitized build.
+# fairfetch_batch(TARGET FILES) gives a sanitized TARGET batches of at most so many files on average.
 #
 # A file's batch follows from a hash of its name, and a folder that grows splits each batch in two.
 # So adding a file never brings two others together, as it would with CMake's own batches.
-function(fairfetch_batch target)
+function(fairfetch_batch target most_files)
   if(NOT FAIRFETCH_SANITIZE)
     return()
   endif()
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
-  # In a batch these fire on other files' names. The release build keeps them.
-  target_compile_options(${target} PRIVATE -Wno-shadow $<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+  # These would depend on which files share the batch. The release build keeps them.
+  target_compile_options(${target} PRIVATE -Wno-shadow
+    "$<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage;-Wno-maybe-uninitialized>")
   get_target_property(sources ${target} SOURCES)
   list(FILTER sources INCLUDE REGEX "\\.cpp$")
   foreach(source ${sources})
@@ -22,7 +23,7 @@ function(fairfetch_batch target)
     file(GLOB neighbours ${folder}/*.cpp)
     list(LENGTH neighbours files)
     set(batches 1)
-    while(files GREATER 14)
+    while(files GREATER most_files)
       math(EXPR files "(${files} + 1) / 2")
       math(EXPR batches "${batches} * 2")
     endwhile()

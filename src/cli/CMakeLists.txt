@@ -10,7 +10,7 @@ function(fairfetch_program name)
   list(REVERSE sources)
   add_executable(${name} ${sources})
   target_link_libraries(${name} PRIVATE ff_command ${ARGN})
-  fairfetch_batch(${name})
+  fairfetch_batch(${name} 14)
 endfunction()
 
 fairfetch_program(fairfetch ff_client ff_mapping ff_mount ff_runtime)

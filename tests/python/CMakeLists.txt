@@ -7,6 +7,7 @@ set(environment FAIRFETCH_PREFIX=${PROJECT_BINARY_DIR} PYTHONPATH=${PROJECT_SOUR
 
 # add_pytest(NAME LABELS OPTION...) runs `python` in `environment`.
 function(add_pytest name labels)
+  set(name ${test_prefix}${name})
   add_test(NAME ${name} ${only_on_request} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}
     COMMAND ${python} -B -m pytest -q -p no:cacheprovider ${ARGN})
   set_tests_properties(${name} PROPERTIES LABELS "${labels}" ENVIRONMENT "${environment}"
@@ -23,7 +24,7 @@ function(python_test name file)
     add_pytest(${label}.${name} "${label};timed" ${file} ${ARGN})
   else()
     add_pytest(${label}.${name} ${label} ${file} -m "not timed" ${ARGN})
-    if(text MATCHES "mark\\.timed" AND NOT TEST ${timed})
+    if(text MATCHES "mark\\.timed" AND NOT TEST ${test_prefix}${timed})
       add_pytest(${timed} "${label};timed" ${file} -m timed)
     endif()
   endif()
