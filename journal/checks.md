@@ -42,7 +42,7 @@ program. A third clash, `ff::Budget`, was noticed by reading, and led to a searc
 
 Lower optimisation would save little and slow the tests. Parsing is the cost, so the sanitized builds use precompiled
 headers. The release build doesn't, so that a missing `#include` still fails somewhere. Unity builds were not tried:
-many files use the same names in their anonymous namespaces. Raising g++'s threshold for collecting garbage saved about 8%
+many files use the same names in their anonymous namespaces. They have since [replaced the precompiled headers](patient-tests.md#compiling-in-batches). Raising g++'s threshold for collecting garbage saved about 8%
 on five files, and was not worth its memory.
 
 ## The total

@@ -10,6 +10,7 @@
 No assertion about data has changed.
 
 **What was undone.** In `BrokenPath`, `IsNamedUntilItIsMended` and `ABackupThatIsTried…`, one look at the status became a wait of up to 60 s. An independent check found that a flapping server, or a passing disturbance, would then go unseen.
-They look once again, so a stall of over 300 ms at that moment can still fail them. That check also holds that the slower clusters, and the repeated calls for a status, are less strict about time. Those stay.
+They look once again, so a stall of over 300 ms at that moment can still fail them. That check also holds that the slower clusters, and the repeated calls for a status, are less strict about time. Those stay,
+but for the two tests with a fault, which [have their timers back](../loosened-fault-tests.md).
 
 **Cost.** None.
