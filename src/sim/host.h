@@ -70,6 +70,8 @@ class Host final : public Network {
   void run(Nanos end);
   // Recomputes next_due, after a change from outside.
   void refresh(Nanos now);
+  // Nothing is due before this time.
+  void catch_up(Nanos now) { now_ = std::max(now_, now); }
   void accept(Packet&& packet);
   [[nodiscard]] Nanos next_due() const { return next_due_; }
 
