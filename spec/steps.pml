@@ -17,6 +17,7 @@
 byte row, committed_row, debts, backups_debts, due;
 byte state, committed_state, acknowledged;
 byte epoch, inherited;
+bool is_placed = true;              /* It knows which block the inherited debts are for. */
 
 active proctype steps() {
 end:
@@ -32,6 +33,7 @@ end:
        backups_debts = backups_debts | 1 << row;
        row++
      }
+  :: d_step { !is_placed -> is_placed = true }
   :: d_step { committed_row < row -> committed_row++ }
   :: d_step { committed_state != state -> committed_state = state; assert(state >= acknowledged) }
   od
@@ -73,8 +75,10 @@ end:
 active proctype reader() {
 end:
   atomic {
-#ifndef WITHOUT_WITHHOLDING_ARREARS
-    (debts & UP_TO(inherited)) == 0 ->
+#ifdef WITHOUT_WITHHOLDING_A_STATE_OF_UNKNOWN_SHAPE
+    !is_placed || (debts & UP_TO(inherited)) == 0 ->
+#elif !defined(WITHOUT_WITHHOLDING_ARREARS)
+    is_placed && (debts & UP_TO(inherited)) == 0 ->
 #endif
     assert(committed_state >= inherited)
   }
@@ -90,6 +94,7 @@ end:
        committed_row = row;
        inherited = row;
        due = 0;
+       if :: is_placed = false :: skip fi;  /* An upgrade from release 0.3.0. */
 #ifdef WITHOUT_DEBTS_TRAVELLING
        backups_debts = 0;
 #endif

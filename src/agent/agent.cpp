@@ -11,6 +11,7 @@ void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos
   std::visit(Overloaded{
                  [&](const Written& answer) {
                    node_.maps.notice(link, answer.map_epoch, now);
+                   if (server) node_.servers.note_clock(*server, answer.clock, now);
                    writes_.on_written(link, answer, now);
                  },
                  [&](const Receipt& receipt) { writes_.on_receipt(link, receipt, now); },
@@ -19,6 +20,8 @@ void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos
                    writes_.on_refused(refusal, now);
                  },
                  [&](const WriteHeld& notice) { writes_.on_held(notice); },
+                 [&](const WriteCheck& question) { writes_.on_check(link, question); },
+                 [&](const StateShape& question) { writes_.on_state_shape(link, question); },
                  [&](const Invalidate& invalidation) {
                    node_.counters.invalidations += invalidation.blocks.size();
                    for (const std::uint32_t block : invalidation.blocks) {

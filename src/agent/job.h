@@ -27,6 +27,8 @@ class JobPort {
   [[nodiscard]] virtual bool is_given_up(std::uint64_t /*token*/) const { return false; }
   // Whether the process that made this write is known to have ended. It may make a system call.
   [[nodiscard]] virtual bool has_ended(std::uint64_t /*token*/) const { return false; }
+  // Tells that process from the job's others.
+  [[nodiscard]] virtual std::uint32_t process_of(std::uint64_t /*token*/) const { return 0; }
   // The write is about to end, though servers may apply it until LeaseTable::writes_end.
   virtual void cut_short(std::uint64_t /*token*/) {}
   // Whether no more operations will come from this Operation::caller.

@@ -62,6 +62,8 @@ class ServerLinks {
   }
   // No later than its clock will show at this time. It has granted a lease on its present link.
   [[nodiscard]] Nanos by_clock_of(ServerId server, Nanos time) const;
+  // The server's clock has shown this, in a message that has come on its present link.
+  void note_clock(ServerId server, Nanos clock, Nanos now);
   // Renewals tell the servers.
   void put_off_writes_end(Nanos until) {
     leases_.write_term_ns = timing_.lease_ns;

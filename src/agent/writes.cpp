@@ -159,7 +159,7 @@ ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, boo
     if (shares_[server] == 0) continue;
     Part& part = write.parts[shares_[server] - 1];
     part.server = static_cast<ServerId>(server);
-    if (windows_.admit(write.window(part.server), write.id.id)) send(write, part);
+    if (windows_.admit(write.window(part.server), write.id.id)) send(write, part, now);
   }
   return FF_OK;
 }
@@ -197,10 +197,10 @@ void Writes::take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos 
     part->server = kNoServer;
     return resend_at(write, *part, 0);
   }
-  send(write, *part);
+  send(write, *part, now);
 }
 
-void Writes::send(Pending& write, Part& part) {
+void Writes::send(Pending& write, Part& part, Nanos now) {
   // Its successor may have written since. The part stays blocked until `vouch` ends the write.
   if (write.job->port.has_ended(write.operation.token)) return leave_window(write, part);
   const ServerId server = part.server;
@@ -212,21 +212,24 @@ void Writes::send(Pending& write, Part& part) {
   FF_ASSERT(part.sent_on == kNoLink && !part.patches().empty());
   part.number = ++write.last_part;
   part.sent_on = node_.servers[server].link;
-  const Message message = Write{.write = write.id,
-                                .part = part.number,
-                                .map_epoch = node_.maps.epoch(),
-                                .tenant = write.job->tenant,
-                                .region = write.operation.key.region,
-                                .shape = shape_of(open),
-                                .term = {servers.by_clock_of(server, expires_at),
-                                         servers.by_clock_of(server, servers.leases().writes_end)},
-                                .op = write.op,
-                                .is_retry = part.is_retry,
-                                .wants_cache = write.wants_cache && !part.is_retry,
-                                .wants_receipts = write.wants_receipts && !part.is_retry,
-                                .stepping = write.stepping,
-                                .heads = part.heads,
-                                .patches = Payload{part.patches()}};
+  const std::uint32_t process = write.job->port.process_of(write.operation.token);
+  const Message message = Write{
+      .write = write.id,
+      .part = part.number,
+      .map_epoch = node_.maps.epoch(),
+      .tenant = write.job->tenant,
+      .region = write.operation.key.region,
+      .shape = shape_of(open),
+      .term = {servers.by_clock_of(server, expires_at),
+               servers.by_clock_of(server, servers.leases().writes_end)},
+      .origin = {std::uint64_t{write.job->id} << 32 | process, servers.by_clock_of(server, now)},
+      .op = write.op,
+      .is_retry = part.is_retry,
+      .wants_cache = write.wants_cache && !part.is_retry,
+      .wants_receipts = write.wants_receipts && !part.is_retry,
+      .stepping = write.stepping,
+      .heads = part.heads,
+      .patches = Payload{part.patches()}};
   if (part.borrowed.empty()) return node_.network.send(part.sent_on, write.lane, message);
   ++write.loans;
   node_.network.lend(part.sent_on, write.lane, message);

@@ -29,6 +29,8 @@ class Writes {
   void invalidate(BlockKey key, std::uint64_t sequence);
   void on_refused(const WriteRefused& refusal, Nanos now);
   void on_held(const WriteHeld& notice);
+  void on_check(LinkId link, WriteCheck question);
+  void on_state_shape(LinkId link, const StateShape& question);
   void on_closed(LinkId link);
   void on_map(const ClusterMap& old);
   // The job has lost its right to write the region, which others go on using.
@@ -110,7 +112,7 @@ class Writes {
   [[nodiscard]] ServerId address(const OpenRegion& open, BlockHead& head, Nanos now) const;
   // Sends a part whose turn has come, unless its blocks' server has changed or can't be used.
   void take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now);
-  void send(Pending& write, Part& part);
+  void send(Pending& write, Part& part, Nanos now);
   void leave_window(const Pending& write, Part& part);
   // Stops waiting for the answer to its message.
   void take_back(Pending& write, Part& part);

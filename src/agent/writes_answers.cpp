@@ -165,6 +165,22 @@ void Writes::on_refused(const WriteRefused& refusal, Nanos now) {
   finish_if_answered(found);
 }
 
+void Writes::on_check(LinkId link, WriteCheck question) {
+  const auto found = pending_.find(question.id);
+  question.is_alive =
+      found != pending_.end() && !found->second.job->port.has_ended(found->second.operation.token);
+  node_.network.send(link, Lane::kDemand, question);
+}
+
+void Writes::on_state_shape(LinkId link, const StateShape& question) {
+  for (auto& [id, job] : node_.jobs) {
+    if (const OpenRegion* open = job.region_of({question.state, 0})) {
+      return node_.network.send(link, Lane::kDemand,
+                                StateShape{question.state, open->info.block_bytes});
+    }
+  }
+}
+
 void Writes::on_held(const WriteHeld& notice) {
   const auto found = pending_.find(notice.id);
   if (found == pending_.end()) return;

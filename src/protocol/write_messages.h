@@ -48,6 +48,12 @@ struct WriteTerm {
   Nanos vouched_until = 0;  // A Renew may put this off.
 };
 
+// The process that made a write. See server/late_writes.h.
+struct WriteOrigin {
+  std::uint64_t program = 0;  // Tells it from the others of its agent.
+  Nanos alive_at = 0;         // It had not ended by then, by the server's clock.
+};
+
 // What a server needs for a write whose patches are gradients.
 struct Stepping {
   StepTerms terms;
@@ -65,6 +71,7 @@ struct Write {
   RegionId region = 0;
   RegionShape shape;
   WriteTerm term;
+  WriteOrigin origin;
   PatchOp op = PatchOp::kSet;
   bool is_retry = false;     // An earlier part with these blocks may have been applied.
   bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
@@ -100,6 +107,7 @@ struct Written {
   // Blocks that hold what was written, and of which the agent is noted as a sharer. Also rising.
   std::vector<std::uint32_t> cacheable;
   std::uint64_t invalidations = 0;  // The sequence of the last Invalidate before this answer.
+  Nanos clock = 0;                  // The server's.
 };
 
 // Demand lane: one copy has applied a Write of one block. Both copies' receipts together stand for
@@ -124,6 +132,23 @@ struct WriteRefused {
 struct WriteHeld {
   std::uint64_t id = 0;
   std::uint32_t part = 0;
+};
+
+// ---- Questions of a server, which its agent fills in and sends back on the demand lane ----
+
+// Whether the program that made a Write still lives. See server/late_writes.h.
+struct WriteCheck {
+  std::uint64_t id = 0;
+  std::uint64_t task = 0;  // These three are the server's own.
+  std::uint64_t next_task = 0;
+  Nanos asked_at = 0;
+  bool is_alive = false;
+};
+
+// How long the blocks of an optimizer's state are. Only an agent that has it open answers.
+struct StateShape {
+  RegionId state = 0;
+  std::uint32_t block_bytes = 0;
 };
 
 }  // namespace ff

@@ -39,6 +39,23 @@ void Arrears::look_again(BlockKey debtor) {
   if (has(debtor)) unreviewed_.insert(debtor);
 }
 
+void Arrears::ask_for_shapes(LinkId link) {
+  for (const auto& [state, count] : unshaped_) {
+    if (!block_bytes_.contains(state))
+      replica_.network.send(link, Lane::kDemand, StateShape{state});
+  }
+}
+
+void Arrears::on_state_shape(const StateShape& answer) {
+  const auto [state, block_bytes] = answer;
+  if (!unshaped_.contains(state) || block_bytes == 0 ||
+      block_bytes > replica_.options.block_bytes_of(state)) {
+    return;
+  }
+  block_bytes_.emplace(state, block_bytes);
+  round_at_ = gap_ns_ = 0;
+}
+
 std::vector<BlockKey> Arrears::damaged_debtors_of(BlockKey state) const {
   std::vector<BlockKey> found;
   for (const BlockKey debtor : damaged_) {
@@ -78,10 +95,13 @@ void Arrears::go_round(Nanos now) {
 void Arrears::update(BlockKey key, std::vector<Account>& accounts) {
   Debtor& debtor = debtors_.at(key);
   const auto before = std::exchange(debtor.withheld, {});
+  const auto unshaped_before = std::exchange(debtor.unshaped, {});
   const std::size_t known = accounts.size();
   list(key, debtor, accounts);
   for (const BlockKey state : before) release(debtor.shard, state);
-  if (accounts.size() != known) return;
+  for (const RegionId state : debtor.unshaped) count_unshaped(state, 1);
+  for (const RegionId state : unshaped_before) count_unshaped(state, -1);
+  if (accounts.size() != known || !debtor.unshaped.empty()) return;
   debtors_.erase(key);
   damaged_.erase(key);
 }
@@ -92,10 +112,17 @@ void Arrears::list(BlockKey key, Debtor& debtor, std::vector<Account>& accounts)
     return;
   absl::btree_map<RegionId, DebtHead> last;
   for (Bytes rest = replica_.store.debts().of(key); const auto debt = take_debt(rest);) {
-    const DebtHead& head = debt->head;
-    const bool is_payable =
-        debt->is_intact() && head.state_block_bytes != 0 && !map.is_deleted(head.state);
+    DebtHead head = debt->head;
+    const bool is_payable = debt->is_intact() && !map.is_deleted(head.state);
     if (!is_payable || head.sequence > debtor.sequence) continue;
+    if (head.state_block_bytes == 0) {
+      const auto told = block_bytes_.find(head.state);
+      if (told == block_bytes_.end()) {
+        debtor.unshaped.push_back(head.state);
+        continue;
+      }
+      head.state_block_bytes = told->second;
+    }
     withhold(debtor, head);
     last[head.state] = head;
   }
@@ -115,6 +142,19 @@ void Arrears::withhold(Debtor& debtor, const DebtHead& debt) {
   };
   const RegionShape shape = debt.state_shape(replica_.options.block_bytes_of(debt.state));
   shape.layout().for_each_part(debt.offset, debt.length, each);
+}
+
+void Arrears::count_unshaped(RegionId state, int change) {
+  const auto [count, is_new] = unshaped_.try_emplace(state, 0);
+  if ((count->second += change) == 0) {
+    unshaped_.erase(count);
+  } else if (!is_new) {
+    return;
+  }
+  ReadView view = replica_.reads.view();
+  view.withheld.clear();
+  for (const auto& each : unshaped_) view.withheld.push_back(each.first);
+  replica_.reads.publish(std::move(view));
 }
 
 void Arrears::release(ShardId shard, BlockKey key) {

@@ -27,6 +27,8 @@ struct alignas(8) BlockState {
 };
 
 struct Block {
+  static constexpr std::uint8_t kMostUnpaidSteps = 255;
+
   // ---- Readers use these too ----
 
   std::atomic<BlockState> state;
@@ -46,6 +48,8 @@ struct Block {
   bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
   bool was_unseen : 1 = false;       // This backup has said so: see Replicated.
   bool is_owed : 1 = false;          // It lacks the state of a step: see Arrears.
+  bool is_draining : 1 = false;      // No step may owe to it until `unpaid_steps` is 0.
+  std::uint8_t unpaid_steps = 0;     // See UnpaidSteps.
 
   [[nodiscard]] Version version() const { return {epoch, sequence}; }
   [[nodiscard]] bool written() const { return epoch != 0; }
@@ -71,7 +75,7 @@ struct Block {
     is_owed = owed;
     show_suspicion();
   }
-  [[nodiscard]] bool is_suspect() const { return is_damaged || is_owed; }
+  [[nodiscard]] bool is_suspect() const { return is_damaged || is_owed || unpaid_steps != 0; }
   void show_suspicion() {
     BlockState next = state;
     next.is_suspect = is_suspect() ? 1 : 0;

@@ -106,7 +106,8 @@ Block* Commits::lone_block() const {
   return entry.follows || entry.base.sequence == entry.sequence ? nullptr : entry.block;
 }
 
-void Commits::launch(const Write& write, std::vector<std::byte> patches, Nanos now) {
+void Commits::launch(const Write& write, std::vector<std::byte> patches,
+                     std::span<const OwedBlock> owed, Nanos now) {
   Commit& commit = commits_[making_];
   commit.op = write.op == PatchOp::kStep ? PatchOp::kSet : write.op;
   commit.patches = std::move(patches);
@@ -120,6 +121,15 @@ void Commits::launch(const Write& write, std::vector<std::byte> patches, Nanos n
   }
   backups_.clear();
   commit.waits += replica_.sessions.invalidate(commit.region, making_, now);
+  if (!owed.empty()) {
+    const RegionId state = write.stepping.front().state;
+    // A reader either sees that the block is withheld, or is among its sharers by now.
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    for (const OwedBlock& each : owed) {
+      replica_.sessions.note_withheld(*each.block, {state, each.number});
+    }
+    commit.waits += replica_.sessions.invalidate(state, making_, now);
+  }
   release(std::exchange(making_, kNoCommit));
 }
 

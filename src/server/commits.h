@@ -10,6 +10,7 @@
 #include <deque>
 
 #include "server/mender.h"
+#include "server/unpaid_steps.h"
 
 namespace ff {
 
@@ -69,6 +70,7 @@ class Commits {
   void seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now);
   // Blocks are then added, each once and in rising order, with no other call before `launch`.
   void begin(RegionId region, std::uint64_t task);
+  [[nodiscard]] std::uint64_t serial() const { return last_serial_; }
   // A block that these patches have just changed from version `base`. They take this lane, unless
   // the block's last patches are still on the other: one that overtook them would miss its base.
   void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane, Bytes debts);
@@ -77,8 +79,10 @@ class Commits {
   // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
   // null.
   [[nodiscard]] Block* lone_block() const;
-  // `write` is the one that the patches came from, and `patches` has them all.
-  void launch(const Write& write, std::vector<std::byte> patches, Nanos now);
+  // `write` is the one that the patches came from, and `patches` has them all. A step's commit
+  // also waits until no cache has the blocks that it owes to.
+  void launch(const Write& write, std::vector<std::byte> patches, std::span<const OwedBlock> owed,
+              Nanos now);
   // Applies the block's unfinished patches to a copy that lacks only those, in `buffer`. Any other
   // copy is left alone.
   void bring_up_to_date(BlockCopy& copy, const Block& block, std::vector<std::byte>& buffer) const;

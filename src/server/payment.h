@@ -8,7 +8,8 @@ namespace ff {
 struct Payment {
   // The task that made the commit, and is answered only after this. 0 for arrears.
   std::uint64_t step = 0;
-  Paid paid;  // By rising block.
+  Paid paid;                 // By rising block.
+  std::uint64_t commit = 0;  // That commit's serial.
   bool has_begun = false;
 
   // Patches that set all that is due now, for a state of this shape. Patches that had waited could

@@ -61,6 +61,7 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
     return turn_away(Reason::kRetry);
   }
   Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
+  if (link != kOwnLink) staged.writer = LateWrites::writer_of(transfer.task, link, write, now);
   staged.write.patches = {};
   staged.write.heads = {};
   set_left(staged, std::move(patches));
@@ -72,10 +73,17 @@ std::vector<std::byte> PrimaryWrites::set_left(Staged& staged, std::vector<std::
   return std::exchange(staged.left, std::move(left));
 }
 
+void PrimaryWrites::end_block(Staged& staged, std::uint32_t block, std::optional<Reason> refusal) {
+  if (refusal) staged.answer.refusals.push_back({block, *refusal});
+  if (!staged.writer) return;
+  if (!refusal) late_.note_change(*staged.writer, block);
+  late_.release(*staged.writer, block);
+}
+
 void PrimaryWrites::refuse_left(std::uint64_t task, Reason reason) {
   Staged& staged = staged_.at(task);
   for (PatchReader reader(staged.left); const auto patches = reader.next();) {
-    staged.answer.refusals.push_back({patches->head.block, reason});
+    end_block(staged, patches->head.block, reason);
   }
   set_left(staged, {});
   answer_if_done(task);
@@ -139,6 +147,7 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   const bool is_step = staged.write.op == PatchOp::kStep;
   if (is_step) stepper_.expect(staged.write, patches);
   apply_blocks(task, staged, patches, now);
+  ask_about_writer(staged, now);
   if (!later.empty()) {
     if (staged.left.empty()) unfinished_.push_back(task);  // Otherwise it will be woken.
     later.insert(later.begin(), staged.left.begin(), staged.left.end());
@@ -154,9 +163,11 @@ void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Nanos
   Sessions& sessions = replica_.sessions;
   const SessionSlot* writer = write.wants_receipts ? sessions.find(staged.link) : nullptr;
   Block* block = writer != nullptr ? commits_.lone_block() : nullptr;
-  write.wants_receipts = block != nullptr && !sessions.would_wait_for_others(*writer, now);
-  commits_.launch(write, std::move(patches), now);
-  if (!write.wants_receipts) return;
+  const bool gives_receipt = block != nullptr && !sessions.would_wait_for_others(*writer, now);
+  write.wants_receipts = gives_receipt;
+  const RegionId state = write.stepping.empty() ? 0 : write.stepping.front().state;
+  commits_.launch(write, std::move(patches), unpaid_.close(commits_.serial(), state), now);
+  if (!gives_receipt) return;
   if (write.wants_cache) sessions.add_sharer(*writer, write.region, *block);
   replica_.network.send(
       staged.link, Lane::kDemand,
@@ -174,6 +185,7 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
 
 bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
                           const BlockPatches& patches, bool is_first) {
+  if (staged.writer && late_.must_wait(*staged.writer, patches.head, next_task_)) return true;
   const ServerId backup = replica_.map().shards[patches.head.shard].backup;
   if (staged.lane == Lane::kBulk && commits_.is_backed_up(backup)) {
     if (!is_first) return true;
@@ -184,6 +196,34 @@ bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
   if (!must_wait(block, patches, staged.write)) return false;
   if (is_first) line_up(task, {staged.write.region, patches.head.block}, block);
   return true;
+}
+
+bool PrimaryWrites::awaits_state(std::uint64_t task, const Write& write, bool is_first) {
+  const std::optional<OwedBlock> draining = stepper_.take_draining();
+  if (draining && is_first) {
+    waiting_[{write.stepping.front().state, draining->number}].push_back(
+        {{.kind = TransferKind::kWrite, .task = task}});
+  }
+  return draining.has_value();
+}
+
+void PrimaryWrites::ask_about_writer(Staged& staged, Nanos now) {
+  if (!staged.writer || !std::exchange(staged.writer->has_question, false)) return;
+  ++replica_.counters.writes_checked;
+  replica_.network.send(staged.link, Lane::kDemand,
+                        WriteCheck{staged.write.write.id, staged.writer->task, next_task_, now});
+}
+
+void PrimaryWrites::on_check(LinkId link, const WriteCheck& answer, Nanos now) {
+  const auto found = staged_.find(answer.task);
+  if (found == staged_.end() || found->second.link != link || !found->second.writer) return;
+  if (answer.is_alive) {
+    LateWrites::on_answer(*found->second.writer, answer);
+    woken_writes_.push_back(answer.task);
+  } else {
+    refuse_left(answer.task, Reason::kRetry);
+  }
+  conclude(now);
 }
 
 void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
@@ -200,7 +240,9 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
   std::pair<BlockKey, Block*> awaited{};
   const auto purpose =
       all.size() < 2 * kBlockBytes ? Commits::SeedFor::kSmallWrite : Commits::SeedFor::kBatch;
+  if (staged.writer) late_.begin(*staged.writer);
   const auto admits = [&](const BlockHead& head) {
+    if (staged.writer) late_.expect({write.region, head.block});
     return can_commit(head.shard, head.epoch, now);
   };
   const auto visit = [&](const BlockPatches& patches, Block* block) {
@@ -218,7 +260,8 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
       return patches.append_to(deferred);
     }
     const auto refusal = is_open ? apply_block(staged, record, *block, patches) : Reason::kRetry;
-    if (refusal) staged.answer.refusals.push_back({patches.head.block, *refusal});
+    if (refusal && awaits_state(task, write, deferred.empty())) return patches.append_to(deferred);
+    end_block(staged, head.block, refusal);
   };
   const std::size_t noted = record.blocks.size();
   walk_.run(replica_, write.region, all, admits, visit);
@@ -253,12 +296,14 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
   BlockPatches effective = patches;
   Bytes debts;
+  std::span<const OwedBlock> owed;
   if (op == PatchOp::kStep) {
     if (const auto objection = objection_to(key, head, block, false)) return objection;
     const Stepper::Outcome outcome = stepper_.step(staged.write, block, patches);
     if (outcome.refusal) return outcome.refusal;
     effective = outcome.patches;
     debts = outcome.debts;
+    owed = outcome.owed;
     op = PatchOp::kSet;
   } else if (!patches.replaces_block(op, block_bytes)) {
     const std::uint64_t used_bytes = staged.write.shape.bytes_in(key.block);
@@ -286,6 +331,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     mender_.note_passed_on(head.shard, key);
   } else {
     store.debts().add(head.shard, key, debts);
+    unpaid_.withhold(owed);
     commits_.add_patched(block, effective, base, staged.lane, debts);
   }
   return std::nullopt;
@@ -313,7 +359,7 @@ bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nano
   ++replica_.counters.doubts_settled;
   commits_.begin(key.region, 0);
   commits_.add_unchanged(block, {key.block, epoch, shard});
-  commits_.launch({}, {}, now);
+  commits_.launch({}, {}, {}, now);
   return true;
 }
 
@@ -366,6 +412,13 @@ bool PrimaryWrites::on_salvage(const Salvage& salvage, Nanos now) {
 
 void PrimaryWrites::on_closed(LinkId link, Nanos now) {
   commits_.on_closed(link, now);
+  // No answer will come, and other writes would wait until the next review.
+  for (const std::uint64_t task : sorted_tasks()) {
+    const Staged& staged = staged_.at(task);
+    if (staged.link == link && staged.writer && staged.writer->holds != 0) {
+      refuse_left(task, Reason::kRetry);
+    }
+  }
   conclude(now);
 }
 
@@ -388,6 +441,8 @@ void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
     staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kInDoubt});
   });
   arrears_.on_map(old);
+  unpaid_.on_map();
+  late_.on_map(old, replica_.map(), now);
   conclude(now);
 }
 
@@ -398,6 +453,7 @@ void PrimaryWrites::wake(BlockKey key, Block& block) {
     arrears_.look_again(key);
   }
   const auto waiters = waiting_.extract(key);
+  if (!waiters) return;
   for (const Waiter& waiter : waiters.mapped()) {
     is_write(waiter.transfer) ? woken_writes_.push_back(waiter.transfer.task)
                               : woken_reads_.push_back(waiter);
@@ -429,6 +485,7 @@ void PrimaryWrites::answer_if_done(std::uint64_t task) {
   answer.id = staged.write.write.id;
   answer.part = staged.write.part;
   answer.map_epoch = replica_.maps.epoch();
+  answer.clock = concluded_at_;
   std::ranges::sort(answer.refusals, {}, &BlockRefusal::block);
   const auto repeats =
       std::unique(answer.refusals.begin(), answer.refusals.end(),
@@ -443,6 +500,7 @@ void PrimaryWrites::answer_if_done(std::uint64_t task) {
 // them has taken effect, so none waits for more than the commits that it found.
 void PrimaryWrites::conclude(Nanos now) {
   if (std::exchange(is_concluding_, true)) return;
+  concluded_at_ = now;
   for (;;) {
     if (!woken_reads_.empty()) {
       const Waiter waiter = woken_reads_.front();
@@ -499,15 +557,21 @@ void PrimaryWrites::advance(Nanos now) {
   if (now < next_review_) return;
   next_review_ = kNever;
   review_writes(now);
+  conclude(now);
   review_lines();
   if (!staged_.empty() || !waiting_.empty()) review_soon(now);
 }
 
-void PrimaryWrites::review_writes(Nanos now) {
+std::vector<std::uint64_t> PrimaryWrites::sorted_tasks() const {
   std::vector<std::uint64_t> tasks;
+  tasks.reserve(staged_.size());
   for (const auto& [task, staged] : staged_) tasks.push_back(task);
-  std::ranges::sort(tasks);  // So that a simulation repeats.
-  for (const std::uint64_t task : tasks) {
+  std::ranges::sort(tasks);
+  return tasks;
+}
+
+void PrimaryWrites::review_writes(Nanos now) {
+  for (const std::uint64_t task : sorted_tasks()) {
     Staged& staged = staged_.at(task);
     if (staged.stage == Stage::kOld) {
       staged.stage = Stage::kHeld;

@@ -5,6 +5,7 @@
 
 #include "server/arrears.h"
 #include "server/commits.h"
+#include "server/late_writes.h"
 #include "server/patch_walk.h"
 #include "server/payment.h"
 #include "server/salvaging.h"
@@ -41,7 +42,9 @@ class PrimaryWrites {
   // Resumes the read once the doubtful block is settled, or its shard has changed. That may be
   // before it returns. False if the block can't be settled now.
   bool await_commit(const Transfer& read, BlockKey key, ShardId shard, Nanos now);
-  // The same, for a caller that looks again later.
+  // The same, once no step under way owes to this block of a state. Later steps wait behind it.
+  void await_payments(const Transfer& read, BlockKey key, Block& block, Nanos now);
+  // Settles the block as `await_commit` does, for a caller that looks again later.
   void settle(BlockKey key, ShardId shard, Block& block, Nanos now) {
     if (block.commit == kNoCommit && commit_again(key, shard, block, now)) conclude(now);
   }
@@ -50,6 +53,10 @@ class PrimaryWrites {
     return commits_.is_unseen(shard, key);
   }
 
+  void on_check(LinkId link, const WriteCheck& answer, Nanos now);
+  // See Arrears.
+  void ask_for_shapes(LinkId link) { arrears_.ask_for_shapes(link); }
+  void on_state_shape(const StateShape& answer) { arrears_.on_state_shape(answer); }
   void on_mend(Mend mend, Nanos now);
   // True once both copies have the block, or a later one.
   bool on_salvage(const Salvage& salvage, Nanos now);
@@ -84,7 +91,8 @@ class PrimaryWrites {
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
     std::uint32_t commits = 0;    // And payments, that have not ended.
     Written answer;
-    std::unique_ptr<Payment> payment;  // If it is one.
+    std::unique_ptr<Payment> payment;          // If it is one.
+    std::optional<LateWrites::Writer> writer;  // If it is a program's.
   };
   struct Waiter {
     Transfer transfer;
@@ -103,6 +111,9 @@ class PrimaryWrites {
   // False if the block can be patched now. Else the write lines up, if it is its first such block.
   bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
              bool is_first);
+  // The same, if the step that has just been refused can be taken once its state has drained.
+  bool awaits_state(std::uint64_t task, const Write& write, bool is_first);
+  void ask_about_writer(Staged& staged, Nanos now);
   void line_up(std::uint64_t task, BlockKey key, Block& block);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
@@ -116,6 +127,8 @@ class PrimaryWrites {
   bool commit_again(BlockKey key, ShardId shard, Block& block, Nanos now);
   // Returns the patches that were left before.
   std::vector<std::byte> set_left(Staged& staged, std::vector<std::byte> left);
+  // The block has been patched, or is refused.
+  void end_block(Staged& staged, std::uint32_t block, std::optional<Reason> refusal);
   void refuse_left(std::uint64_t task, Reason reason);
   void finish(const Commits::Commit& commit);
   // If the commit was a step's.
@@ -133,6 +146,8 @@ class PrimaryWrites {
   void conclude(Nanos now);
   // Wakes one write whose backup has caught up. False if there is none.
   bool wake_backed_up();
+  // In order, so that a simulation repeats.
+  [[nodiscard]] std::vector<std::uint64_t> sorted_tasks() const;
   void review_soon(Nanos now);
   // Ends the waits that nobody may be waiting for any more.
   void review_writes(Nanos now);
@@ -145,6 +160,9 @@ class PrimaryWrites {
   Commits commits_;
   Stepper stepper_{replica_, mender_};
   Arrears arrears_{replica_};
+  UnpaidSteps unpaid_{replica_, std::bind_front(&PrimaryWrites::wake, this)};
+  LateWrites late_{replica_.options.entry.capacity_blocks,
+                   [this](std::uint64_t task) { woken_writes_.push_back(task); }};
   absl::btree_set<std::pair<BlockKey, RegionId>> arrears_under_way_;  // By debtor and state.
   std::uint64_t last_arrears_id_ = 0;
   absl::flat_hash_map<std::uint64_t, Staged> staged_;  // By Transfer::task.
@@ -159,6 +177,7 @@ class PrimaryWrites {
   bool holds_batches_ = false;
   bool is_concluding_ = false;
   std::uint64_t next_task_ = 1;
+  Nanos concluded_at_ = 0;
   Nanos next_review_ = kNever;
   PatchWalk walk_;
   std::vector<std::byte> buffer_;

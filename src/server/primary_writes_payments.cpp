@@ -8,7 +8,7 @@ void PrimaryWrites::stage_payment(const Commits::Commit& commit) {
   Staged& step = staged_.at(commit.task);
   if (step.write.stepping.empty() || step.write.stepping.front().state == 0) return;
   const Stepping& stepping = step.write.stepping.front();
-  Payment payment{commit.task, {commit.region, stepping.state}};
+  Payment payment{commit.task, {commit.region, stepping.state}, commit.serial};
   payment.paid.blocks.reserve(commit.entries.size());
   for (const Commits::Entry& entry : commit.entries) {
     if (entry.block == nullptr) {  // Its next primary pays.
@@ -17,7 +17,7 @@ void PrimaryWrites::stage_payment(const Commits::Commit& commit) {
     }
     payment.paid.blocks.push_back({{entry.number, entry.epoch, entry.shard}, entry.sequence});
   }
-  if (payment.paid.blocks.empty()) return;
+  if (payment.paid.blocks.empty()) return unpaid_.release(commit.serial);
   replica_.store.debts().expect(payment.paid);
   for (const auto& [head, sequence] : payment.paid.blocks) {
     replica_.store.debts().make_due({commit.region, head.block}, sequence);
@@ -75,10 +75,17 @@ void PrimaryWrites::end_payment(const Staged& ended) {
       if (shard->backup != kNoServer) by_backup[shard->backup].push_back(block);
     }
   }
+  unpaid_.release(ended.payment->commit);
   for (auto& [backup, blocks] : by_backup) {
     replica_.network.send(replica_.link_to(backup), ended.lane,
                           Paid{paid.region, paid.state, std::move(blocks)});
   }
+}
+
+void PrimaryWrites::await_payments(const Transfer& read, BlockKey key, Block& block, Nanos now) {
+  block.is_draining = true;
+  waiting_[key].push_back({read});
+  review_soon(now);
 }
 
 void PrimaryWrites::pay_arrears(Nanos now) {

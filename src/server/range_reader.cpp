@@ -47,7 +47,8 @@ class PartReader {
     SessionCard* card = is_leased() ? access.sessions.cards().find(order.head.session) : nullptr;
     if (map_.is_deleted(part_.region)) {
       objection_ = Reason::kDeleted;
-    } else if (map_.epoch < order.head.epoch || (is_leased() && card == nullptr)) {
+    } else if (map_.epoch < order.head.epoch || (is_leased() && card == nullptr) ||
+               (is_leased() && std::ranges::binary_search(view.withheld, part_.region))) {
       objection_ = Reason::kRetry;
     } else if (card != nullptr) {
       card->note_use(part_.region, map_);

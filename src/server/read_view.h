@@ -21,6 +21,7 @@ struct ReadView {
 
   MapPtr map = std::make_shared<ClusterMap>();
   std::shared_ptr<const std::vector<Shard>> shards = std::make_shared<std::vector<Shard>>();
+  std::vector<RegionId> withheld;  // States that are owed to at unknown places: see Arrears.
 };
 
 }  // namespace ff

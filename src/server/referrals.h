@@ -31,6 +31,11 @@ class Referrals {
   void decide(const Case& each, Nanos now);
   void answer_absent(const OrderPtr& order, AnswerRange range, Nanos now);
   void await_write(const Case& each, ShardId shard, BlockKey key, const Block& block, Nanos now);
+  // For a block of a state that a step has yet to be paid to.
+  void withhold(const Case& each, ShardId shard, BlockKey key, Block& block, Nanos now);
+  // Keeps the case until `resume` is given the transfer.
+  Transfer park(const Case& each, Nanos now);
+  void drop_prefetch(const Case& each);
   void refuse(const Case& each, Reason reason);
 
   Replica& replica_;

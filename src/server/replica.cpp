@@ -54,7 +54,7 @@ void Replica::hold(ShardId shard, Nanos now) {
 
 void Replica::publish_map() {
   if (!std::exchange(is_view_outdated, false) && reads.view().map->epoch == map().epoch) {
-    return reads.publish({maps.shared(), reads.view().shards});
+    return reads.publish({maps.shared(), reads.view().shards, reads.view().withheld});
   }
   auto shards =
       std::make_shared<std::vector<ReadView::Shard>>(is_member() ? map().shards.size() : 0);
@@ -75,7 +75,7 @@ void Replica::publish_map() {
     shard.is_full_copy = current.is_full_copy(options.id);
     shard.is_partial = omissions.contains(id);
   }
-  reads.publish({maps.shared(), std::move(shards)});
+  reads.publish({maps.shared(), std::move(shards), reads.view().withheld});
 }
 
 bool Replica::is_intact(BlockKey key, std::uint32_t crc, Bytes data) {

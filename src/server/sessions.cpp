@@ -95,7 +95,11 @@ void Sessions::add_sharers(Sharers readers, RegionId region, Extent& extent) {
 }
 
 void Sessions::note_changed(Block& block, BlockKey key) {
-  block.sharers.exchange({}).for_each(sessions_.size(), [&](SessionSlot slot) {
+  note_untold(block.sharers.exchange({}), key);
+}
+
+void Sessions::note_untold(Sharers sharers, BlockKey key) {
+  sharers.for_each(sessions_.size(), [&](SessionSlot slot) {
     Session& session = sessions_[slot];
     if (!cards_[slot].may_have_used(key.region)) return;
     if (session.changed.empty()) untold_.push_back(slot);

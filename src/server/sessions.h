@@ -52,6 +52,9 @@ class Sessions {
   void add_sharers(Sharers readers, RegionId region, Extent& extent);
   // Takes the block's sharers, after its bytes have changed.
   void note_changed(Block& block, BlockKey key);
+  // The same for one that is withheld from readers. It keeps its sharers, so that each later commit
+  // waits for them too.
+  void note_withheld(const Block& block, BlockKey key) { note_untold(block.sharers, key); }
   // Has its sharers drop a block that has yet to change. The change will still wait for them.
   void recall(const Block& block, BlockKey key);
   // Whether `invalidate` would now wait for any session but this one.
@@ -91,6 +94,8 @@ class Sessions {
     std::uint64_t last_prefetch = 0;
     absl::flat_hash_set<std::uint64_t> promoted_early;
   };
+
+  void note_untold(Sharers sharers, BlockKey key);
 
   Network& network_;
   const MapFollower& maps_;

@@ -99,8 +99,9 @@ std::optional<Reason> Stepper::objection_to(ShardId shard, BlockKey key, Block& 
   return objection;
 }
 
-std::optional<Reason> Stepper::read_stored(const Stepping& stepping, ShardId shard,
+std::optional<Reason> Stepper::read_stored(const Stepping& stepping, const BlockHead& rows,
                                            std::int64_t offset) {
+  const ShardId shard = rows.shard;
   std::optional<Reason> objection;
   std::byte* out = state_at(offset);
   stepping.state_shape.layout().for_each_part(
@@ -108,6 +109,11 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, ShardId sha
       [&](std::uint32_t number, std::size_t start, std::size_t length) {
         const BlockKey key{stepping.state, number};
         Block& block = replica_.store.at(shard, key);
+        owed_.push_back({&block, number, rows.epoch, shard});
+        if (!objection && block.is_draining) {
+          draining_ = owed_.back();
+          objection = Reason::kRetry;
+        }
         if (!objection)
           objection = objection_to(shard, key, block, SectorSums::covering(start, length));
         out = std::ranges::copy(replica_.store.frames().at(block.frame).subspan(start, length), out)
@@ -136,7 +142,7 @@ std::optional<Reason> Stepper::read_states(const Write& write, const BlockPatche
   gradients.for_each([&](const PatchHead& patch, Bytes /*gradient*/) {
     if (objection) return;
     const auto offset = states.find(patch.offset);
-    objection = offset ? read_stored(stepping, gradients.head.shard, offsets_.emplace_back(*offset))
+    objection = offset ? read_stored(stepping, gradients.head, offsets_.emplace_back(*offset))
                        : Reason::kInvalid;
   });
   const BlockKey key{write.region, gradients.head.block};
@@ -171,6 +177,7 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
   if (end > block_bytes) return {Reason::kInvalid};
   if (block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block))
     return {Reason::kFull};
+  owed_.clear();
   auto objection = stepping.state != 0 ? read_states(write, gradients) : std::nullopt;
   if (!objection) objection = objection_to(gradients.head.shard, key, block, sectors);
   if (objection) return {objection};
@@ -203,7 +210,7 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
          .state_block_bytes = static_cast<std::uint16_t>(stepping.state_shape.block_bytes),
          .offset = *offset++});
   });
-  return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_};
+  return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_, owed_};
 }
 
 }  // namespace ff

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "server/mender.h"
+#include "server/unpaid_steps.h"
 
 namespace ff {
 
@@ -16,8 +17,9 @@ class Stepper {
  public:
   struct Outcome {
     std::optional<Reason> refusal;
-    BlockPatches patches;  // Both last until the next call.
+    BlockPatches patches;  // These last until the next call.
     Bytes debts;
+    std::span<const OwedBlock> owed;  // The blocks of the state that the debts are for.
   };
 
   Stepper(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
@@ -28,6 +30,8 @@ class Stepper {
   void expect(const Write& write, Bytes gradients);
   // The gradients are intact.
   Outcome step(const Write& write, Block& block, const BlockPatches& gradients);
+  // If the last step was refused only because this block of its state is draining. Clears it.
+  std::optional<OwedBlock> take_draining() { return std::exchange(draining_, std::nullopt); }
   // The patches of all outcomes since the last call.
   std::vector<std::byte> take_patches() { return std::exchange(patches_, {}); }
 
@@ -36,7 +40,8 @@ class Stepper {
   std::optional<Reason> objection_to(ShardId shard, BlockKey key, Block& block,
                                      SectorSums::Sectors sectors);
   std::optional<Reason> read_states(const Write& write, const BlockPatches& gradients);
-  std::optional<Reason> read_stored(const Stepping& stepping, ShardId shard, std::int64_t offset);
+  std::optional<Reason> read_stored(const Stepping& stepping, const BlockHead& rows,
+                                    std::int64_t offset);
   std::optional<Reason> read_owed(RegionId state, BlockKey key);
   // False if the block still owes too much to take a step.
   bool trim_debts(BlockKey key, const Block& block);
@@ -48,6 +53,8 @@ class Stepper {
   std::vector<std::byte> patches_;
   // These are of one block.
   std::vector<std::byte> debts_;
+  std::vector<OwedBlock> owed_;
+  std::optional<OwedBlock> draining_;
   std::vector<std::byte> states_;  // Of all its rows. Only those with a gradient are filled in.
   std::int64_t states_begin_ = 0;
   std::vector<std::int64_t> offsets_;  // Of each gradient's state.

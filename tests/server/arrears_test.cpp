@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "server/lone_server.h"
 
 namespace ff {
@@ -11,11 +10,18 @@ constexpr RegionId kState = 2;
 
 class SavedDebt : public testing::Test, protected LoneServer {
  protected:
-  // Gives the state's first byte, which is 1 and is owed a 7, once the server has had its time.
-  int state_after_loading(std::uint16_t state_block_bytes) {
-    write({kState, 0}, 1);
-    DebtHead head{
-        .sequence = 1, .state = kState, .length = 4, .state_block_bytes = state_block_bytes};
+  // The state's blocks are short, so only their length shows that the debt is for the third.
+  static constexpr std::uint16_t kStateBlockBytes = 1000;
+  static constexpr BlockKey kOwed{kState, 2};
+
+  // That block begins with a 1, and is owed a 7.
+  void load(std::uint16_t state_block_bytes) {
+    write(kOwed, 1);
+    DebtHead head{.sequence = 1,
+                  .state = kState,
+                  .length = 4,
+                  .state_block_bytes = state_block_bytes,
+                  .offset = kBlockBytes + kStateBlockBytes};
     std::vector<std::uint8_t> debt(sizeof head + head.length, 7);
     std::memcpy(debt.data(), &head, sizeof head);
     head.crc = Debt{head, std::as_bytes(std::span(debt))}.checksum();
@@ -28,17 +34,33 @@ class SavedDebt : public testing::Test, protected LoneServer {
                                    .debts = debt}));
     tell(kWriter, update_to(lone_map(2, 2)));
     run_for(2 * kSecond);
-    const BlockKey key{kState, 0};
-    return std::to_integer<int>(server.store().copy_of(key, *server.store().find(0, key)).data[0]);
+    tell(kSharer, Renew{.map_epoch = 2, .node = 2});
+  }
+  std::optional<int> first_byte_read(BlockKey key) {
+    const Answer& answer = read(gather_of(key.region, std::array{piece_at(key.block)}, session, 2));
+    return answer.has(0) ? std::optional(std::to_integer<int>(answer.bytes[0])) : std::nullopt;
   }
 };
 
-TEST_F(SavedDebt, IsPaidWithoutAStep) { EXPECT_EQ(state_after_loading(kBlockBytes), 7); }
+TEST_F(SavedDebt, IsPaidWithoutAStep) {
+  load(kStateBlockBytes);
+  EXPECT_EQ(first_byte_read(kOwed), 7);
+  EXPECT_TRUE(shapes_wanted.empty());
+}
 
 // That release didn't record the length of the state's blocks.
-TEST_F(SavedDebt, SoIsOneOfRelease030) {
-  const int state = state_after_loading(0);
-  expect_known_issue([&] { EXPECT_EQ(state, 7); });
+TEST_F(SavedDebt, OfRelease030WithholdsItsStateUntilItIsPaid) {
+  load(0);
+  EXPECT_EQ(first_byte_read(kOwed), std::nullopt);
+  EXPECT_EQ(first_byte_read({kTable, 0}), 0);
+  ASSERT_EQ(shapes_wanted, std::vector{kState});
+  tell(kSharer, StateShape{kState, kBlockBytes + 1});
+  run_for(kSecond / 4);
+  EXPECT_EQ(first_byte_read(kOwed), std::nullopt);
+  tell(kSharer, StateShape{kState, kStateBlockBytes});
+  run_for();
+  EXPECT_EQ(first_byte_read(kOwed), 7);
+  EXPECT_EQ(first_byte_read({kState, 1}), 0);
 }
 
 }  // namespace

@@ -45,6 +45,7 @@ inline Write write_of(std::uint64_t id, BlockKey key, std::size_t offset, Bytes 
           .region = key.region,
           .shape = {kRegionBlocks * kBlockBytes},
           .term = {kNever, kNever},
+          .origin = {.alive_at = kNever},
           .patches = {buffer}};
 }
 

@@ -57,6 +57,7 @@ class LoneServer : Network {
   Server server;
   std::uint64_t session = 0;  // The sharer's.
   std::vector<Invalidate> invalidations;
+  std::vector<RegionId> shapes_wanted;
   std::size_t acknowledged_writes = 0;
 
  private:
@@ -66,6 +67,7 @@ class LoneServer : Network {
       session = grant->session;
     }
     if (const auto* each = std::get_if<Invalidate>(&message)) invalidations.push_back(*each);
+    if (const auto* each = std::get_if<StateShape>(&message)) shapes_wanted.push_back(each->state);
     if (std::holds_alternative<Written>(message)) ++acknowledged_writes;
   }
   LinkId connect(const std::string& /*address*/) override { return kLine + 1; }

@@ -91,10 +91,12 @@ class Steps : public testing::Test, protected LoneServer {
     tell(kWriter, Renew{.map_epoch = 2, .node = 1});
     tell(kSharer, Renew{.map_epoch = 2, .node = 2});
   }
+  const Answer& ask_for_state(Epoch map_epoch = 1) {
+    return read(gather_of(kStates.region, std::array{piece_at(kStates.block)}, session, map_epoch));
+  }
   // Under that map.
   std::optional<float> steps_read() {
-    const Answer& answer =
-        read(gather_of(kStates.region, std::array{piece_at(kStates.block)}, session, 2));
+    const Answer& answer = ask_for_state(2);
     return answer.has(0) ? std::optional(read_head<float>(answer.bytes)) : std::nullopt;
   }
 
@@ -160,10 +162,38 @@ TEST_F(Steps, AMapThatLeavesAShardAloneWithholdsNoneOfItsStates) {
   read(gather_of(kRows.region, std::array{piece_at(0)}, session));
   step();
   take_second_map(lone_map(2));
-  EXPECT_EQ(steps_read(), 1);
+  // A state in arrears would be refused. This read waits for the step's own payment.
+  const Answer& answer = ask_for_state(2);
+  EXPECT_TRUE(answer.gaps.empty());
   confirm();
   confirm();
-  EXPECT_EQ(steps_read(), 2);
+  ASSERT_TRUE(answer.has(0));
+  EXPECT_EQ(read_head<float>(answer.bytes), 2);
+  EXPECT_EQ(server.counters().doubts_settled, 0);
+}
+
+TEST_F(Steps, AReadOfAStateWaitsForNoStepThatCameAfterIt) {
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  step();
+  const Answer& answer = ask_for_state();
+  step();
+  confirm();
+  confirm();
+  ASSERT_TRUE(answer.has(0));
+  EXPECT_EQ(read_head<float>(answer.bytes), 1);
+  confirm();
+  confirm();
+  EXPECT_EQ(steps(), 2);
+}
+
+TEST_F(Steps, AStateMayBeOwedMoreThanItsBlockCanCount) {
+  constexpr std::size_t kSteps = Block::kMostUnpaidSteps + 10;
+  read(gather_of(kRows.region, std::array{piece_at(0)}, session));
+  for (std::size_t count = 0; count < kSteps; ++count) step();
+  EXPECT_EQ(server.store().find(0, kStates)->unpaid_steps, Block::kMostUnpaidSteps);
+  confirm();
+  EXPECT_EQ(steps(), kSteps);
+  EXPECT_TRUE(ask_for_state().has(0));
 }
 
 TEST_F(Steps, ArrearsArePaidAFewAtATime) {

@@ -62,6 +62,12 @@ class ScriptedJob : JobPort {
     return last_;
   }
 
+  Ticket start_section(const Section& section) {
+    batches_.write(job_, {.token = ++last_, .deadline = host_.clock() + timeout_ns}, {&section, 1},
+                   host_.clock());
+    return last_;
+  }
+
   void give_up(Ticket write) { given_up_.insert(write); }
   [[nodiscard]] bool is_done(Ticket ticket) const { return answers_.contains(ticket); }
   Answer await(Ticket ticket) {

@@ -115,10 +115,14 @@ void AttachedJob::remove_member(MemberId member) {
 
 // The socket closes before anyone can learn of the end. Its session may notice much later.
 bool AttachedJob::has_ended(std::uint64_t token) const {
-  const MemberId member = rings.owner_of(token % (1U << kTimeShift));
+  const MemberId member = process_of(token);
   const std::scoped_lock lock(members_mutex_);
   const auto found = members_.find(member);
   return found == members_.end() ? member != 0 : found->second->has_hung_up();
+}
+
+std::uint32_t AttachedJob::process_of(std::uint64_t token) const {
+  return rings.owner_of(token % (1U << kTimeShift));
 }
 
 void AttachedJob::cut_short(std::uint64_t token) { rings.give_up(token % (1U << kTimeShift)); }

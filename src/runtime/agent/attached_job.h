@@ -46,6 +46,7 @@ class AttachedJob final : public JobPort {
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
   [[nodiscard]] bool is_given_up(std::uint64_t token) const override;
   [[nodiscard]] bool has_ended(std::uint64_t token) const override;
+  [[nodiscard]] std::uint32_t process_of(std::uint64_t token) const override;
   void wake(std::atomic<std::uint32_t>& word) override;
   void cut_short(std::uint64_t token) override;
   [[nodiscard]] bool has_left(std::uint64_t caller) const override {

@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint64_t kBatchToken = ~std::uint64_t{0};
 constexpr std::uint64_t kLoadOdds = 16;
 constexpr std::uint64_t kRareOdds = 200;
+constexpr std::uint64_t kKillOdds = 4;
 constexpr std::size_t kMaxRegions = 4;
 constexpr std::uint64_t kMostBatchBlocks = 6;
 constexpr std::uint64_t kNeverWritten = std::numeric_limits<std::uint64_t>::max();
@@ -40,6 +41,7 @@ Programs::Programs(Stage& stage, NodeHost& node, std::uint64_t seed)
   for (Job& job : jobs_) {
     for (auto count = random_.between(1, 3); count > 0; --count) threads_.push_back({.job = &job});
   }
+  for (Thread& thread : threads_) thread.process = stage.habits.kills_writers ? ++last_process_ : 0;
   node.host().occupy(*this);
 }
 
@@ -55,6 +57,12 @@ void Programs::advance(Nanos now) {
     if (thread.due <= now) step(thread, now);
   }
 }
+
+bool Programs::has_ended(std::uint64_t token) const {
+  return node_.host().now() >= threads_.at(token).killed_at;
+}
+
+std::uint32_t Programs::process_of(std::uint64_t token) const { return threads_.at(token).process; }
 
 void Programs::demand(const RegionInfo& region, BlockKey key, OperationKind kind) {
   demands_.push_back({region, key, kind});
@@ -260,6 +268,10 @@ void Programs::submit(Thread& thread, Nanos now) {
   const auto token = static_cast<std::uint64_t>(&thread - threads_.data());
   const Nanos most = stage_.habits.timeout_ns;
   const Nanos timeout_ns = thread.must_succeed ? kPatientNs : spread(random_, most / 8, most);
+  if (stage_.habits.kills_writers && thread.operation.kind == OperationKind::kWrite &&
+      !thread.must_succeed && one_in(random_, kKillOdds)) {
+    thread.killed_at = now + spread(random_, kMicrosecond, 10 * kMillisecond);
+  }
   if (!thread.batch.empty()) {
     const Nanos clock = node_.host().clock();
     const std::vector<std::byte> patches = pack_writes(thread.batch);
@@ -300,7 +312,19 @@ void Programs::record(HistoryEntry operation, ff_status status, bool is_in_doubt
   if (is_write || status == FF_OK) stage_.history.push_back(operation);
 }
 
+void Programs::bury(Thread& thread) {
+  ++stage_.marks["writers killed"];
+  stage_.note(thread.killed_at, "client {} was killed", client_of(thread));
+  for (HistoryEntry write : thread.batch.empty() ? std::vector{thread.operation} : thread.batch) {
+    write.end = thread.killed_at;
+    stage_.killed_writes.push_back(write);
+  }
+  thread.process = ++last_process_;
+}
+
 void Programs::finish(Thread& thread, ff_status status) {
+  if (node_.host().now() >= thread.killed_at) bury(thread);
+  thread.killed_at = kNever;
   HistoryEntry& operation = thread.operation;
   if (operation.kind != OperationKind::kWrite) {
     operation.value = value_of(thread.block, operation.key);

@@ -14,6 +14,8 @@ class Programs final : public Occupant, public JobPort {
   [[nodiscard]] Nanos next_due() const override;
   void advance(Nanos now) override;
   void complete(std::uint64_t token, ff_status status, Bytes data) override;
+  [[nodiscard]] bool has_ended(std::uint64_t token) const override;
+  [[nodiscard]] std::uint32_t process_of(std::uint64_t token) const override;
 
   // No more operations begin, but for those that `demand` asks for.
   void wind_down() {
@@ -53,6 +55,8 @@ class Programs final : public Occupant, public JobPort {
     std::vector<HistoryEntry> batch;  // If it is a packed write: each of its blocks' operations.
     Batches slots;
     bool must_succeed = false;
+    std::uint32_t process = 0;
+    Nanos killed_at = kNever;                // If its write has not ended by then.
     std::shared_ptr<Attachment> attachment;  // That the operation began on.
     ShortBlock block{};
     CacheReader::Sighting sighting{};
@@ -75,6 +79,8 @@ class Programs final : public Occupant, public JobPort {
   void begin_batch(Thread& thread, const RegionInfo& region, Nanos now);
   void submit(Thread& thread, Nanos now);
   void finish(Thread& thread, ff_status status);
+  // Another process takes its place.
+  void bury(Thread& thread);
   void record(HistoryEntry operation, ff_status status, bool is_in_doubt);
   void observe(Thread& thread, Outcome outcome);
   void think(Thread& thread);
@@ -89,6 +95,7 @@ class Programs final : public Occupant, public JobPort {
   std::deque<Demand> demands_;
   RowProgram rows_;
   StepProgram steps_;
+  std::uint32_t last_process_ = 0;
   bool is_winding_down_ = false;
 };
 

@@ -28,6 +28,7 @@ struct Habits {
   Nanos timeout_ns = kSecond;
   bool packs_writes = false;  // Half of the writes are then batches of blocks.
   bool takes_steps = false;
+  bool kills_writers = false;  // Each thread is then a process of its own.
 };
 
 struct Stage {
@@ -99,6 +100,7 @@ struct Stage {
   std::optional<RowTable> rows;
   std::optional<StepLedger> steps;
   std::vector<HistoryEntry> history;
+  std::vector<HistoryEntry> killed_writes;  // Each ends when its process did.
   std::uint64_t last_value = 0;
   Marks marks;
 };

@@ -34,6 +34,7 @@ struct StepLedger {
   RegionInfo state;
   std::array<std::uint32_t, kRows> begun{};
   std::array<std::uint32_t, kRows> acknowledged{};
+  std::array<std::uint32_t, kRows> seen{};  // By any read of the row or of its state.
 };
 
 }  // namespace ff::sim

@@ -41,6 +41,7 @@ StepProgram::StepProgram(Stage& stage, NodeHost& node, std::uint64_t seed)
 
 void StepProgram::audit() {
   if (!stage_.steps) return;
+  has_found_loss_ = false;
   const auto compare = [&] {
     for (std::uint32_t row = 0; row < kRows; ++row) {
       audits_.push_back({Task::Kind::kReadRow, row, true});
@@ -73,6 +74,8 @@ void StepProgram::advance(Nanos now) {
     const Task task = audits_.front();
     audits_.pop_front();
     begin(task);
+  } else if (const auto row = std::exchange(row_just_read_, std::nullopt)) {
+    if (!is_winding_down_) begin({Task::Kind::kReadState, *row});
   } else if (!is_winding_down_) {
     using enum Task::Kind;
     const Task::Kind kind = one_of(random_, {kStep, kStep, kReadRow, kReadState});
@@ -87,7 +90,7 @@ void StepProgram::begin(const Task& task) {
   const Nanos timeout_ns = task.is_audit ? kPatientNs : spread(random_, most / 8, most);
   if (task.kind == Task::Kind::kStep) return step(task.rows, timeout_ns);
   const StepLedger& ledger = *stage_.steps;
-  least_steps_ = ledger.acknowledged[task.rows];
+  least_steps_ = std::max(ledger.acknowledged[task.rows], ledger.seen[task.rows]);
   const bool is_row = task.kind == Task::Kind::kReadRow;
   const std::uint32_t block = (is_row ? row_offset : state_offset)(task.rows) / kShortBlockBytes;
   job_->read(0, {is_row ? ledger.table.id : ledger.state.id, block}, timeout_ns);
@@ -138,12 +141,16 @@ void StepProgram::check(const Task& task, Bytes block) {
     fail(FF_INTERNAL, "the {} of row {} has had {} steps, and not from {} to {}",
          task.kind == Task::Kind::kReadRow ? "weight" : "state", row, *steps, least_steps_, most);
   }
+  stage_.steps->seen[row] = std::max(stage_.steps->seen[row], *steps);
 }
 
 void StepProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes data) {
   if (!doing_) fail(FF_INTERNAL, "an operation was answered twice");
   const Task task = *std::exchange(doing_, std::nullopt);
-  if (status != FF_OK && !stage_.excuses(status, task.is_audit)) {
+  has_found_loss_ = has_found_loss_ || (task.is_audit && status == FF_DATA_LOST);
+  // A retry that finds its row lost is reported as unknown, and a move of shards makes one.
+  const bool is_refused_retry = status == FF_WRITE_UNKNOWN && has_found_loss_;
+  if (status != FF_OK && !is_refused_retry && !stage_.excuses(status, task.is_audit)) {
     fail(status, "status {}, for steps on rows {}", static_cast<int>(status), task.rows);
   }
   if (task.kind == Task::Kind::kReadRow) audited_steps_.reset();
@@ -159,6 +166,11 @@ void StepProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes data
     check(task, data);
   }
   think();
+  // The worst time to read a state is just after its row has shown a step.
+  if (task.kind == Task::Kind::kReadRow && !task.is_audit && one_in(random_, 2)) {
+    row_just_read_ = task.rows;
+    due_ = node_.host().now() + 1;
+  }
 }
 
 }  // namespace ff::sim

@@ -44,6 +44,8 @@ class StepProgram final : public JobPort {
   std::deque<Task> audits_;
   std::uint32_t least_steps_ = 0;               // That the read may find.
   std::optional<std::uint32_t> audited_steps_;  // By the last row's weight.
+  std::optional<std::uint32_t> row_just_read_;
+  bool has_found_loss_ = false;  // In this audit.
   Nanos due_ = kNever;
   bool is_winding_down_ = false;
 };

@@ -1,0 +1,87 @@
+// Keeps the overwrite of a program that has ended from replacing a write that began after its end.
+//
+// A write says when its program was last known to be alive. It can replace no such write unless
+// another program's has come for the same block since then. If one has, the primary asks the
+// agent whether the program still lives. Meanwhile the overwrite holds the block against the writes
+// that come after the question, so that the answer stays good. Adds and steps replace nothing, and
+// are never asked about. They pass a first hold too, and so wait only for an overwrite that they
+// have already made ask twice.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "protocol/machine.h"
+#include "server/arrivals.h"
+
+namespace ff {
+
+class LateWrites {
+ public:
+  // What is known of one message's program.
+  struct Writer {
+    std::uint64_t task = 0;  // Messages are numbered in the order of their arrival.
+    std::uint64_t program = 0;
+    Nanos arrived_at = 0;
+    Nanos alive_at = 0;
+    std::uint64_t outlived = 0;  // By its agent's answers: all messages below this number.
+    RegionId region = 0;
+    bool overwrites = false;
+    bool has_company = false;   // Another program has written the region since `alive_at`.
+    bool has_question = false;  // One that has yet to be sent.
+    std::uint32_t holds = 0;
+  };
+  // Told of a message that has waited for another's hold.
+  using Wake = std::function<void(std::uint64_t task)>;
+
+  LateWrites(std::uint64_t capacity_blocks, Wake wake);
+
+  static Writer writer_of(std::uint64_t task, LinkId link, const Write& write, Nanos now);
+  static void on_answer(Writer& writer, const WriteCheck& answer);
+  // A shard's last primary may have taken any write until now.
+  void on_map(const ClusterMap& old, const ClusterMap& map, Nanos now);
+
+  // Comes before each run of the next calls.
+  void begin(Writer& writer);
+  void expect(BlockKey key) const { blocks_.expect(key); }
+  // If so, its agent's answer or `wake` follows. `next_task` is the next message's number.
+  bool must_wait(Writer& writer, const BlockHead& head, std::uint64_t next_task) {
+    const bool is_clear = holds_.empty() && !may_be_late(writer, head);
+    return !is_clear && awaits_turn(writer, head, next_task);
+  }
+  void note_change(const Writer& writer, std::uint32_t block) {
+    blocks_.note({writer.region, block}, writer.program, writer.arrived_at);
+  }
+  // The block has been patched or refused.
+  void release(Writer& writer, std::uint32_t block) {
+    if (writer.holds != 0) end_hold(writer, block);
+  }
+
+ private:
+  struct Hold {
+    std::uint64_t task = 0;
+    std::uint64_t program = 0;
+    std::uint64_t first_held = 0;  // The first message to come after its question.
+    bool holds_adds = false;
+    bool was_passed = false;  // By an add or a step.
+    std::vector<std::uint64_t> waiting;
+  };
+
+  [[nodiscard]] bool may_be_late(const Writer& writer, const BlockHead& head) const {
+    return writer.overwrites &&
+           (led_since_[head.shard] >= writer.alive_at ||
+            (writer.has_company && blocks_.last_of_others({writer.region, head.block},
+                                                          writer.program) >= writer.alive_at));
+  }
+  bool awaits_turn(Writer& writer, const BlockHead& head, std::uint64_t next_task);
+  // Whether it must wait for one of these holds.
+  static bool lines_up(const Writer& writer, std::vector<Hold>& holds);
+  void end_hold(Writer& writer, std::uint32_t block);
+
+  Wake wake_;
+  std::vector<Nanos> led_since_;  // By shard: when its epoch last changed here.
+  Arrivals regions_;              // Under each one's first block.
+  Arrivals blocks_;
+  absl::flat_hash_map<BlockKey, std::vector<Hold>> holds_;  // Oldest first.
+};
+
+}  // namespace ff
