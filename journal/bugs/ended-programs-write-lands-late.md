@@ -17,7 +17,7 @@ later deadline. A thread that is still there, and was itself held up, sends the 
 | Give a thread's writes up as it ends | No help for a killed process. Not built. |
 | Answer `FF_TIMEOUT`, with no second try | A program that is stopped between its request and its doorbell would fail on a sound cluster. Not built. |
 
-Nothing can order such a write before its timeout, since nobody is left to wait for it.
+Nothing can order such a write before its timeout, since nobody is left to wait for it. If the whole process has ended, [the primary finds that out](a-killed-programs-write-came-late.md) before the write can replace another.
 
 **Test.** `LateWriteTest.OfAThreadThatHasEndedNeverReplacesALaterOne`, which fails every time without the fix. `OfAThreadThatWasAwayIsSentAgain` guards the second try.
 
