@@ -17,7 +17,8 @@ An optimizer's sums and count are views of the same kind.
 | Filling the file of a large table | Through its mapping, made writable for the time | Tried. Saving took 281 to 334 ms, and one row 1.3 to 3 ms, since `mprotect` walked all pages. |
 | | **By `write`** | Kept. A full disk then raises, where the mapping would crash. A forked process maps a file of its own at the same address. |
 | A table that closes | The state keeps the handle open | Not built. `job.close()` would no longer detach, nor delete private regions. |
-| | **`close` reads all rows for a state that is still alive** | Kept. If that fails, the state's next use raises. |
+| | **`close` reads all rows for a state that is still alive** | Kept. If that fails, the state's next use raises. At first every state counted as alive, since a list of frames in `_switches.py` held its own, and so its callers' variables. `close` also collects garbage before it reads a large table, since `torch.distributed.checkpoint` leaves cycles. |
+| | The state opens the table again at its next use | Not built. A loop of trials that each replace the table and keep its state would lose all but the last. |
 | `numpy()` | An array on the tensor's memory | It would change at the next unrelated operator, and so be neither a view nor a copy. |
 | | **A read-only copy** | Kept. No array can follow a table. |
 

@@ -7,6 +7,7 @@ import contextlib
 import dis
 import functools
 import gc
+import sys
 import threading
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, Iterable, Optional
@@ -124,7 +125,7 @@ def _failed_exits(stacks: list[Stack]) -> list[FailedExit]:
 
 def own_exit(exception: Any) -> Optional[FailedExit]:
     """The one that this thread is within, if its block's exception is still going on."""
-    if (calls := _failed_exit(frames())) is None:
+    if (calls := _failed_exit(frames(sys._getframe(1)))) is None:
         return None
     others = [each for each in calls if each.f_globals.get("__package__") != __package__]
     found = FailedExit(threading.get_ident(), others)

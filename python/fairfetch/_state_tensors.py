@@ -18,7 +18,7 @@ from ._abi import Error
 from ._guarded import GuardedTensor, Keeper
 from ._kernels import Ids
 from ._protected_rows import ProtectedRows, protected_copy
-from ._state import gathered, identity, parts, present_shape, writing_in_parts
+from ._state import fits_in_memory, gathered, identity, parts, present_shape, writing_in_parts
 from ._tensors import unguarded_tensor
 from ._weak import WeakSet
 from .region import Region
@@ -74,6 +74,12 @@ class _View(Keeper):
                 tensor = GuardedTensor(unguarded_tensor(self._memory.rows), self)
             self._tensor = weakref.ref(tensor)
         return tensor
+
+    @property
+    def is_closing_slow(self) -> bool:
+        """torch.distributed.checkpoint leaves the states that it has saved in cycles."""
+        is_unread = self.key is not None and not self._is_final
+        return is_unread and not fits_in_memory(self._memory.rows.nbytes)
 
     def note_closing(self, region: Region) -> None:
         """A state outlasts its last handle, with the rows of that moment."""

@@ -1,6 +1,7 @@
 """Regions: named arrays of 4 KB blocks."""
 
 import ctypes
+import gc
 import math
 import operator
 from typing import Any, Iterable, Iterator, Literal, Optional, Union, get_args
@@ -276,11 +277,16 @@ class Region:
         check(lib.ff_publish(self._handle))
 
     def _tell_before_closing(self, reader: Any) -> None:
-        """For as long as it lives, `close` first calls its `note_closing`."""
+        """For as long as it lives, `close` first calls its `note_closing`.
+
+        If its `is_closing_slow` says so, `close` first makes sure that it is not garbage.
+        """
         vars(self).setdefault("_last_readers", WeakSet()).add(reader)
 
     def close(self) -> None:
         try:
+            if any(reader.is_closing_slow for reader in self._last_readers):
+                gc.collect()
             for reader in self._last_readers:
                 reader.note_closing(self)
         finally:

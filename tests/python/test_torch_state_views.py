@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import gc
 import io
 import os
 import random
@@ -14,6 +15,7 @@ from test_torch_optimizers import job, names, store  # noqa: F401
 import fairfetch
 import fairfetch.torch as far
 from fairfetch import _state
+from fairfetch._protected_rows import ProtectedRows
 
 ROWS, WIDTH = 50, 8
 ALL = torch.arange(ROWS)
@@ -233,3 +235,43 @@ def test_a_copy_of_a_state_is_a_way_back(job):  # noqa: F811
         owner.load_state_dict(state)
     step()
     assert torch.equal(model[0](ALL), wanted)
+
+
+@pytest.mark.parametrize("statement, most_bytes", [
+    ("list(model.state_dict())", 1 << 20),
+    ("torch.save(model.state_dict(), io.BytesIO())", 1 << 20),
+    ("copy.deepcopy(model.state_dict())", 1 << 20),
+    ("model.load_state_dict(model.state_dict())", 1 << 20),
+    ("model.state_dict()['weight'][2:].mul_(2).sum()", 1 << 20),
+    ("cycle = [model.state_dict()]; cycle.append(cycle); del cycle", 100),
+])
+def test_closing_reads_nothing_for_a_state_that_was_dropped(monkeypatch, statement, most_bytes):
+    monkeypatch.setattr(_state, "STEP_BYTES", most_bytes)
+    reads = []
+    gc.disable()
+    try:
+        with fairfetch.Job() as own:
+            model = far.Embedding(store(own, torch.ones(ROWS, WIDTH)))
+            exec(statement, globals(), {"model": model})
+            monkeypatch.setattr(ProtectedRows, "fill", lambda _, span, rows: reads.append(span))
+    finally:
+        gc.enable()
+    assert not reads
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step raises no tensor's version")
+def test_a_gradient_never_comes_from_rows_that_changed_after_the_forward_pass(job):  # noqa: F811
+    model = far.Embedding(store(job, torch.ones(ROWS, WIDTH)), lr=1)
+    factor = torch.ones(ROWS, WIDTH, requires_grad=True)
+    loss = (factor * model.state_dict()["weight"]).sum()
+    model(ALL).sum().backward()
+    with contextlib.suppress(RuntimeError):  # As PyTorch raises.
+        loss.backward()
+        assert (factor.grad == 1).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the tensor's backend")
+def test_autocast_converts_an_operation_on_states_alone(job):  # noqa: F811
+    state = far.Embedding(store(job, torch.ones(ROWS, WIDTH))).state_dict()["weight"]
+    with torch.autocast("cpu", torch.bfloat16):
+        assert (state @ state.T).dtype == torch.bfloat16
