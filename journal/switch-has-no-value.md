@@ -4,7 +4,7 @@
 
 | program | what happened | now |
 |---|---|---|
-| `eval()` for validation, and no `train()` after it | The table stopped learning. | It learns. Only `requires_grad` freezes it. |
+| `eval()` for validation, and no `train()` after it | The table stopped learning. | Its optimizer trains it. Only `requires_grad` freezes it. With `lr=` the backward pass raises, since a step there would change a table that release 0.4.0 kept still, and PyTorch takes none in `backward`. |
 | A loop over `parameters()` that initialises, penalises or averages | It reached `table_switch` in the table's place. | It raises. |
 | An optimizer over a writable and a sealed table | The sealed one was left out. | It raises, unless that one is frozen. |
 | Clipping with `lr=` | It warned, and every step stayed unclipped. | It raises. |
@@ -22,6 +22,7 @@
 
 PyTorch's own code that only moves parameters, such as `Module.to`, DDP and FSDP, is let through by the module of the calling frame. If that list lacks a module, the result is an error, never a wrong number.
 Trying 27 other uses of PyTorch beside the earlier release showed two such errors: under `set_default_device` or `FlopCounterMode`, the calling frame is the mode's. Those frames are now passed over.
+A module on that list can be too many, though. A program that called the functions of `swa_utils` itself averaged the switch in silence, and `load_state_dict` took a copy of `named_parameters()`. Both now raise.
 
 The switch now has two axes. With one, the most common loop, `if p.dim() > 1: xavier_uniform_(p)`, never touched it, and so could not be refused. That also deleted the marks by which a gradient remembered that it had been flattened.
 

@@ -119,6 +119,8 @@ class Learner(_ranks.Learner):
     def _is_thawed(self) -> bool:
         switch = self.table_switch
         with unwatched():
+            if switch is not self._own_switch and _ranks.is_sharded(self):
+                switch = self._own_switch  # FSDP's stand-in is thawed if a neighbour is.
             return switch is not None and bool(switch.requires_grad)
 
     def _prepare_own_steps(self) -> None:
@@ -152,7 +154,7 @@ class Learn:
     def __init__(self, learner: Learner, rank: Optional[_ranks.Rank], learns: bool) -> None:
         self._learner, self._switch, self._learns = learner, learner.table_switch, learns
         self._tables, self._adagrad = list(learner.tables), learner.adagrad
-        self._scalings = learner._scalings
+        self._scalings, self._is_evaluating = learner._scalings, not learner.training
         self._is_shared = rank is not None and (rank.is_due or rank.is_holding)
 
     def is_wanted(self, context: Any) -> bool:
@@ -197,6 +199,11 @@ class Learn:
             raise RuntimeError(
                 f"nothing trains {table!r}, since PyTorch's optimizers can't: give its module to "
                 "one of fairfetch.torch, give it an `lr`, or freeze it with requires_grad_(False)"
+            )
+        if learner.lr is not None and self._is_evaluating:
+            raise RuntimeError(
+                f"{table!r} was looked up in evaluation mode, but its `lr` would step it in this "
+                "backward pass: call train() for that, or freeze it with requires_grad_(False)"
             )
         if learner.lr is not None and self._scalings != _scaling.scalings:
             raise RuntimeError(

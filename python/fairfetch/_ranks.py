@@ -228,8 +228,12 @@ def rank_of(switch: torch.Tensor) -> Optional[Rank]:
     return None if reference is None else reference()
 
 
+def is_sharded(learner: Learner) -> bool:
+    return hasattr(learner, "_is_fsdp_managed_module")
+
+
 def is_averaged_otherwise(learner: Learner) -> bool:
-    return hasattr(learner, "_is_fsdp_managed_module") or learner.table_switch in _replicated
+    return is_sharded(learner) or learner.table_switch in _replicated
 
 
 def adapt_wrappers() -> None:

@@ -5,6 +5,7 @@ See journal/switch-has-no-value.md.
 """
 
 import re
+import sys
 from typing import Any, ClassVar, Optional
 
 import torch
@@ -46,12 +47,15 @@ def _is_pytorchs_own_call() -> bool:
     """A mode, such as that of a default device, only passes calls on. One that sees operators
     also gets autograd's, and gets the program's only after they have been allowed.
     """
-    stack = list(frames())
+    stack = list(frames(sys._getframe(1)))  # A cycle with this frame would keep callers' tensors.
     if any(frame.f_code.co_name == "__torch_dispatch__" for frame in stack):
         return True
     others = (frame for frame in stack if frame.f_code.co_name != "__torch_function__")
     callers = (f"{frame.f_globals.get('__name__')}." for frame in others)
-    return next((x for x in callers if not x.startswith(_GO_BETWEENS)), "").startswith(_MOVERS)
+    caller = next((x for x in callers if not x.startswith(_GO_BETWEENS)), "")
+    if caller == "torch.optim.swa_utils.":  # Only an AveragedModel's update takes the tables too.
+        return f"{__package__}._averaging." in callers
+    return caller.startswith(_MOVERS)
 
 
 class Valueless(torch.Tensor):  # type: ignore[misc]

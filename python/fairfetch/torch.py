@@ -249,6 +249,8 @@ class _Tables(Learner):
         for key, table in tables.items():
             if key not in state:
                 missing.append(key)
+                if prefix + "table_switch" in state:  # It was made of named_parameters().
+                    errors.append(f"`table_switch` has none of {key}: take that from state_dict()")
                 continue
             try:
                 _restore(table, state[key])
@@ -335,8 +337,8 @@ class Embedding(_OneTable):
     step is Adagrad's, whose sums of squares are kept there.
 
     A writable table has a parameter, `table_switch`, which has no value. The table learns only
-    while that requires a gradient, whether or not the module is in training mode. If it does and
-    nothing trains the table, a backward pass raises.
+    while that requires a gradient. A backward pass then raises if nothing trains the table, or if
+    `lr` would step it in evaluation mode.
 
     state_dict has views of both tables and torch.save takes their rows, unless
     `persistent` is false.

@@ -16,7 +16,7 @@ from torch import distributed
 from torch.distributed._composable import replicate
 from torch.distributed.algorithms.ddp_comm_hooks import debugging_hooks, default_hooks
 from torch.distributed.checkpoint import state_dict as helpers
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 import fairfetch
@@ -360,6 +360,20 @@ def refuse_what_is_not_averaged(rank):
             step(model)
 
 
+def keep_frozen_under_fsdp(rank):
+    def wrap(model):
+        return FullyShardedDataParallel(model, use_orig_params=True, device_id=torch.device("cpu"))
+
+    for spread in wrap, fully_shard:
+        far = zeros(lr=1).requires_grad_(False)
+        model = spread(torch.nn.Sequential(far, torch.nn.Linear(far.embedding_dim, 4)))
+        step(model)
+        step(model)
+        assert not far.table[:].any()
+    with pytest.raises(RuntimeError, match="not under FSDP"):
+        step(wrap(Model(zeros(lr=1))))
+
+
 def refuse_a_hook_that_may_give_no_mean(rank):
     model = DistributedDataParallel(far := zeros(lr=1))
     model.register_comm_hook(None, debugging_hooks.noop_hook)
@@ -387,6 +401,7 @@ def wrap_a_model_that_was_made_of_rows(rank):
     [
         wrap_a_model_that_was_made_of_rows,
         keep_frozen,
+        keep_frozen_under_fsdp,
         stop_once_frozen,
         learn_in_eval_mode,
         keep_each_modules_gradient_for_its_optimizer,

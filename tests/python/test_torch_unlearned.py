@@ -1,5 +1,6 @@
 """A table learns whenever PyTorch's weights would, or else something raises."""
 
+import contextlib
 import copy
 import copyreg
 import gc
@@ -28,14 +29,25 @@ def learnt(module):
     return [bool(table[1][0] != 1) for table in module.tables]
 
 
-@pytest.mark.parametrize("lr", [None, 1])
-def test_a_table_learns_in_evaluation_mode(job, lr):  # noqa: F811
-    module = far.Embedding(store(job, ONES), lr=lr).eval()
-    optimizers = [] if lr else [far.SGD(module, 1)]
+def test_an_optimizer_trains_a_table_in_evaluation_mode(job):  # noqa: F811
+    optimizer = far.SGD(module := far.Embedding(store(job, ONES)).eval(), 1)
     module(IDS).sum().backward()
-    for each in optimizers:
-        each.step()
+    optimizer.step()
     assert learnt(module) == [True]
+
+
+def test_a_pass_in_evaluation_mode_takes_no_step_by_an_lr(job):  # noqa: F811
+    modules = [far.Embedding(store(job, ONES), lr=1) for _ in range(3)]
+    scale = torch.ones(1, requires_grad=True)
+    modules[1].eval()
+    loss = sum(each(IDS).sum() for each in modules)
+    with pytest.raises(RuntimeError, match=r"call train\(\) for that, or freeze it"):
+        loss.backward()
+    torch.autograd.grad((modules[1](IDS) * scale).sum(), scale)
+    (modules[1].requires_grad_(False)(IDS) * scale).sum().backward()
+    assert [*map(learnt, modules)] == [[False]] * 3
+    modules[1].requires_grad_().train()(IDS).sum().backward()
+    assert [*map(learnt, modules)] == [[False], [True], [False]]
 
 
 def test_an_optimizer_refuses_a_sealed_table_until_its_module_is_frozen(job):  # noqa: F811
@@ -124,6 +136,7 @@ LOOPS = [
     "(p - other.detach().clone()).abs()",
     "p.detach().cpu().numpy()",
     "torch.nn.utils.parameters_to_vector([p])",
+    "torch.optim.swa_utils.get_ema_multi_avg_fn()([p.detach()], [other.detach()], None)",
     "torch.compile(lambda: p.square().sum(), backend='aot_eager')()",
 ]
 
@@ -139,6 +152,25 @@ def test_a_loop_over_the_parameters_cannot_pass_a_table_by(job, statement, copie
             exec(statement, {"torch": torch, "p": p, "other": other})
     optimizer.step()
     assert learnt(module) == [True]
+
+
+def test_copies_of_the_parameters_are_refused_as_a_checkpoint(job):  # noqa: F811
+    module = far.Embedding(store(job, ONES))
+    kept = {name: each.detach().clone() for name, each in module.named_parameters()}
+    with pytest.raises(RuntimeError, match="`table_switch` has none of weight"):
+        module.load_state_dict(kept, strict=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it meets nothing that could raise")
+@pytest.mark.parametrize("statement", [
+    "[init.zeros_(p) for name, p in module.named_parameters() if 'weight' in name]",
+    "module.apply(lambda each: hasattr(each, 'weight') and init.zeros_(each.weight))",
+])
+def test_a_loop_that_picks_weights_by_name_reaches_a_table_or_raises(job, statement):  # noqa: F811
+    module = far.Embedding(store(job, ONES))
+    with contextlib.suppress(RuntimeError):
+        exec(statement, {"init": torch.nn.init, "module": module})
+        assert not module.table[:].any()
 
 
 def test_a_loop_that_needs_no_values_takes_the_switch_as_any_parameter(job):  # noqa: F811
