@@ -37,6 +37,8 @@ An intent that format 5 has left for a part of a folder is still carried out by 
 
 The pause is the re-keying in memory, so it grows with the folder, to about half a second at a tenant's limit of 262,144 regions.
 
+fsspec's `mv` renamed a folder file by file, so one name that was refused left it half moved. It now takes the same step, unless the folder merges with one that exists. No command renames anything.
+
 ## Repeats
 
 The agent chose each renaming's id, so the catalog's receipt could answer the agent's repeats, but not the mount's. After an outage the mount looked where the regions were, and guessed whether its try had taken effect. That gave `EIO` if another node had moved them on.

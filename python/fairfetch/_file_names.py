@@ -48,6 +48,24 @@ def without_states(moves: dict[str, str]) -> dict[str, str]:
     return {old: new for old, new in others.items() if unrooted(old) != ".state"}
 
 
+def whole_folders(moves: dict[str, str]) -> dict[str, list[str]]:
+    """The topmost names that move, each with itself and all that move from below it.
+
+    It leaves out one whose contents go other ways than it does, or that gets others' contents.
+    """
+    below: dict[str, list[str]] = {}
+    for old in moves:
+        top = next((folder for folder in folders_of(old) if folder in moves), old)
+        below.setdefault(top, []).append(old)
+    receiving = {folder for new in moves.values() for folder in folders_of(f"{unrooted(new)}/")}
+    return {
+        top: names
+        for top, names in below.items()
+        if unrooted(top) not in receiving
+        and all(moves[old] == moves[top] + old.removeprefix(top) for old in names)
+    }
+
+
 def refuse_clashes(paths: set[str]) -> None:
     """The catalog would refuse only the second of two such files."""
     for path in paths:

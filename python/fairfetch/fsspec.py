@@ -27,7 +27,7 @@ from ._arrow_readers import versions_of_caller
 from ._byte_ranges import read_ranges
 from ._calls import arguments_of, caller_of
 from ._duckdb import Footers, is_duckdb_calling, undoubled, with_single_slashes
-from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted, without_states
+from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted, whole_folders, without_states
 from ._new_file import NewFile, NewFiles, NewText, adapt_codecs
 from ._new_version import NewVersion
 from .file import File
@@ -642,11 +642,21 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         maxdepth: Optional[int] = None,
         **options: object,
     ) -> None:
-        """Renames each file in one step. The base class deletes even what it has not copied."""
+        """Renames each file in one step, or a whole folder if its new name is free.
+
+        The base class deletes even what it has not copied.
+        """
         moves = without_states(self._moves(path1, path2, recursive, maxdepth))
         files = {old: new for old, new in moves.items() if not self.isdir(old)}
         if len({*map(unrooted, files.values())} - {*map(unrooted, files)}) < len(files):
             raise OSError(errno.EINVAL, "one of the files that are moved would replace another")
+        whole = whole_folders(moves) if recursive and maxdepth is None else {}
+        for folder, names in whole.items():
+            if folder not in files and self._has_moved_whole(folder, moves[folder]):
+                for old in names:
+                    files.pop(old, None)
+                    for name in old, moves.pop(old):
+                        self._forget(name)
         for old, new in files.items():
             self._refuse_globbed(old)
             if self.isdir(new):
@@ -658,6 +668,22 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         for folder in sorted(set(moves) - set(files), reverse=True):
             self.makedirs(moves[folder], exist_ok=True)
             self._remove_if_empty(folder)
+
+    def _has_moved_whole(self, folder: str, new: str) -> bool:
+        """Renames it in one step, unless it merges with another."""
+        old = self._listed_as(folder)
+        if not old or self.isdir(new):
+            return False
+        roots = [] if new.startswith("/") else folders_of(f"{new}/")
+        for root in filter(self._may_be_tenants_root, roots):
+            if self._leads_to_own(root, old):
+                new = new.removeprefix(root)
+                break
+        if new:
+            self._refuse_globbed(f"{folder}/")
+            with as_os_errors(folder, is_new=True):
+                self.job.rename_folder(old, new)
+        return bool(new)
 
     def _moves(
         self, path1: Any, path2: Any, recursive: bool, maxdepth: Optional[int]

@@ -129,6 +129,8 @@ ff_status ff::rename_folder(ff_job* job, const char* from, const char* to, bool 
                        .new_name = as_listed(to),
                        .change = change.id,
                        .since = change.since};
+    if (call.name == kStateFolder)
+      fail(FF_INVALID, "a table finds its optimizer's state by its name in '{}'", kStateFolder);
     job->client.link().call(call, job->client.call_deadline());
   });
 }

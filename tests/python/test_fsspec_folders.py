@@ -190,3 +190,15 @@ def test_partitions_that_one_mount_writes_are_read_through_another():
             pyarrow.parquet.read_table(there / "duck").to_pylist(),
         ):
             assert sorted(found, key=lambda row: row["number"]) == rows.to_pylist()
+
+
+@pytest.mark.parametrize("new", ["best", "/best", "default/best", "runs/best"])
+def test_a_folder_moves_whole_or_not_at_all(files, new):
+    names = ["a", "inner/b", "z" * 790]
+    files.pipe({f"e/{name}": b"1" for name in names})
+    with pytest.raises(OSError, match="800 bytes"):
+        files.mv("e", f"{new}-of-a-longer-name", recursive=True)
+    assert files.find("e") == [f"e/{name}" for name in names]
+    files.mv("e", new, recursive=True)
+    listed = new.removeprefix("default").lstrip("/")
+    assert files.find(listed) == [f"{listed}/{name}" for name in names] and not files.exists("e")
