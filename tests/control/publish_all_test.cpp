@@ -119,6 +119,27 @@ TIMED_TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHal
   expect_moved();
 }
 
+TEST_F(PublishAllTest, EveryControllerShowsAFolderWhereItIsWhileItsRecordsFollow) {
+  up(3);
+  const fairfetch::Job job = attach();
+  publish_all(stage(job, 1, /*replace=*/1));
+  const auto catalog = make_catalog_client(cluster->config());
+  const std::array folders{"a", "b", "c"};
+  for (std::size_t turn = 0; turn < 12; ++turn) {
+    const std::string old_folder = folders.at(turn % 3);
+    const std::string new_folder = folders.at((turn + 1) % 3);
+    job.rename_folder(old_folder, new_folder);
+    std::ignore = job.create(old_folder + "/later", {2});
+    for (const std::size_t controller : {0, 1, 2}) {
+      catalog->prefer(controller);
+      EXPECT_EQ(catalog->list(1, {.prefix = old_folder}).names.size(), 1);
+      for (const std::size_t at : {std::size_t{0}, kCount - 1})
+        EXPECT_EQ(catalog->open(1, {new_folder + name(at).substr(1)}).at(0).status, FF_OK);
+    }
+    job.remove(old_folder + "/later");
+  }
+}
+
 TEST_F(PublishAllTest, AProgramsRepeatOfARenamingTakesNothingThatHasGotTheOldName) {
   up();
   const fairfetch::Job job = attach();
