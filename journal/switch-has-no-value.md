@@ -46,6 +46,7 @@ The first version broke three things, of which tests showed the first and the la
 
 A global hook for steps and one for new submodules ran within every compiled function of the process, and the set of optimizers refused one that had no hash. `GradScaler` swallowed the arguments of `__init_subclass__`, and an entry of `sys.modules` was no module.
 Both hooks and the set are deleted, and the wrappers are installed by the first module, not by the import. test_torch_bystanders.py compares all of PyTorch's functions before and after the import, and runs one program alone and beside a table.
+`GradScaler.scale` was at first wrapped only by a lookup with an `lr`. In `scaler.scale(model(ids))` Python has found the method before that, so a program's first step was 65,536 times too large. Every test had run after another's lookup, so one now has a process of its own.
 
 ## Cost
 

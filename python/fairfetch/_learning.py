@@ -125,7 +125,6 @@ class Learner(_ranks.Learner):
 
     def _prepare_own_steps(self) -> None:
         """For a module with an `lr`, which may be set at any time."""
-        _scaling.watch_scalers()
         self._require_all_to_learn()
         if self.table_switch is None and not self._is_frozen:
             for table in self.tables:

@@ -6,8 +6,6 @@ from typing import Any
 import torch
 from torch.utils._pytree import tree_flatten
 
-from ._imports import once
-
 scalings = 0
 
 
@@ -36,8 +34,8 @@ def _watch(kind: Any) -> None:
     kind.scale = counted
 
 
-@once
 def watch_scalers() -> None:
+    """A lookup would be too late: `scaler.scale(model(ids))` has found its method by then."""
     base = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)  # It moved in PyTorch 2.3.
 
     def watch_subclass(kind: Any, **options: Any) -> None:

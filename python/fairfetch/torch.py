@@ -11,7 +11,7 @@ from typing import Any, Iterable, Mapping, Optional, Sequence
 import numpy as np
 import torch
 
-from . import _averaging, _passes, _ranks, _trainers
+from . import _averaging, _passes, _ranks, _scaling, _trainers
 from ._calls import arguments_of
 from ._clipping import clip_grad_norm_
 from ._compiling import is_tracing, outside_graphs
@@ -326,6 +326,7 @@ def _adapt_pytorch() -> None:
     _averaging.include_tables(_tables_to_average)
     _passes.adapt_autograd()
     _ranks.adapt_wrappers()
+    _scaling.watch_scalers()
     _trainers.adapt_optimizers()
 
 

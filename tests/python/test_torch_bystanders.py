@@ -90,3 +90,15 @@ torch.compile(optimizer.step, backend=count_graphs)()
 def test_a_model_without_tables_trains_beside_one_with_them_as_it_does_alone():
     alone, beside = (output(sys.executable, "-c", OTHER_CODE, x) for x in ("alone", "beside"))
     assert alone == beside and "a graph" in alone
+
+
+def test_a_programs_very_first_step_by_an_lr_is_refused_if_it_is_scaled():
+    program = """
+import numpy, pytest, torch, fairfetch.torch
+scaler, model = torch.amp.GradScaler("cpu"), fairfetch.torch.Embedding(numpy.zeros((2, 2)))
+model.lr = 1
+with pytest.raises(RuntimeError, match="GradScaler"):
+    scaler.scale(model(torch.tensor([1])).sum()).backward()
+assert not model.table.any()
+"""
+    output(sys.executable, "-c", program)
