@@ -47,26 +47,26 @@ At first this was done only during the library's `fork`, since the answer doesn'
 | Ask only after a change has been read, which costs a fault nothing | Reading lets the caller go on, so it may have forked since. |
 | Ask once, read many reports, and end the job in doubt | A pager that loses its core between the two is in doubt, so a loaded host would end right programs. Not built. |
 | Mark evicted pages in the kernel's page table, by write protection, and let Linux copy and drop the marks | Every fetch would have to read `/proc/PID/pagemap`, and a page has no mark just after its move. Not built. |
-| **Stamps** | Chosen. If a fork may be unreported, the pager starts to watch one unused page for each report of a change, and keeps what that change takes away. Each child shows by its own userfaultfd which stamps it has inherited, so any number of forks may overlap. |
+| **Stamps** | Chosen. If a fork may be unreported, the pager starts to watch one unused page before it reads a report, and keeps what that change takes away. Each child shows by its own userfaultfd which stamps it has inherited, so any number of forks may overlap. |
 
-At first the stamp was made *before* each read. That rests on knowing that a change was already waiting, and Linux says only that *something* waits. Two fixes narrowed the guess
-([one](bugs/drop-takes-a-faults-place.md), [two](bugs/fault-passes-for-a-drop.md)), and left one order that ended the job and one that could give a child zeros.
+It rests on knowing that a change was already waiting when the pager asked, and Linux says only that *something* waits. If that was a fault, and a signal withdraws it, and a whole fork's copy and then a drop all come
+before the pager's next system call, the drop has no known order, and [the pager ends the job](bugs/drop-takes-a-faults-place.md).
+That a change waits is proved by [asking once more than the process has threads](bugs/fault-passes-for-a-drop.md).
 
-Now the stamp is made *after* the read, and no drop returns until it has been made. A child with the stamp was made after the call began, and one without it before the call returned, so both answers are right, whatever waited.
-The library's calls wait for the gate, which the pager keeps closed while it reads. An unmapping needs no wait, since the child's own mappings show it. That leaves a drop by the program's own instruction:
+### Making every drop wait instead
 
-| option | verdict |
+If the stamp is made *after* the read, and no drop returns until then, the pager needs no proof and never ends a job. The library's drops can wait so. A drop by the program's own instruction must first be caught.
+Real programs make those: Go 1.26 with cgo made about 100 in a short run beside jemalloc, mimalloc or tcmalloc, where its heap goes far. NumPy, Java and Node made none.
+
+| way to catch it | verdict |
 |---|---|
-| Refuse it with `EINVAL`, as for guards | A program that ignores the error would keep old bytes, every time. And real programs make the call: see below. It would not have ended the guess either, since the library's drops race a direct fork in the same way. |
-| Have the pager admit it, by seccomp's notifications | A chain of filters has one listener at most, so `run` would fail under `run` and in some containers. Not built. |
-| Keep the guess, and ask once for each thread | Each thread can fake one answer, so it would be sound. But every drop would cost a read of `/proc` for each thread, and the order that ends the job would stay. Not built. |
-| **Trap it, and make the call in the handler** | Chosen. The library keeps its handler for `SIGSYS` in front of the program's. A thread that blocks or ignores that signal is ended, which gives no wrong byte. |
+| Refuse it with `EINVAL`, as for guards | A program that ignores the error would keep old bytes, every time. |
+| Trap it, and make the call in a handler for `SIGSYS` | Built in 9810fddb, and taken back. A thread that blocked or ignored the signal was killed, and so was a descendant without the library that had local memory at a far address. A program that set its own handler by `sysv_signal`, which is `signal` in strict ISO C, **kept the old bytes**. All four failed every time, and all had worked before. |
+| Trap it, and replace every function that blocks or handles that signal | Not built. A program that drops pages by its own instruction is the likeliest to set its mask and handlers so too, and a filter can't read those arguments. |
+| Have the pager admit it, by seccomp's notifications | Not built. A signal can end that wait with `EINTR`, which leaves old bytes too. And a chain of filters has one listener at most. |
 
-Under `run --local 24M`, `strace` counted the traps. NumPy made none with glibc's allocator, jemalloc, mimalloc or tcmalloc, nor did Java or Node. Go 1.26 with cgo made none alone, since its heap then stays local, and about 100 beside each
-of those three allocators, where the heap goes far. All printed what they print alone. I had expected no real program to make the call.
-
-A fault no longer costs two `pselect` and an `ioctl`, and a drop no longer reads `/proc`. Neither was timed.
-`drop_takes_a_faults_place` failed before. `fork_follows_a_drop` and `fork_follows_a_direct_drop` fail if the drop doesn't wait.
+So each way harms a right program every time, where the stamp before the read ends one only in a race of a few microseconds, and says so. That is the lesser harm, and it gives no wrong byte.
+The trap was cheaper, at 13 to 79 µs for a drop with any number of threads. `test_a_direct_drop_needs_no_signal` and `test_a_descendant_without_the_library_may_drop_pages_at_any_address` keep its four cases.
 
 ## Advice through io_uring
 
@@ -99,7 +99,8 @@ My first new form of `reads_beside_replacement` mapped a file over the pages, an
 ## What testing found
 
 The two gaps above were closed after the rest. These failed before that: `drop_overtakes_a_direct_fork`, `replacement_overtakes_a_direct_fork`, `drop_between_two_forks`, and the guard through each of three kinds of ring.
-`direct_forks_beside_dropping` passed before too, since only a held fork shows the race.
+`direct_forks_beside_dropping` passed before too, since only a held fork shows the race. Reading in order adds two `pselect` and one `ioctl` to a fault where forks are reported: 1.4 µs of CPU time, measured alone on a busy host.
+In a whole program that host's noise hid it.
 
 - **A test that raced with nothing.** The new `reads_beside_replacement` failed in 0 of 16 runs against the release before, and the old one in 15. Its filter held every `mremap`, so the program's own waited behind the evictor's.
   With only the evictor's held, it fails in 14 of 16 there, and in none of 16 now. `changes_at_eviction` had the same filter.

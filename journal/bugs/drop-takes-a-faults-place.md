@@ -16,5 +16,3 @@ The pager then says so, and the job ends with `SIGBUS` before the child runs.
 **Cost.** Where forks are reported, each reported change takes one read of `/proc/self/fdinfo`. A fault takes the same calls as before. Neither was timed.
 
 **Missed at first.** [A second withdrawn fault still passed for a change](fault-passes-for-a-drop.md).
-
-**Since then.** The pager [stamps after it reads, and a drop waits for that](../fence.md#a-change-that-overtakes-a-fork). It no longer guesses what waits, so this code is gone, and the child has its bytes in every order.

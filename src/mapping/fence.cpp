@@ -68,10 +68,11 @@ constexpr std::uint32_t kRemoveGuard = 103;
 
 // Each of these is reported, changes no byte, or is read from /proc at a fork.
 constexpr auto kFollowedAdvice = std::to_array<std::uint32_t>(
-    {MADV_REMOVE, MADV_NORMAL, MADV_RANDOM, MADV_SEQUENTIAL, MADV_WILLNEED, MADV_HUGEPAGE,
-     MADV_NOHUGEPAGE, MADV_MERGEABLE, MADV_UNMERGEABLE, MADV_DONTDUMP, MADV_DODUMP, MADV_COLD,
-     MADV_PAGEOUT, MADV_POPULATE_READ, MADV_POPULATE_WRITE, MADV_WIPEONFORK, MADV_KEEPONFORK,
-     kCollapse, kRemoveGuard});
+    {MADV_DONTNEED,  MADV_DONTNEED_LOCKED, MADV_FREE,           MADV_REMOVE,     MADV_NORMAL,
+     MADV_RANDOM,    MADV_SEQUENTIAL,      MADV_WILLNEED,       MADV_HUGEPAGE,   MADV_NOHUGEPAGE,
+     MADV_MERGEABLE, MADV_UNMERGEABLE,     MADV_DONTDUMP,       MADV_DODUMP,     MADV_COLD,
+     MADV_PAGEOUT,   MADV_POPULATE_READ,   MADV_POPULATE_WRITE, MADV_WIPEONFORK, MADV_KEEPONFORK,
+     kCollapse,      kRemoveGuard});
 
 // Writes a classic BPF program. Linux remembers which calls it allows without a look at their
 // arguments, so those don't run it.
@@ -86,12 +87,10 @@ class Rules {
     add(BPF_ALU | BPF_AND, kCallBits);
   }
 
-  [[nodiscard]] bool is_for_run() const { return zone_.first_tib == kArenaZone.first_tib; }
-
   // What `write` adds is for this call without the mark. Whatever that doesn't refuse is allowed.
   template <typename Write>
   void for_call(std::uint32_t call, const Write& write) {
-    const std::uint64_t mark = is_for_run() ? kRunsMark : kMappingsMark;
+    const std::uint64_t mark = zone_.first_tib == kArenaZone.first_tib ? kRunsMark : kMappingsMark;
     const std::size_t jump = code_.size();
     add(BPF_JMP | BPF_JEQ, call);
     load(high(5));
@@ -100,21 +99,12 @@ class Rules {
     allow_if(static_cast<std::uint32_t>(mark));
     write();
     allow();
-    code_[jump].jf = distance_from(jump);
+    code_[jump].jf = static_cast<std::uint8_t>(code_.size() - jump - 1);
   }
 
   void allow_followed_advice(unsigned argument) {
     load(low(argument));
     for (const std::uint32_t advice : kFollowedAdvice) allow_if(advice);
-    if (is_for_run()) return;
-    for (const std::uint32_t advice : kDropAdvice) allow_if(advice);
-  }
-  void trap_drops(unsigned argument) {
-    load(low(argument));
-    for (const std::uint32_t advice : kDropAdvice) {
-      add(BPF_JMP | BPF_JEQ, advice, 0, 1);
-      add(BPF_RET, SECCOMP_RET_TRAP | kDropTrap);
-    }
   }
   void allow_without_flag(unsigned argument, std::uint32_t flag) {
     load(low(argument));
@@ -127,23 +117,15 @@ class Rules {
     allow();
   }
   // By the high halves of two arguments. Linux ignores a tag in an address's top byte.
-  template <typename Write>
-  void in_zone(unsigned start, unsigned length, const Write& write) {
+  void refuse_in_zone(unsigned start, unsigned length, std::uint32_t error) {
     load_high_address(start);
-    const std::size_t above = code_.size();
-    add(BPF_JMP | BPF_JGE, zone_.end_tib << 8);
+    add(BPF_JMP | BPF_JGE, zone_.end_tib << 8, 6, 0);
     add(BPF_MISC | BPF_TAX, 0);
     load(high(length));
     add(BPF_JMP | BPF_JGE, zone_.first_tib << 8, 2, 0);  // So the sum can't overflow.
     add(BPF_ALU | BPF_ADD | BPF_X, 0);
-    const std::size_t below = code_.size();
-    add(BPF_JMP | BPF_JGE, zone_.first_tib << 8);
-    write();
-    code_[above].jt = distance_from(above);
-    code_[below].jf = distance_from(below);
-  }
-  void refuse_in_zone(unsigned start, unsigned length, std::uint32_t error) {
-    in_zone(start, length, [&] { refuse(error); });
+    add(BPF_JMP | BPF_JGE, zone_.first_tib << 8, 0, 1);
+    refuse(error);
   }
   // By the start alone, if that is in the zone or so many TiB below it.
   void refuse_near_zone(unsigned start, std::uint32_t below_tib, std::uint32_t error) {
@@ -163,9 +145,6 @@ class Rules {
   }
   static std::uint32_t high(unsigned argument) { return low(argument) + 4; }
 
-  [[nodiscard]] std::uint8_t distance_from(std::size_t jump) const {
-    return static_cast<std::uint8_t>(code_.size() - jump - 1);
-  }
   // A jump skips so many instructions.
   void add(std::uint16_t code, std::uint32_t value, std::uint8_t if_so = 0,
            std::uint8_t if_not = 0) {
@@ -189,10 +168,7 @@ Rules rules_for(const Zone& zone) {
   Rules rules(zone);
   rules.for_call(SYS_madvise, [&] {
     rules.allow_followed_advice(2);
-    rules.in_zone(0, 1, [&] {
-      if (rules.is_for_run()) rules.trap_drops(2);
-      rules.refuse(EINVAL);
-    });
+    rules.refuse_in_zone(0, 1, EINVAL);
   });
   rules.for_call(SYS_mremap, [&] {
     rules.refuse_in_zone(0, 1, ENOMEM);
@@ -211,7 +187,7 @@ Rules rules_for(const Zone& zone) {
   rules.for_call(SYS_vmsplice, [&] { rules.refuse(ENOSYS); });
   // A mapping has no preloaded library to set up a safe ring in its place. Only that library gives
   // parameters an odd address.
-  if (rules.is_for_run()) {
+  if (zone.first_tib == kArenaZone.first_tib) {
     rules.for_call(SYS_io_uring_setup, [&] {
       rules.allow_with_flag(1, 1);
       rules.refuse(ENOSYS);

@@ -9,25 +9,14 @@
 //   io_uring_setup, under `fairfetch run`     ENOSYS
 //   munmap and MAP_FIXED, in the sealed zone     ENOMEM
 //
-// Under `fairfetch run` a drop must not return until the pager knows its order with forks. So
-// there madvise with such advice raises SIGSYS, whose handler makes the call, and process_madvise
-// gives EINVAL.
-//
 // It guards against mistakes, not against a program that means to get past it.
 #pragma once
-
-#include <sys/mman.h>
 
 #include <array>
 
 #include "mapping/secluded.h"
 
 namespace ff::paging {
-
-// The si_errno of that SIGSYS.
-inline constexpr std::uint16_t kDropTrap = 0x7a17;
-inline constexpr std::array<std::uint32_t, 3> kDropAdvice{MADV_DONTNEED, MADV_DONTNEED_LOCKED,
-                                                          MADV_FREE};
 
 // For every thread, and for all that they start. It is never taken down. Returns false, with errno
 // set, if this process may not have a filter: that takes CAP_SYS_ADMIN or no_new_privs.

@@ -27,14 +27,18 @@ class Gate {
 
   // Null if it stays closed for about a millisecond.
   Pass enter() {
-    const auto pass = [&](std::uint32_t& state) {
-      return state_.compare_exchange_weak(state, state + kOneInside);
-    };
-    return once_open(pass) ? Pass(this) : nullptr;
-  }
-  // Returns once the pager has acted on all that it had read.
-  void await_opening() {
-    while (!once_open([](std::uint32_t& /*state*/) { return true; })) continue;
+    for (int tries = 0; tries <= kSpins + 1; ++tries) {
+      std::uint32_t state = state_;
+      while ((state & kClosed) == 0) {
+        if (state_.compare_exchange_weak(state, state + kOneInside)) return Pass(this);
+      }
+      relax_cpu();
+      if (tries == kSpins && state_.compare_exchange_strong(state, state | kAwaited)) {
+        const timespec patience{.tv_nsec = 1'000'000};
+        ::syscall(SYS_futex, &state_, FUTEX_WAIT, state | kAwaited, &patience);
+      }
+    }
+    return nullptr;
   }
 
   // For the pager, which never waits here. False while someone is still inside.
@@ -45,22 +49,6 @@ class Gate {
   }
 
  private:
-  // Repeats `act` while the gate is open, until that gives true.
-  bool once_open(const auto& act) {
-    for (int tries = 0; tries <= kSpins + 1; ++tries) {
-      std::uint32_t state = state_;
-      while ((state & kClosed) == 0) {
-        if (act(state)) return true;
-      }
-      relax_cpu();
-      if (tries == kSpins && state_.compare_exchange_strong(state, state | kAwaited)) {
-        const timespec patience{.tv_nsec = 1'000'000};
-        ::syscall(SYS_futex, &state_, FUTEX_WAIT, state | kAwaited, &patience);
-      }
-    }
-    return false;
-  }
-
   static constexpr std::uint32_t kClosed = 1;
   static constexpr std::uint32_t kAwaited = 2;
   static constexpr std::uint32_t kOneInside = 4;

@@ -10,7 +10,7 @@
 namespace ff::paging {
 
 // Raise it with any change to the layout or the meaning of what exchange.h declares.
-inline constexpr int kPagerVersion = 3;
+inline constexpr int kPagerVersion = 2;
 static_assert(sizeof(Note) == 608 && sizeof(Exchange) == 2113536 &&
                   static_cast<int>(Note::Kind::kFatal) == 8 &&
                   static_cast<int>(Request::kLeave) == 9 && static_cast<int>(Slot::kCancelled) == 2,

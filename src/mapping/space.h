@@ -72,6 +72,7 @@ class Space final : private Residency {
     PageIndex end = 0;
     OwedPages lost;                // What the process had there.
     bool awaits_own_fork = false;  // It is not yet applied to `fork_.table`.
+    bool is_in_doubt = false;      // Its stamp was made only after it had been read.
   };
 
   // One that the preloaded library is making.

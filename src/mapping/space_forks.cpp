@@ -1,8 +1,62 @@
 // The part of Space that tells which pages a child inherits.
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
 #include "mapping/areas.h"
+#include "mapping/readable.h"
 #include "mapping/space.h"
+#include "mapping/tripwire.h"
 
 namespace ff::paging {
+namespace {
+
+bool has_report(const Userfault& userfault) {
+  const timespec at_once{};
+  pollfd news{userfault.descriptor(), POLLIN};
+  return await_readable({&news, 1}, &at_once);
+}
+
+// Only /proc says whether a fault is unread.
+FileDescriptor open_fault_counts(const Userfault& userfault) {
+  const std::string path = fmt::format("/proc/self/fdinfo/{}", userfault.descriptor());
+  return FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+}
+
+bool shows_no_fault(const FileDescriptor& counts) {
+  std::array<char, 256> text{};
+  return ::pread(counts.get(), text.data(), text.size() - 1, 0) > 0 &&
+         std::strstr(text.data(), "\npending:\t0\n") != nullptr;
+}
+
+// Of the process that has this thread. Its folder of tasks has a link for each, and two more.
+std::size_t count_threads(std::uint32_t thread) {
+  struct stat tasks {};
+  const std::string path = fmt::format("/proc/{}/task", thread);
+  return ::stat(path.c_str(), &tasks) == 0 ? tasks.st_nlink - 2 : 0;
+}
+
+// Linux says only whether anything waits, and how many faults do. A fault may come and be withdrawn
+// between two such questions, so there is no answer if anything has come meanwhile.
+//
+// A fault whose page has just been filled comes and goes unannounced. No page is filled while the
+// gate is closed, so each thread has one such at most, and one answer more than that is true.
+std::optional<bool> is_change_next(const Userfault& userfault, std::uint32_t thread) {
+  static Tripwire tripwire;
+  bool is_next = false;
+  const auto ask = [&] {
+    const FileDescriptor counts = open_fault_counts(userfault);
+    is_next = shows_no_fault(counts);
+    for (std::size_t left = is_next ? count_threads(thread) + 1 : 0; is_next && left > 0; --left) {
+      is_next = has_report(userfault) && shows_no_fault(counts);
+    }
+  };
+  if (tripwire.trips_during(userfault.descriptor(), ask) && is_next) return std::nullopt;
+  return is_next;
+}
+
+}  // namespace
 
 void Space::await_fork(PageTable& child) { fork_ = {.table = &child}; }
 
@@ -13,21 +67,34 @@ void Space::thaw(const PageTable* child) {
   for (LateChange& change : late_changes_) change.awaits_own_fork = false;
 }
 
-// Both userfaultfds are changing from a fork's copy until its report. If they are not once a change
-// has been read, every child that is still to be reported is made after it.
+// Both userfaultfds are changing from a fork's copy until its report. If they are not, a change
+// that is already waiting began before any copy that is still to be reported. But a signal can
+// withdraw the fault that was to be read, and a change that takes its place has no known order with
+// a fork that has begun by then.
 void Space::read_in_order() {
-  const auto may_be_forking = [&] { return brake_.is_changing() && userfault_.is_changing(); };
-  for (std::vector<Change> changes; userfault_.read_one(faults_, changes); changes.clear()) {
+  while (has_report(userfault_)) {
+    const bool is_changing = userfault_.is_changing();
+    const std::optional<bool> expects_change =
+        is_changing ? is_change_next(userfault_, exchange().evictor_thread) : false;
+    if (!expects_change.has_value()) continue;
+    std::optional<Place> stamp;
+    if (is_changing && brake_.is_changing() && userfault_.is_changing()) {
+      stamp = stamps_.add();
+    } else if (fork_.table == nullptr) {
+      forget_late_changes();
+      stamps_.clear();
+    }
+    std::vector<Change> changes;
+    if (!userfault_.read_one(faults_, changes)) return;
     for (Change& change : changes) {
       if (change.kind == Change::Kind::kForked) {
         on_fork(std::move(change.child));
+      } else if (*expects_change || !brake_.is_changing()) {
+        apply(change, stamp);
       } else {
-        apply(change, may_be_forking() ? std::optional(stamps_.add()) : std::nullopt);
+        apply(change, stamps_.add());
+        late_changes_.back().is_in_doubt = true;
       }
-    }
-    if (!late_changes_.empty() && fork_.table == nullptr && !may_be_forking()) {
-      forget_late_changes();
-      stamps_.clear();
     }
   }
 }
@@ -44,6 +111,11 @@ void Space::on_fork(FileDescriptor descriptor) {
   const auto is_inherited = [&](const LateChange& late) { return Stamps::has(child, late.stamp); };
   const std::size_t inherited =
       std::ranges::partition_point(late_changes_, is_inherited) - late_changes_.begin();
+  for (const LateChange& change : std::span(late_changes_).subspan(inherited)) {
+    if (change.is_in_doubt && !change.lost.empty()) {
+      fail(FF_LIMIT, "a fork can't be followed: Linux doesn't say if pages were dropped before it");
+    }
+  }
   if (fork_.table != nullptr && !std::exchange(fork_.is_reported, true)) {
     settle_own_fork(child, inherited);
     fork_.child = std::move(child).take_descriptor();

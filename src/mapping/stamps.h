@@ -2,10 +2,9 @@
 //
 // Linux reports a fork only after it has copied the memory, so another thread's later drop can be
 // reported first. Its reports name neither a thread nor a time. But a child inherits which pages
-// are watched. So after the pager has read such a report, it starts to watch one more page of a
-// range that has no other use: a stamp. A child that has the stamp was made after the call had
-// begun. One that lacks it was made before the call returned, since no drop returns until the pager
-// has opened the gate again. An unmapping needs no such wait: the child's own mappings show it.
+// are watched. So before the pager reads such a report, it starts to watch one more page of a range
+// that has no other use: a stamp. A child that lacks the stamp was made while the call still
+// waited, and one that has it was made after the call had begun.
 #pragma once
 
 #include "mapping/userfault.h"

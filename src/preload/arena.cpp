@@ -113,7 +113,6 @@ void Arena::give_back(Pages pages) {
   last_kept_ = {};
   const std::size_t start = offset(pages.data());
   if (is_far_ && reset(pages) && advise(pages, MADV_DONTNEED)) {
-    await_order_with_forks();
     free_.give_back(start, pages.size());
     return;
   }

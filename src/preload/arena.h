@@ -93,8 +93,6 @@ class Arena {
   // For advice that drops pages, or that concerns a fork.
   long give_advice(Pages pages, int advice);
   long apart_from_forks(const Call& call);
-  // Every drop must call this before it returns: see mapping/stamps.h. It takes no lock.
-  void await_order_with_forks() const;
 
   // ---- For what can't be done on far memory ----
   // The pages around these bytes stay once they have been touched.

@@ -41,18 +41,11 @@ long Arena::change(Lock& lock, Pages replaced, Pages others, const Call& call) {
   if (const Pages part = inside(replaced); is_far_ && !part.empty() && !is_lent(part)) {
     ask(Request::kSettle, part);
   }
-  const bool is_any_lent = is_lent(replaced) || is_lent(others);
-  if (is_any_lent) lock.guard.unlock();
+  if (!is_lent(replaced) && !is_lent(others)) return call();
+  lock.guard.unlock();
   const long result = call();
-  await_order_with_forks();
-  if (is_any_lent) lock.guard.lock();
+  lock.guard.lock();
   return result;
-}
-
-void Arena::await_order_with_forks() const {
-  const int saved = errno;
-  if (is_far_ && reports_forks()) evictor_->exchange().gate.await_opening();
-  errno = saved;
 }
 
 void Arena::give_up(Pages pages) {

@@ -24,7 +24,6 @@ inline Arena* far_arena() noexcept {
 }
 
 // Parts of the start, in the files of their replacements.
-void catch_direct_drops();
 void start_heap();
 void register_fork_handlers();
 void find_fork_flag();

@@ -51,8 +51,6 @@ struct Next {
   FF_NEXT(fcntl);
   FF_NEXT(ioctl);
   FF_NEXT(syscall);
-  FF_NEXT(sigaction);
-  FF_NEXT(signal);
   FF_NEXT(__register_atfork);
   FF_NEXT(fork);
   FF_NEXT(_Fork);

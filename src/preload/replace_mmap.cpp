@@ -73,8 +73,8 @@ Arena::Pages range(long start, long size) {
   return {reinterpret_cast<std::byte*>(first), round_up(bytes, kBlockBytes)};
 }
 
-bool drops(long advice) {
-  return std::ranges::count(kDropAdvice, static_cast<std::uint32_t>(advice)) != 0;
+bool drops(int advice) {
+  return advice == MADV_DONTNEED || advice == MADV_DONTNEED_LOCKED || advice == MADV_FREE;
 }
 
 std::optional<long> advise_far(Arena& arena, Arena::Pages pages, int advice) {
@@ -230,12 +230,6 @@ bool passes_fence(long call, const Arguments& words, Arena::Pages pages) {
 
 }  // namespace
 
-long drop_directly(const Arguments& words) {
-  const long result = own_call(SYS_madvise, words[0], words[1], words[2]);
-  if (far != nullptr) far->arena.await_order_with_forks();
-  return result;
-}
-
 std::optional<long> change_mappings(long call, const Arguments& words) {
   const Arena::Pages pages =
       call == SYS_shmat
@@ -245,8 +239,6 @@ std::optional<long> change_mappings(long call, const Arguments& words) {
     if (const std::optional<long> result = change_far(far->arena, call, words, pages))
       return result;
   }
-  // The fence would trap this one too, though Linux takes it for a mistake or for nothing.
-  if (call == SYS_madvise && drops(words[2]) && pages.empty()) return drop_directly(words);
   if (!passes_fence(call, words, pages)) return std::nullopt;
   return own_call(call, words[0], words[1], words[2], words[3], words[4]);
 }

@@ -11,7 +11,4 @@ using Arguments = std::array<long, 6>;
 // concerned far memory or had to pass the fence. It makes no new far memory.
 std::optional<long> change_mappings(long call, const Arguments& words);
 
-// Makes a call of madvise that drops pages, with no lock. A signal handler may call it.
-long drop_directly(const Arguments& words);
-
 }  // namespace ff::paging

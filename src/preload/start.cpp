@@ -32,7 +32,6 @@ __attribute__((constructor)) void start() {
   const char* pager_name = std::getenv(kPagerVariable);
   if (pager_name != nullptr && !has_sanitizers_allocator() && !is_under_valgrind()) {
     register_fork_handlers();
-    catch_direct_drops();
     try {
       // An emulator has none, and would take gigabytes to note the addresses that Far reserves.
       Userfault::open(Userfault::Scope::kSystemCalls);

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 from pathlib import Path
+from subprocess import CompletedProcess
 
 import pytest
 from harness import BIN, FAIRFETCH, attempt, local_cluster, output
@@ -41,11 +42,11 @@ def expect_the_same(case: str, local: str, folder: Path, *prefix: object) -> dic
     return read_counts(counts)
 
 
-def run_with_traced_pager(case: str) -> None:
+def run_with_traced_pager(case: str) -> CompletedProcess:
     result = attempt(*SMALL_RUN, FAR_PROGRAM, case)
     if result.returncode == 77:
         pytest.skip("the pager can't be traced")
-    assert result.returncode == 0, result.stderr
+    return result
 
 
 @pytest.mark.parametrize("case", ["freed_files", "direct_freed_files", "freed_advice"])
@@ -174,29 +175,38 @@ def test_changes_may_overlap(case: str, tmp_path: Path) -> None:
 
 
 @needs_ptrace
-def test_a_drop_that_takes_a_faults_place_spares_the_child() -> None:
-    run_with_traced_pager("drop_takes_a_faults_place")
+@pytest.mark.parametrize(
+    "may_refuse",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="it has no order"))],
+)
+def test_a_drop_that_takes_a_faults_place_spares_the_child(may_refuse: bool) -> None:
+    result = run_with_traced_pager("drop_takes_a_faults_place")
+    is_refused = result.returncode < 0 and "a fork can't be followed" in result.stderr
+    assert "failed" not in result.stderr
+    assert result.returncode == 0 or (may_refuse and is_refused), result.stderr
 
 
 @needs_ptrace
-def test_no_withdrawn_fault_passes_for_a_drop() -> None:
-    run_with_traced_pager("fault_passes_for_a_drop")
+@pytest.mark.parametrize("case", ["fault_passes_for_a_drop", "filled_faults_pass_for_a_drop"])
+def test_no_withdrawn_fault_passes_for_a_drop(case: str) -> None:
+    result = run_with_traced_pager(case)
+    assert result.returncode == 0, result.stderr
 
 
 @needs_ptrace
 @pytest.mark.parametrize("case", ["fork_follows_a_drop", "fork_follows_a_direct_drop"])
 def test_a_child_has_a_drop_that_had_just_returned(case: str) -> None:
-    run_with_traced_pager(case)
+    result = run_with_traced_pager(case)
+    assert result.returncode == 0, result.stderr
 
 
-def test_direct_drops_leave_the_programs_own_use_of_sigsys_alone(tmp_path: Path) -> None:
-    expect_the_same("drops_beside_own_sigsys", "2M", tmp_path)
+@pytest.mark.parametrize("state", ["signals_blocked", "sigsys_ignored", "own_sigsys_handler"])
+def test_a_direct_drop_needs_no_signal(state: str, tmp_path: Path) -> None:
+    expect_the_same(f"direct_drop_with_{state}", "2M", tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux ends it with SIGSYS")
-def test_a_thread_that_blocks_sigsys_may_drop_pages_directly() -> None:
-    result = attempt(*SMALL_RUN, FAR_PROGRAM, "direct_drop_with_sigsys_blocked")
-    assert result.returncode == 0
+def test_a_descendant_without_the_library_may_drop_pages_at_any_address() -> None:
+    output(*SMALL_RUN, "env", "-i", FAR_PROGRAM, "direct_drop_of_local_memory_at_a_far_address")
 
 
 @pytest.mark.parametrize("case", ["guard_by_ring", "guard_by_direct_ring", "guard_by_liburing"])

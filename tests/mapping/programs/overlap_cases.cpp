@@ -1,11 +1,14 @@
 // Threads that change their own pages while others change theirs, or fork.
+#include <elf.h>
 #include <linux/userfaultfd.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/socket.h>
+#include <sys/uio.h>
 #include <sys/un.h>
+#include <sys/user.h>
 
 #include <atomic>
 #include <barrier>
@@ -143,7 +146,8 @@ void step_once(pid_t pager) {
 }
 
 // Lets a stopped tracee run until it is about to read one report, or to make that other call.
-void step_to_a_read(pid_t pager, std::uint64_t other = -1) {
+// True for the first.
+bool step_to_a_read(pid_t pager, std::uint64_t other = -1) {
   __ptrace_syscall_info call{};
   const auto reads = [&] {
     return call.entry.nr == SYS_read && call.entry.args[2] == sizeof(uffd_msg);
@@ -152,6 +156,20 @@ void step_to_a_read(pid_t pager, std::uint64_t other = -1) {
     step_once(pager);
     ::ptrace(PTRACE_GET_SYSCALL_INFO, pager, sizeof call, &call);
   }
+  return reads();
+}
+
+// Gives the call that a stopped tracee has just made another result.
+void set_result(pid_t pager, long result) {
+  user_regs_struct registers{};
+  iovec place{&registers, sizeof registers};
+  expect(::ptrace(PTRACE_GETREGSET, pager, NT_PRSTATUS, &place) == 0);
+#ifdef __x86_64__
+  registers.rax = result;
+#else
+  registers.regs[0] = result;
+#endif
+  expect(::ptrace(PTRACE_SETREGSET, pager, NT_PRSTATUS, &place) == 0);
 }
 
 // The pager has seen that a fault waits, and loses its core. A signal withdraws the fault, a fork
@@ -235,6 +253,10 @@ class Actor {
 
 // As above, but an earlier fork keeps the memory changing. The pager finds no fault where it counts
 // them, and one that is soon withdrawn where it then asks whether anything waits.
+//
+// Or it finds one of each thread in turn, whose page has just been filled. No test can hold a
+// thread there, so the tracer gives the answers that Linux then would.
+template <bool kWasJustFilled>
 void fault_passes_for_a_drop() {
   const pid_t pager = find_pager();
   if (pager == 0) return change_overtakes_a_fork<false, true>();
@@ -275,14 +297,24 @@ void fault_passes_for_a_drop() {
   step_to_a_read(pager, SYS_openat);
   withdraw(touchers[0]);
   step_to_a_read(pager, SYS_pselect6);
-  touchers[1].start_until(-1);
-  step_once(pager);
-  withdraw(touchers[1]);
-  step_to_a_read(pager, SYS_pselect6);
+  if (kWasJustFilled) {
+    constexpr int kThreads = 6;
+    for (int answers = 0; answers < kThreads; ++answers) {
+      step_once(pager);
+      set_result(pager, 1);
+      if (step_to_a_read(pager, SYS_pselect6)) break;
+    }
+  } else {
+    touchers[1].start_until(-1);
+    step_once(pager);
+    withdraw(touchers[1]);
+    step_to_a_read(pager, SYS_pselect6);
+  }
   forkers[1].start();
   await_fork(second);
   dropper.start_until(SYS_madvise);
   ::ptrace(PTRACE_DETACH, pager, 0, 0);
+  touchers[1].start();
 }
 
 // The pager loses its core just as it has read of a drop. The thread that made the drop then forks
@@ -311,45 +343,33 @@ void fork_follows_a_drop() {
   ::ptrace(PTRACE_DETACH, pager, 0, 0);
 }
 
-// The program has its own use for SIGSYS, which `run` raises for a direct drop.
-void drops_beside_own_sigsys() {
-  static std::atomic<int> handled = 0;
-  constexpr sighandler_t kHandler = [](int) { ++handled; };
-  const auto drop = [](std::uint64_t seed) {
-    const Words memory = filled(seed);
-    Direct::advise(memory, MADV_DONTNEED);
-    expect(is_zero(memory));
-    expect(direct(SYS_madvise, &memory[1], kPage, MADV_DONTNEED) == -1 && errno == EINVAL);
-  };
-  const struct sigaction by_default {};
-  struct sigaction action {};
-  expect(std::signal(SIGSYS, kHandler) == SIG_DFL);
-  drop(1);
-  expect(handled == 0 && std::raise(SIGSYS) == 0 && handled == 1);
-  expect(::sigaction(SIGSYS, &by_default, &action) == 0);
-  expect(action.sa_handler == kHandler && (action.sa_flags & SA_SIGINFO) == 0);
-  drop(2);
-
-  int status = 0;
-  ::waitpid(in_child([] { ::prctl(PR_SET_DUMPABLE, 0), std::raise(SIGSYS); }), &status, 0);
-  expect(WIFSIGNALED(status) && WTERMSIG(status) == SIGSYS);
-
-  sigset_t all;
-  sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  const Words memory = filled(3);
-  expect(::madvise(&memory[1], kPage, MADV_DONTNEED) == -1 && errno == EINVAL);
-  Library::advise(memory.first(0), MADV_DONTNEED);
-  Library::advise(memory, MADV_DONTNEED);
+void drop_directly(Words memory) {
+  ::prctl(PR_SET_DUMPABLE, 0);
+  direct(SYS_madvise, memory.data(), memory.size_bytes(), MADV_DONTNEED);
   expect(is_zero(memory));
 }
 
-void direct_drop_with_sigsys_blocked() {
+// A filter that trapped a direct drop would end each of these, or leave it the old bytes.
+void direct_drop_with_signals_blocked() {
   sigset_t all;
   sigfillset(&all);
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
-  ::prctl(PR_SET_DUMPABLE, 0);
-  Direct::advise(filled(1), MADV_DONTNEED);
+  drop_directly(filled(1));
+}
+
+void direct_drop_with_sigsys_ignored() {
+  std::signal(SIGSYS, SIG_IGN);
+  drop_directly(filled(1));
+}
+
+void direct_drop_with_own_sigsys_handler() {
+  ::sysv_signal(SIGSYS, [](int) {});  // As `signal` is in strict ISO C.
+  drop_directly(filled(1));
+}
+
+void direct_drop_of_local_memory_at_a_far_address() {
+  void* start = Direct::map(reinterpret_cast<void*>(70UL << 40), kPage, kReadWrite, kAnonymous);
+  drop_directly(fill(words(start, kPage), 1));
 }
 
 // Two threads fork past the C library while a third drops the pages in order. A child has zeros
@@ -496,11 +516,15 @@ Cases overlap_cases() {
           {"drop_overtakes_a_direct_fork", change_overtakes_a_fork<false, true>},
           {"replacement_overtakes_a_direct_fork", change_overtakes_a_fork<true, true>},
           {"drop_takes_a_faults_place", drop_takes_a_faults_place},
-          {"fault_passes_for_a_drop", fault_passes_for_a_drop},
+          {"fault_passes_for_a_drop", fault_passes_for_a_drop<false>},
+          {"filled_faults_pass_for_a_drop", fault_passes_for_a_drop<true>},
           {"fork_follows_a_drop", fork_follows_a_drop<Library>},
           {"fork_follows_a_direct_drop", fork_follows_a_drop<Direct>},
-          {"drops_beside_own_sigsys", drops_beside_own_sigsys},
-          {"direct_drop_with_sigsys_blocked", direct_drop_with_sigsys_blocked},
+          {"direct_drop_with_signals_blocked", direct_drop_with_signals_blocked},
+          {"direct_drop_with_sigsys_ignored", direct_drop_with_sigsys_ignored},
+          {"direct_drop_with_own_sigsys_handler", direct_drop_with_own_sigsys_handler},
+          {"direct_drop_of_local_memory_at_a_far_address",
+           direct_drop_of_local_memory_at_a_far_address},
           {"drop_between_two_forks", drop_between_two_forks},
           {"direct_forks_beside_dropping", direct_forks_beside_dropping},
           {"forks_of_both_kinds", forks_of_both_kinds<false>},
