@@ -8,6 +8,7 @@
 
 **Fix.** The admin port's challenge proves the secret and the address, and names the version, in the release before too. Each controller asks the servers that it doesn't hear, on a thread of its own.
 While one has another version, `status` says so, and advises forgetting nobody. `forget` refuses a server that has answered a controller, or that answers the command itself, whatever its version.
+At first programs' errors and the controller's log still gave that advice. They now name the other release, and advise nothing until the servers have been asked once.
 
 | option | why not |
 |---|---|

@@ -316,6 +316,9 @@ TEST_F(Forget, IsNeitherAdvisedNorAcceptedForServersOfAnotherRelease) {
   ASSERT_TRUE(has_problem(*cluster, "servers 0, 1, 2 run another release"));
   EXPECT_THAT(run("status").output,
               testing::AllOf(HasSubstr("running, unheard"), testing::Not(HasSubstr("forget"))));
+  EXPECT_THAT(run("tenant add ann").output,
+              testing::AllOf(HasSubstr("another release"), testing::Not(HasSubstr("forget"))));
+  EXPECT_TRUE(logs("logs/controller-0.log", "after a full stop, but server"));
   expect_refusal("0 1 2", "server 0 is running");
   EXPECT_FALSE(status_of(*cluster)["servers"][0]["forgotten"]);
 

@@ -133,6 +133,7 @@ class ControllerDaemon {
   void seek_unheard_servers() {
     // Stretched timeouts are no reason for a stop to wait longer on a server that hangs.
     ServerVersions running = find_running(config_, unheard_servers(reports()), Timing{}.lease_ns);
+    ledger_.note_other_releases(describe_other_versions(running));
     const std::lock_guard lock(mutex_);
     running_unheard_ = std::move(running);
   }

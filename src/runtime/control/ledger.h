@@ -83,6 +83,9 @@ class Ledger {
   // What a server remembers, etcd must know too.
   void heard(const Heartbeat& heartbeat) { provenance_.heard(heartbeat); }
   void heard(const Provenance::Marks& marks) { provenance_.heard(marks); }
+  void note_other_releases(std::string advice) {
+    provenance_.note_other_releases(std::move(advice));
+  }
   [[nodiscard]] const Provenance& provenance() const { return provenance_; }
 
   // Why the last read of etcd failed. Empty if it didn't.

@@ -161,6 +161,11 @@ void Provenance::heard(const Marks& marks) {
   for (const auto& [controller, mark] : marks) all[controller] = mark;
 }
 
+void Provenance::note_other_releases(std::string advice) {
+  const std::lock_guard lock(mutex_);
+  other_releases_ = std::move(advice);
+}
+
 Provenance::Mark Provenance::mark() const {
   const std::lock_guard lock(mutex_);
   return mark_;
@@ -251,10 +256,11 @@ std::string Provenance::why_waiting(const ClusterMap& map) const {
   const std::lock_guard lock(mutex_);
   const std::vector<ServerId> absent = roll_call_.absent(map);
   if (absent.empty()) return "";
-  return fmt::format(
-      "waiting for {} to confirm that etcd is current after a full stop. {}, and accepts etcd as "
-      "it is",
-      name_servers(absent), advice_on(absent));
+  std::string wait = fmt::format("waiting for {} to confirm that etcd is current after a full stop",
+                                 name_servers(absent));
+  if (!other_releases_) return wait;
+  if (!other_releases_->empty()) return fmt::format("{}, but {}", wait, *other_releases_);
+  return fmt::format("{}. {}, and accepts etcd as it is", wait, advice_on(absent));
 }
 
 bool Provenance::must_note_full_stop(const MapPtr& map) {

@@ -81,6 +81,9 @@ class Provenance {
   void heard(const Heartbeat& heartbeat);
   // From those of the other controllers that answered.
   void heard(const Marks& marks);
+  // What to do about servers of another release, or empty if none runs. Until that has been said,
+  // and while some do, nobody is advised to forget a server.
+  void note_other_releases(std::string advice);
   [[nodiscard]] Mark mark() const;
   // Take it before etcd is asked, so that all it speaks of was committed before.
   [[nodiscard]] Testimony testimony() const;
@@ -135,6 +138,7 @@ class Provenance {
   Mark mark_;
   Testimony testimony_;
   RollCall roll_call_;
+  std::optional<std::string> other_releases_;
   std::map<ServerId, Witness> witnesses_;
 };
 
