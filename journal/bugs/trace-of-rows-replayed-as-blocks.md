@@ -9,6 +9,8 @@
 **Fix.** The recording marks a range of up to half a block as a row, and a replay refuses a trace in which over a tenth of the accesses are rows.
 Refusing any row would refuse nearly every Python job, since opening a table reads its header as one.
 
+At first a write went by the length of one row, so a job that wrote slices was refused too. It now goes by all that the call changes in a block.
+
 **Not chosen.** A replay that follows rows needs batches, hints, ranges of any length and a check of parts of blocks, in `bench` and in the simulator. Timing the job itself with prefetching on and off answers the same question.
 
 **Test.** `test_a_trace_of_rows_is_not_replayed_as_blocks` and `TraceFile.AFewRowsAreReplayedAsTheirBlocks`.

@@ -156,10 +156,10 @@ ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_bloc
   return ticket;
 }
 
-void Cursor::count_write(const RegionHandle& region, std::uint32_t block, std::size_t range_bytes) {
+void Cursor::count_write(const RegionHandle& region, std::uint32_t block, std::size_t patch_bytes) {
   bump(counts_.writes);
   if (trace_ == nullptr) return;
-  const bool is_rows = range_bytes <= kMostTracedRowBytes;
+  const bool is_rows = patch_bytes <= kMostTracedRowBytes;
   trace_->record(is_rows ? TracedOp::kWriteRows : TracedOp::kWrite, region, block, 0, stream_);
 }
 

@@ -80,7 +80,7 @@ class Cursor {
   // For the writes that it starts from now on. See Channel::write_fences.
   void set_fence(Nanos fence) { fence_ = fence; }
   // For each block that a write of patches changes.
-  void count_write(const RegionHandle& region, std::uint32_t block, std::size_t range_bytes);
+  void count_write(const RegionHandle& region, std::uint32_t block, std::size_t patch_bytes);
   // Both give the ticket back when it has ended, well or not.
   bool poll(ff_ticket ticket) { return poll(ticket, 0); }
   void wait(ff_ticket ticket);

@@ -157,11 +157,10 @@ class Scatter {
       window.wait_until(window.ended() + 1);
     }
     window.make_room_in_slots();
-    const auto count = [&](std::uint32_t source, std::uint32_t block) {
+    const auto count = [&](std::uint32_t source, std::uint32_t block, std::size_t patch_bytes) {
       const RegionHandle& region = *regions_[source];
-      unit_ == Unit::kCachedBlocks
-          ? cursor_.observe(EventKind::kWrite, region, region.key(block))
-          : cursor_.count_write(region, block, writes_[source].ranges.length(0));
+      unit_ == Unit::kCachedBlocks ? cursor_.observe(EventKind::kWrite, region, region.key(block))
+                                   : cursor_.count_write(region, block, patch_bytes);
     };
     std::size_t bytes = 0;
     const ff_ticket ticket =

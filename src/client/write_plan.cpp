@@ -171,7 +171,7 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
     }
     const BlockKey key{static_cast<RegionId>(head.region), block[0].block};
     used += pack_block(key, head.op, block.first(count), &room[used]);
-    on_block(source, key.block);
+    on_block(source, key.block, bytes);
     if (count != block.size()) {
       pile.rests_.push_back({source, run.begin + count, run.begin + block.size(), true});
     }

@@ -58,7 +58,8 @@ class WritePlan {
   [[nodiscard]] bool has_batch() const { return !piles_.empty(); }
   [[nodiscard]] bool is_packed() const { return piles_.empty() && later_.empty(); }
   [[nodiscard]] std::uint32_t next_source() { return next_pile()->second.runs_.back().source; }
-  using OnBlock = absl::FunctionRef<void(std::uint32_t source, std::uint32_t block)>;
+  using OnBlock =
+      absl::FunctionRef<void(std::uint32_t source, std::uint32_t block, std::size_t patch_bytes)>;
   // The room has kMaxWriteBytes. Returns how many are used.
   std::size_t pack(std::span<std::byte> room, OnBlock on_block);
   // Once all the batches have been written.

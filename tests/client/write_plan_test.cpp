@@ -19,7 +19,7 @@ class WritePlans : public testing::Test {
   }
   Sent send_round() {
     Sent sent;
-    const auto note = [&](auto source, auto block) { sent.emplace_back(source, block); };
+    const auto note = [&](auto source, auto block, auto) { sent.emplace_back(source, block); };
     while (plan_.has_batch()) plan_.pack(room_, note);
     plan_.begin_next_round();
     return sent;

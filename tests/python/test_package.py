@@ -149,17 +149,33 @@ def test_rows_that_share_a_block_are_one_request(job: fairfetch.Job) -> None:
     assert job.stats().demand_reads - before.demand_reads <= table.region.blocks - 1
 
 
-@pytest.mark.parametrize("access", ["table[ids]", "table.add(ids, table[:1000])"])
-def test_a_trace_of_rows_is_not_replayed_as_blocks(job: fairfetch.Job, tmp_path: Path, access):
-    job.store("sparse", np.ones((256_000, 16), np.float32), writable=True, replace=True)
+def replay_of(job: fairfetch.Job, trace: Path, access: str) -> "subprocess.CompletedProcess[str]":
+    job.store("traced", np.ones((256_000, 16), np.float32), writable=True, replace=True)
     script = (
-        "import fairfetch, numpy as np; table = fairfetch.Job().table('sparse')\n"
+        "import fairfetch, numpy as np; table = fairfetch.Job().table('traced')\n"
         f"ids = np.random.default_rng(0).integers(len(table), size=1000); {access}"
     )
-    trace = tmp_path / "rows.csv"
     output(sys.executable, "-c", script, env={**os.environ, "FAIRFETCH_TRACE": str(trace)})
-    replay = attempt(FAIRFETCH, "sim", trace)
+    return attempt(FAIRFETCH, "sim", trace)
+
+
+@pytest.mark.parametrize("access", ["table[ids]", "table.add(ids, table[:1000])"])
+def test_a_trace_of_rows_is_not_replayed_as_blocks(job: fairfetch.Job, tmp_path: Path, access):
+    replay = replay_of(job, tmp_path / "rows.csv", access)
     assert replay.returncode != 0 and "accesses are of rows" in replay.stderr
+
+
+@pytest.mark.parametrize(
+    "access", ["table[:20_000]", "table[:20_000] = 2", "table[np.arange(20_000)] = 2"]
+)
+def test_a_trace_of_rows_that_fill_their_blocks_is_replayed(job, tmp_path: Path, access):
+    replay = replay_of(job, tmp_path / "blocks.csv", access)
+    assert replay.returncode == 0, replay.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header counts as two rows")
+def test_a_trace_of_a_few_blocks_is_replayed(job: fairfetch.Job, tmp_path: Path):
+    assert replay_of(job, tmp_path / "few.csv", "table[:640]").returncode == 0
 
 
 def test_rows_that_share_a_block_are_one_access(job: fairfetch.Job, tmp_path: Path) -> None:
