@@ -29,6 +29,9 @@ No message crosses the cut, and an exact image has every byte of its machine, so
 The cut-off side reads the same as in a third history, in which only the controllers are down, and in which open regions are promised to go on.
 So both sides serve. In each test the operator has also said, by `forget`, that a running server is gone for good.
 
+The proof needs the cut. An image of a node's machine that is started while the first is still heard also passes for a reboot, and frees its programs' private regions and replaced versions.
+A controller could tell that, since the first agent goes on speaking after its machine is said to have restarted. So it is a bug: `Reboot.IsNotAssumedWhileTheFirstAgentIsStillHeard`.
+
 ## A commit that is held up
 
 `LateCallTest.ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed`. etcd decides, when a controller's commit arrives.
@@ -40,11 +43,15 @@ etcd has had the same messages in both, and it can make no commit depend on the 
 No client can tell B from a commit that landed at once and whose answer was lost, since any read of the catalog [voids a commit that is held up](bugs/hung-controller-undoes-a-revocation.md).
 So the history is linearizable, and the error already says that the change may have taken effect.
 
+The proof needs an etcd that takes commits. While it is full, reads go on and void nothing, so a client can see the catalog without the change, which then lands once there is room.
+That is a bug: `LateCallTest.ACommitThatIsHeldUpIsVoidOnceAFullEtcdIsSeenWithoutIt`. A full etcd still takes deletions, so the commit could depend on a key that a reader deletes. That was not built.
+
 ## A backup of a cluster that half of the servers slept through
 
 `RollCallTest.NorAreHalfOfTheServers`. A controller that starts with an empty folder decides, and hears half of the servers.
 
-- G: the other half have just died, while no controller ran. It must replace them, or one dead server would stop all repair.
+- G: those that it hears were paused for as long as in B, no controller ran, and the other half have just died. It must replace them, or one dead server would stop all repair.
+  A process can notice its own pause, so G must have one too.
 - B: those that it hears were paused since a backup. The others took writes and were switched off, and etcd was restored.
 
 etcd, its disk and every process that it can hear have the same bytes in both. Waiting for more than half would only move the case to a larger number of paused servers.
@@ -53,7 +60,7 @@ etcd, its disk and every process that it can hear have the same bytes in both. W
 
 `OldState.NorIfItsFileSystemWasRolledBack`. An agent with a new `/dev/shm` decides, after a full stop, whether its node's private regions stay.
 
-- G: the cluster was stopped and started once, and the agent is in a new container. The idle program's regions are promised to outlive that.
+- G: the cluster was stopped and started once, and the agent is in a new container. A worker has ended without writing. The idle program's regions are promised to outlive that.
 - B: in between, the cluster ran, a worker wrote and ended, and then every host's disk was rolled back, times of change included.
 
 Every record of the write is gone, and the program has not run since before the backup, so its memory is the same too.
@@ -68,6 +75,7 @@ A program that did make a call in between could notice, which would narrow the c
 
 The original is stopped, so it sends nothing, and both start from the same bytes. When the original starts later, its saves are older than the records.
 The servers keep them and serve nothing of them, and `status` says how to get the shards back. So the result is an error, and never an old byte.
+That holds even if the copy wrote nothing, as in the test, since only the copy's servers could say so.
 
 ## Calls on a mapping that Linux reports to nobody
 
@@ -79,6 +87,10 @@ The servers keep them and serve nothing of them, and `status` says how to get th
 The page's entry is empty in both, and no event was sent. The same goes for a pipe's reference after `vmsplice`, and for a fork after `MADV_DOFORK`.
 Only a filter can refuse those calls beforehand, and Linux gives an unprivileged process one only if all its descendants lose `sudo`.
 So this proof is of what Linux offers today, and [four ways around it](bugs/unfiltered-calls-on-a-mapping.md) were tried.
+
+It is the weakest of the seven, in two ways. The library could refuse such a mapping, or set `no_new_privs`, so the case is a choice between harms. And newer kernels leave a trace:
+on Linux 7.3, `/proc/PID/smaps` shows `gu` for a mapping that has ever had a guard, and it has always shown `MADV_DOFORK` as the loss of `dc`. Neither says which pages, or when.
+A pager could end the program on such a sign, but would have to read that file before every fill, and the call could still come between the two.
 
 ## Three that stay on the list of bugs
 

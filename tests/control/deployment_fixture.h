@@ -54,6 +54,11 @@ class DeploymentTest : public ControlTest {
     EtcdClient client(patient(cluster->config()));
     return answer_to([&] { return client.call(path, request); });
   }
+  void set_etcd_full(bool is_full) {
+    const Json member = etcd("maintenance/status", Json::object())["header"]["member_id"];
+    const char* action = is_full ? "ACTIVATE" : "DEACTIVATE";
+    etcd("maintenance/alarm", {{"action", action}, {"alarm", "NOSPACE"}, {"memberID", member}});
+  }
   // Values are in base64.
   Json back_up() {
     Json backup;

@@ -180,18 +180,13 @@ TEST_F(EtcdTest, AMissingRecordIsNotTakenForADeletion) {
 
 class FullEtcd : public EtcdTest {
  protected:
-  void set_full(bool is_full) {
-    const Json member = etcd("maintenance/status", Json::object())["header"]["member_id"];
-    const char* action = is_full ? "ACTIVATE" : "DEACTIVATE";
-    etcd("maintenance/alarm", {{"action", action}, {"alarm", "NOSPACE"}, {"memberID", member}});
-  }
   // Leaves the node's lessor dead, and gives a job whose node doesn't know "sealed" by name.
   fairfetch::Job fill_and_kill() {
     up();
     attach().create("sealed", {1, FF_REGION_SEALED}).seal();
     fairfetch::Job job = attach(1);
     ControllerClient(cluster->config()).call("/leases/begin", {{"node", 1}}, kPatience);
-    set_full(true);
+    set_etcd_full(true);
     cluster->kill(Role::kController, 0);
     return job;
   }
@@ -219,12 +214,12 @@ TEST_F(FullEtcd, SoTheyAreIfItHasMoved) {
 TEST_F(FullEtcd, IsNamedUntilItIsMended) {
   up();
   store("a", 100);
-  set_full(true);
+  set_etcd_full(true);
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "database space exceeded"));
   expect_stored("a", 100);
   EXPECT_THAT(status_of(*cluster)["problems"].dump(), testing::HasSubstr("quota"));
 
-  set_full(false);
+  set_etcd_full(false);
   EXPECT_TRUE(status_comes_to([](const Json& status) { return status["problems"].empty(); }));
   add_tenant();
 }
