@@ -56,3 +56,4 @@ The change that [withholds owed states](state-lags-a-step-in-doubt.md) is in it 
 | steps 4,096 rows of 262,144 | 370 → 393 | 397 → 407 | 383 → 356 |
 
 So overwrites of the same blocks by several nodes lose a quarter to two fifths, and nothing else shows a cost but for the first table's needless questions.
+The table with keys has not been timed. `LargeBatches.OfTwoProgramsInTheirOwnBlocksAreNotAskedAbout` shows that it asks none in such a case.

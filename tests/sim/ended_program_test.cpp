@@ -189,5 +189,31 @@ TEST_F(EndedProgram, NoAgentIsAskedUnlessAnotherProgramHasChangedAnOverwritesBlo
   EXPECT_EQ(questions(), 0);
 }
 
+TEST(LargeBatches, OfTwoProgramsInTheirOwnBlocksAreNotAskedAbout) {
+  ScriptedCluster cluster{{.servers = 2, .shards = 1, .capacity_blocks = 1 << 20}};
+  ServerHost& primary = cluster.servers[cluster.map().shards[0].primary];
+  const HostId first_node = cluster.nodes[0].host().id();
+  constexpr std::uint32_t kOwnBlocks = 1 << 15;
+  const RegionInfo table = ScriptedJob::shared_region(cluster, 2 * kOwnBlocks);
+  std::array jobs{ScriptedJob{cluster, 0, table}, ScriptedJob{cluster, 1, table}};
+  Random random(1);
+  const auto start_batch = [&](std::uint32_t job) {
+    std::vector<std::uint32_t> blocks;
+    for (std::uint32_t block = 0; block < kOwnBlocks; block += 32) {
+      blocks.push_back(job * kOwnBlocks + block + random.below(32));
+    }
+    return jobs[job].start_write(blocks, {1});
+  };
+  for (int round = 0; round < 10; ++round) {
+    primary.host().stall(first_node, Lane::kBulk);
+    const auto late = start_batch(0);
+    EXPECT_EQ(jobs[1].await(start_batch(1)).status, FF_OK);
+    ASSERT_FALSE(jobs[0].is_done(late));
+    primary.host().release(first_node, Lane::kBulk);
+    EXPECT_EQ(jobs[0].await(late).status, FF_OK);
+  }
+  EXPECT_EQ(primary.server()->counters().writes_checked, 0);
+}
+
 }  // namespace
 }  // namespace ff::sim
