@@ -100,20 +100,23 @@ TIMED_TEST_F(PublishAllTest, AFolderIsRenamedWholeThoughItsControllerIsKilledHal
   relay.emplace(*cluster);
   const fairfetch::Job job = attach();
   take_no_commit_after(move_key(1));
-  std::ignore = ff_rename_folder(job.get(), "a", "b", 0);
+  // The move is committed, but the controller may need another commit to answer.
+  EXPECT_THAT(ff_rename_folder(job.get(), "a", "b", 0), testing::AnyOf(FF_OK, FF_UNAVAILABLE));
   const auto expect_moved = [&] {
     const auto catalog = make_catalog_client(cluster->config());
     EXPECT_THAT(catalog->list(1, {.prefix = "a/"}).names, testing::IsEmpty());
     EXPECT_EQ(catalog->list(1, {.prefix = 'b' + name(kCount - 1).substr(1)}).names.size(), 1);
   };
+  EtcdClient etcd(patient(cluster->config()));
+  const auto has_move = [&] { return !etcd.read({{move_key(1)}}).empty(); };
   expect_moved();
   cluster->kill(Role::kController, 0);
+  ASSERT_TRUE(has_move()) << "the records have followed already";
   restart(Role::kController, 0);
   store("later", 100);
   expect_moved();
 
-  EtcdClient etcd(patient(cluster->config()));
-  EXPECT_TRUE(wait_until(kPatience, [&] { return etcd.read({{move_key(1)}}).empty(); }));
+  EXPECT_TRUE(wait_until(kPatience, [&] { return !has_move(); }));
   cluster->kill(Role::kController, 0);
   restart(Role::kController, 0);
   expect_moved();
