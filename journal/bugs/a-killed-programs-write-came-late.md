@@ -30,6 +30,7 @@ Only the primary sees both writes, so it would have to learn that the first prog
 - The notes of arrivals need not survive a failover. A new primary asks about every overwrite that was sent before it took the map.
 - The writer is a process, and not a node. A successor on the same node can overtake on the other lane, which `ItsWriteIsNotOvertakenOnItsOwnNodesOtherLane` shows. A process's own writes never cause a question.
 - Adds and steps pass a first hold. If they passed every hold, an overwrite beside steady adds would ask for ever, so the second stops them.
+- A swap is an overwrite too, which the first version missed. Its comparison doesn't protect a successor that writes the expected value, as one does that frees the dead program's lock.
 - Acknowledgements carry the server's clock. By grants alone, an agent's estimate lags by up to 2.5 ms, and every write of that time would count as later.
 
 The notes would be cheapest in the block's own bookkeeping, but that has no room within its 1%. So they are in a table of fixed size.

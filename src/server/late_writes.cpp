@@ -26,7 +26,7 @@ LateWrites::Writer LateWrites::writer_of(std::uint64_t task, LinkId link, const 
           .arrived_at = now,
           .alive_at = write.origin.alive_at,
           .region = write.region,
-          .overwrites = write.op == PatchOp::kSet || sets_state};
+          .overwrites = write.op == PatchOp::kSet || write.op == PatchOp::kSwap || sets_state};
 }
 
 void LateWrites::on_answer(Writer& writer, const WriteCheck& answer) {

@@ -76,6 +76,19 @@ TEST_F(EndedProgram, ItsWriteReplacesNoLaterAdd) {
   EXPECT_GE(successor.read(0).row[0], 10);
 }
 
+// It was taking a lock, which its successor then frees. So the swap finds what it expects.
+TEST_F(EndedProgram, ItsSwapReplacesNoLaterWrite) {
+  const std::array<std::uint64_t, 2> free_and_taken{0, 1};
+  hold_up();
+  first.start_patches(PatchOp::kSwap, std::array{0U}, 0, std::as_bytes(std::span(free_and_taken)));
+  cluster.wait(kMillisecond);
+  first.is_killed = true;
+  EXPECT_EQ(successor.write(0, {0}), FF_OK);
+  let_arrive();
+  cluster.wait(kSecond);
+  EXPECT_EQ(successor.read(0).row[0], 0);
+}
+
 TEST_F(EndedProgram, ItsWriteIsNotOvertakenOnItsOwnNodesOtherLane) {
   ScriptedJob neighbour{cluster, 0, region};
   primary().host().stall(first_node().id(), Lane::kBulk);
