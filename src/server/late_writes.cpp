@@ -1,7 +1,5 @@
 #include "server/late_writes.h"
 
-#include <ranges>
-
 namespace ff {
 namespace {
 
@@ -71,7 +69,9 @@ bool LateWrites::awaits_turn(Writer& writer, const BlockHead& head, std::uint64_
 
 // It waits only for messages that came before it, so no two wait for each other.
 bool LateWrites::lines_up(const Writer& writer, std::vector<Hold>& holds) {
-  for (Hold& hold : holds | std::views::reverse) {
+  // NOLINTNEXTLINE(modernize-loop-convert): the fuzzers' Clang 14 can't compile std::views.
+  for (auto each = holds.rbegin(); each != holds.rend(); ++each) {
+    Hold& hold = *each;
     if (writer.task < hold.first_held || writer.program == hold.program) continue;
     if (!writer.overwrites && !hold.holds_adds) {
       hold.was_passed = true;
