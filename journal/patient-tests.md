@@ -26,6 +26,7 @@ A wrong guess was that patience had made `test_fsspec_folders.py` slow. 32 of it
 |---|---|
 | The 249 patient tests of the client, control, local, mapping and Python folders | All passed. |
 | Those under `tests/stall.py 1`, the C++ ones four times each | Two failed, neither because of patience. One metric had no help text, and one test compared two rising counters in the wrong order. |
+| The 165 patient C++ tests of the client and control folders, with one stop of 10 s in the first second | All passed. 109 lasted long enough to be stopped. |
 | The 507 timed tests under ASan, ten at once | All passed or were skipped. They took 5,100 s in all, and 46 CPU minutes: 0.55 cores for each. |
 
 So timed tests mostly wait. Those of all three builds share one queue, with two tests for every three cores and no compiler beside them.
