@@ -41,9 +41,25 @@ The work that opened a file is exempt. Holding still counts where waiting can't 
 
 A handed-over `close` that raises ends its exit's wait, so the second of two gathered closes found no exit and published its part. The futures that such an exit had are now marked, and their closes raise too.
 
+Waiting carried too far at first. A failed block that let its upload tasks finish dropped all their files, if they closed them by `to_thread`. So the search now ends at the task that opened the file, or that had a pool open it.
+A pool's call can begin before its task waits. At opening, the tasks that are running then stand in. The first fix overlooked that race at `close`, and still dropped files in two of nine small programs, so `close` looks for that task again after its search.
+One run in 340 then still dropped a file. An exit that was inside `submit` reached the pool's queue, and so held the files of other tasks' calls. The search now stops at a pool's calls, as it does at the pool.
+
+That task's `close` also skips the search of all others. In ms of CPU time, as medians of seven on a busy machine:
+
+| beside | a handed-over `close`, before | after | an `open` in a task, before | after |
+|---|---|---|---|---|
+| nothing | 1.2 | 1.0 | 1.3 | 1.1 |
+| 500 threads, each over 20 calls deep | 31 | 1.3 | 15 | 10 |
+| 5,000 tasks | 77 | 1.0 | 1.6 | 1.1 |
+
+A `close` for which no opening task waits still searches them all.
+
+One false match has an expected failure: a thread has a pool close a file, while another thread's failed exit holds that file. Nothing shows who gave the pool that call, and the exit may be about to wait for it.
+
 A false match raises, and stores nothing. A miss does what a local file does. Two kinds remain, each with an expected failure:
 
-- The exit only signals a thread that has opened the file itself. That thread makes the same calls as a healthy writer which the exit merely joins, and whose file must be stored.
+- The exit only signals a thread or task that has opened the file itself. That one makes the same calls as a healthy writer which the exit merely joins, and whose file must be stored.
 - The block is in a suspended coroutine that is no task of asyncio's, as Trio's are. Only a walk of the whole heap at each `close` could find it.
 
 Refusing such a write before it begins would refuse every writer that has a thread of its own, since nothing is known by then of how it will be closed.

@@ -2,7 +2,7 @@
 
 import asyncio
 import collections
-import concurrent.futures
+import concurrent.futures.thread
 import contextlib
 import dis
 import functools
@@ -19,12 +19,13 @@ from ._waits import (
 from ._weak import WeakSet
 
 _EXITS = "__exit__", "__aexit__"
+_FAILED_EXIT = dis.opmap["WITH_EXCEPT_START"]
 # What an `await` is made of, in one release of Python or another.
 _AWAIT = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "YIELD_FROM", "RESUME"}
 # These lead to all that a program has, or to others' work, and not to what one manager holds.
 _SHARED = (
     type, ModuleType, FrameType, threading.Thread, asyncio.AbstractEventLoop, asyncio.Future,
-    concurrent.futures.Executor,
+    concurrent.futures.Executor, concurrent.futures.thread._WorkItem,
 )
 _MOST_OBJECTS = 10_000  # That are searched for what an exit holds, from the nearest.
 
@@ -55,7 +56,8 @@ def _failed_exit(calls: Iterable[FrameType]) -> Optional[list[FrameType]]:
     for frame in calls:
         if _has_swallowed(frame):
             break
-        if _exits_after_exception(frame.f_code, frame.f_lasti):
+        code = frame.f_code  # Most have no block, which is quicker to see than the code's hash.
+        if _FAILED_EXIT in code.co_code and _exits_after_exception(code, frame.f_lasti):
             return within
         within.append(frame)
     return None
@@ -133,9 +135,9 @@ def own_exit(exception: Any) -> Optional[FailedExit]:
     return found
 
 
-def exit_that_waits(work: Work) -> Optional[FailedExit]:
+def exit_that_waits(work: Work, threads: list[Stack]) -> Optional[FailedExit]:
     """One that waits for this work, or has its future or its thread at hand."""
-    running = _failed_exits(other_threads())
+    running = _failed_exits(threads)
     waiters = with_waiters(work)  # Later, since by now one of those may have begun to wait.
     exits = _failed_exits(stacks_of(waiters[1:])) + running
     return next((each for each in exits if each.has_at_hand(waiters)), None)
@@ -147,16 +149,35 @@ def _is_unclaimed(waiters: list[Any]) -> bool:
     return isinstance(waiters[0], concurrent.futures.Future) and not is_awaited
 
 
-def exit_that_closes(file: object, opener: Optional[Work]) -> Optional[FailedExit]:
+def _writer_among(waiters: list[Any], writers: Iterable[Any]) -> Any:
+    return next((each for each in writers if each in waiters), None)
+
+
+def exit_that_closes(
+    file: object, opener: Optional[Work], writers: Iterable[Any]
+) -> Optional[FailedExit]:
     """One in another thread or task, which has handed this `close` over.
 
-    The work that opened a file closes it for itself, and any other for an exit that waits for it.
-    An exit that only holds the file counts if it opened it. So does a running one if this is a
-    pool's call for which no task waits, since the call may have begun before the exit's wait.
+    The work that opened a file closes it for itself. `writers` are the tasks that opened it, or had
+    a pool do so. A `close` for which one of them waits is its own too, whoever waits for that task.
     """
     if (work := present_work()) is opener:
         return _borrower_of(work, file) if isinstance(work, threading.Thread) else None
-    if (waiting := exit_that_waits(work)) is not None:
+    if (writer := _writer_among(with_waiters(work), writers)) is None:
+        found = _exit_behind(work, file, opener)
+        if (writer := _writer_among(with_waiters(work), writers)) is None:  # It may wait by now.
+            return found
+    nearer = [] if writer is work else [*with_waiters(work, until=writer)[1:], writer]
+    return next(iter(_failed_exits(stacks_of(nearer))), None)
+
+
+def _exit_behind(work: Work, file: object, opener: Optional[Work]) -> Optional[FailedExit]:
+    """One that waits for this work.
+
+    An exit that only holds the file counts if it opened it. So does a running one if this is a
+    pool's call for which no task waits, since the call may have begun before the exit's wait.
+    """
+    if (waiting := exit_that_waits(work, other_threads())) is not None:
         return waiting
     threads, waiters = other_threads(), with_waiters(work)
     tasks = (each for each in (*every_task(waiters, threads), opener) if each is not work)
@@ -174,7 +195,7 @@ def _borrower_of(thread: threading.Thread, file: object) -> Optional[FailedExit]
     return next((each for each in exits if each.has_at_hand([thread]) and each.holds(file)), None)
 
 
-def is_abandoned(opener: Optional[Work], was_held: bool) -> bool:
+def is_abandoned(opener: Optional[Work], writers: Iterable[Any], was_held: bool) -> bool:
     """Whether an exit handed this `close` over, and has since been cut short by another's.
 
     `was_held` says whether such an exit was running, and held the file.
@@ -182,4 +203,7 @@ def is_abandoned(opener: Optional[Work], was_held: bool) -> bool:
     if (work := present_work()) is opener:
         return False
     waiters = with_waiters(work)
-    return _have_one_in_common(waiters, list(_abandoned)) or was_held and _is_unclaimed(waiters)
+    if (writer := _writer_among(waiters, writers)) is work:
+        return False
+    nearer = waiters if writer is None else with_waiters(work, until=writer)
+    return _have_one_in_common(nearer, list(_abandoned)) or was_held and _is_unclaimed(waiters)

@@ -23,7 +23,7 @@ from ._failed_blocks import (
 )
 from ._file_names import refuse_clashes, unrooted
 from ._new_version import NewVersion
-from ._waits import present_work
+from ._waits import other_threads, present_work, tasks_behind
 from ._weak import WeakSet
 from .file import byte_view
 
@@ -43,8 +43,12 @@ class _Closing:
 
     def __init__(self) -> None:
         self._opener = weakref.ref(work := present_work())
+        threads = [] if isinstance(work, threading.Thread) else other_threads()
+        self._writers: "WeakSet[Any]" = WeakSet()
+        for task in tasks_behind(work, threads):
+            self._writers.add(task)
         # An exit may write a file of its own, and have a pool do so.
-        waiting = None if isinstance(work, threading.Thread) else exit_that_waits(work)
+        waiting = exit_that_waits(work, threads)
         self._handled_before_opening = None, sys.exc_info()[1], waiting and waiting.exception
         self._every.add(self)
 
@@ -67,7 +71,7 @@ class _Closing:
         handled = sys.exc_info()[1]
         if handled not in self._handled_before_opening and (found := own_exit(handled)):
             return found
-        found = exit_that_closes(self, self._opener())
+        found = exit_that_closes(self, self._opener(), self._writers)
         return found if found and found.exception not in self._handled_before_opening else None
 
     def _cut_short(self, found: FailedExit) -> BaseException:
@@ -97,7 +101,7 @@ class _Closing:
         if is_unasked or self._is_in_block and may_be_failing:
             return
         found = self._failed_exit()
-        if found is None and not is_abandoned(self._opener(), self._was_held):
+        if found is None and not is_abandoned(self._opener(), self._writers, self._was_held):
             return self.finish()
         self.discard()
         if not was_closed:  # The file is not stored, so its block's exception must not be lost.

@@ -53,7 +53,7 @@ def with_waiters(work: Work, until: object = None) -> list[Any]:
     """
     found: list[Any] = [work]
     seen = {id(work), id(until)}
-    for each in found:
+    for each in found if isinstance(work, FUTURES) else ():
         callbacks = list(getattr(each, "_done_callbacks", ()))
         callbacks += (pair[0] for pair in getattr(each, "_callbacks", None) or ())
         for woken in (part for callback in callbacks for part in _woken_by(callback)):
@@ -86,9 +86,21 @@ def stacks_of(waiters: Iterable[Any]) -> list[Stack]:
     return [(task, list(_awaits(task.get_coro()))[::-1]) for task in tasks]
 
 
+def _loops_of(threads: list[Stack]) -> set[Any]:
+    calls = (frame for _, stack in threads for frame in stack)
+    return {frame.f_locals["self"] for frame in calls if frame.f_code is _RUN_FOREVER}
+
+
+def tasks_behind(work: Work, threads: list[Stack]) -> list[Any]:
+    """For a pool's call, the task that waits for it, or else the running ones, which yet may."""
+    if not isinstance(work, concurrent.futures.Future):
+        return [work] if isinstance(work, asyncio.Task) else []
+    running = [task for task in map(asyncio.current_task, _loops_of(threads)) if task is not None]
+    return [each for each in with_waiters(work) if isinstance(each, asyncio.Task)][:1] or running
+
+
 def every_task(waiters: Iterable[Any], threads: list[Stack]) -> list[Any]:
     """In the event loops of those futures, and in asyncio's own loops that those threads run."""
-    calls = (frame for _, stack in threads for frame in stack)
-    loops = {frame.f_locals["self"] for frame in calls if frame.f_code is _RUN_FOREVER}
+    loops = _loops_of(threads)
     loops.update(each.get_loop() for each in waiters if isinstance(each, asyncio.Future))
     return [task for loop in loops for task in asyncio.all_tasks(loop)]

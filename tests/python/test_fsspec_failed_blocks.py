@@ -453,3 +453,65 @@ def test_a_failed_exit_may_have_a_pool_write_a_file_of_its_own(files):
 
     in_a_task(Reporter(None))
     assert files.cat("report") == b""
+
+
+@pytest.mark.parametrize("opens_in_a_pool", [False, True])
+@pytest.mark.parametrize("wait", [lambda tasks: asyncio.gather(*tasks), asyncio.wait])
+def test_a_failed_exit_drops_no_file_of_the_tasks_that_it_lets_finish(files, opens_in_a_pool, wait):
+    async def upload(name, has_opened, has_failed):
+        opening = files.open, name, "wb"
+        file = await asyncio.to_thread(*opening) if opens_in_a_pool else files.open(name, "wb")
+        async with InThreads(file):
+            await has_opened.put(name)
+            await has_failed.wait()
+            file.write(b"done")
+            if name == "file":
+                raise KeyError
+
+    async def caught(call):
+        with contextlib.suppress(KeyError):
+            await call
+
+    @contextlib.asynccontextmanager
+    async def uploads():
+        events = has_opened, has_failed = asyncio.Queue(), asyncio.Event()
+        tasks = [asyncio.create_task(caught(upload(name, *events))) for name in ("file", "a", "b")]
+        for _ in tasks:
+            await has_opened.get()
+        try:
+            yield
+        finally:
+            has_failed.set()
+            await wait(tasks)
+
+    in_a_task(uploads())
+    assert files.cat("*") == {"file": b"whole", "a": b"done", "b": b"done"}
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="nothing shows who gave a pool its call")
+def test_one_threads_failure_drops_no_file_that_another_has_a_pool_close(files):
+    class Service(Writer, contextlib.AbstractContextManager):
+        def __exit__(self, *exception):
+            has_failed.set()
+            has_closed.wait()
+
+    def request():
+        with service:
+            raise KeyError
+
+    service = Service(files.open("file", "wb"))
+    has_failed, has_closed = threading.Event(), threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(2) as pool, contextlib.ExitStack() as stack:
+        stack.callback(has_closed.set)
+        pool.submit(request)
+        has_failed.wait()
+        pool.submit(service.file.close).result()
+    assert files.cat("file") == b""
+
+
+def test_a_thread_with_callbacks_of_its_own_can_close_a_file(files):
+    thread = threading.Thread(target=files.open("file", "wb").close)
+    thread._callbacks = [print]
+    thread.start()
+    thread.join()
+    assert files.cat("file") == b""
