@@ -39,6 +39,18 @@ Every method of `Tensor` was then called on a state and on a plain tensor, with 
 - In inference mode the check of `.data =` comes to the subclass, which had answered for its plain tensor.
 - `torch.tensor([w[0, 0], w[1, 1]])` reads bare memory too, and now raises. `isinstance(w, torch.FloatTensor)` is false.
 
+## A step between the forward and the backward pass
+
+A backward pass read a state that it had saved anew, and so computed with the rows after the step. PyTorch raises there, by the tensor's version.
+
+| option | outcome |
+|---|---|
+| Compare the rows with the memory when a backward pass reads them | Not built. Any read in between would hide the change, and other trainers' steps would raise, as they don't on PyTorch's shared memory. |
+| Raise the version of the tensor that `state_dict()` gave | Not built. Its `detach()` can outlive it. |
+| **Raise the version of every live tensor on that table, at each step and load** | Kept. PyTorch then raises its own error. |
+
+A direct write to the table and another process's step raise no version, as writes through NumPy or shared memory don't in PyTorch.
+
 ## Cost
 
 The best of seven, in three alternating runs on a busy machine, with 250,000 rows of 64 floats and a cache of a quarter of them, in ms:

@@ -34,6 +34,17 @@ The first version broke three things, of which tests showed the first and the la
 - Clipping an optimizer's `param_groups` met only the blank, and so was silent. A blank now shows the spent gradient from the pass until the step, where a hook of that optimizer removes it.
 - An older pickle can hold the optimizer before the model, with moments of one axis for the switch. Loading such a module now looks through all optimizers once. A blank keeps one axis, so saved states fit it.
 
+## Ways around the subclass
+
+| program | outcome |
+|---|---|
+| Pickles the parameters without their module | The switch came back as a plain parameter. It is now loaded as a switch, so `torch.load` refuses it under `weights_only`. |
+| `stack_module_state` | It counted as PyTorch's own moving. Its stack now has no value either. To refuse the call would also stop programs that then leave the switch out. |
+| Assigns one module's switch to another | The tables stayed apart. It raises unless they are the same. |
+| Clips only the parameters of the dense optimizer | No difference: PyTorch too leaves another optimizer's weights unclipped. |
+| `torch.tensor(p)` | Open. That call asks no `__torch_function__`, so it needs `__torch_dispatch__`, which was turned down above. |
+| Picks weights by the name `weight` | Open, since the loop meets nothing. A `weight` that is the state would let any initialisation overwrite a shared table, and one that raises would break `hasattr` for frozen tables too. To rename the switch would break each program that leaves it out by name. None was built. |
+
 ## Freeing a lookup
 
 | option | outcome |

@@ -28,6 +28,10 @@ class Keeper:
     def refresh(self, view: torch.Tensor) -> None:
         raise NotImplementedError
 
+    def note_tensor(self, tensor: torch.Tensor) -> None:
+        """For each one that is made on the memory."""
+        raise NotImplementedError
+
     def detached(self, array: NDArray[Any]) -> NDArray[Any]:
         """A copy of a part of the memory, which no later refresh changes."""
         raise NotImplementedError
@@ -174,6 +178,8 @@ class GuardedTensor(_Fields):
         _forbid_pointers(self)
         self._plain, self._writer = plain, writer
         self._storages = {} if storages is None else storages
+        if isinstance(writer, Keeper):
+            writer.note_tensor(self)
         return self
 
     @classmethod

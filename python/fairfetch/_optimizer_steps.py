@@ -7,6 +7,7 @@ from ._joint_steps import Ranks, require_agreement
 from ._optimizer_state import State
 from ._row_steps import Step, Write, by_job, require_finite, tables_of, take, write_as_one
 from ._state import identity
+from ._state_tensors import note_change
 from ._step_abi import Terms
 from .table import Table, gather, update
 
@@ -75,4 +76,5 @@ def carry_out(sharers: list[Optional[Ranks]], plan_for: Callable[[Optional[Ranks
             raise failure from error
         raise
     reports = list(map(_reports, sharers, plans))
+    note_change(tables_of(steps))
     write_as_one(tables_of(steps), list(map(_agreed, sharers, plans, reports)))

@@ -8,7 +8,7 @@ import contextlib
 import os
 import threading
 import weakref
-from typing import Any, Callable, Hashable, Iterator, NamedTuple, Optional
+from typing import Any, Callable, Hashable, Iterable, Iterator, NamedTuple, Optional
 
 import numpy as np
 import torch
@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from ._abi import Error
 from ._guarded import GuardedTensor, Keeper
-from ._kernels import Ids
+from ._kernels import Ids, Rows
 from ._protected_rows import ProtectedRows, protected_copy
 from ._state import fits_in_memory, gathered, identity, parts, present_shape, writing_in_parts
 from ._tensors import unguarded_tensor
@@ -63,7 +63,12 @@ class _View(Keeper):
         self._memory = ProtectedRows(source.table.dtype.newbyteorder("="), source.shape)
         self._is_final = False  # The memory has all the rows, and they can change no more.
         self._tensor: Callable[[], Optional[torch.Tensor]] = lambda: None
+        self.rows_identity = identity(source.table)
+        self.tensors: "WeakSet[torch.Tensor]" = WeakSet()
         _views.add(self)
+
+    def note_tensor(self, tensor: torch.Tensor) -> None:
+        self.tensors.add(tensor)
 
     def tensor(self, source: Source) -> torch.Tensor:
         self._sources = [*(x for x in self._sources if x.regions != source.regions), source]
@@ -154,6 +159,14 @@ def state_tensor(source: Source) -> torch.Tensor:
     with _lock:
         key, known = source.key, [] if source.table.region._is_frozen else list(_views)
         return (next((x for x in known if x.key == key), None) or _View(source)).tensor(source)
+
+
+def note_change(tables: Iterable[Optional[Rows]]) -> None:
+    """As in PyTorch, a backward pass that has saved one of their states will then raise."""
+    if views := [each for each in _views if each.key is not None]:
+        changed = set(map(identity, tables))
+        for tensor in (x for each in views if each.rows_identity in changed for x in each.tensors):
+            torch.autograd.graph.increment_version(tensor)
 
 
 def is_state_of(source: Source, value: torch.Tensor) -> bool:

@@ -9,6 +9,7 @@ import torch
 from ._kernels import Ids, Rows, number_ids
 from ._row_steps import Step, require_finite, tables_of, take, write_as_one
 from ._state import identity
+from ._state_tensors import note_change
 from ._step_abi import Method, Terms
 from ._tensors import as_array
 from .table import Table
@@ -81,4 +82,5 @@ def take_steps(gradients: Iterable[Gradient]) -> None:
     steps = [step for each in rounds.values() for step in each]
     if len(rounds) > 1:
         require_finite(steps)
+    note_change(tables_of(steps))
     write_as_one(tables_of(steps), [functools.partial(take, each) for each in rounds.values()])

@@ -10,7 +10,7 @@ from typing import Any, ClassVar, Optional
 
 import torch
 
-from ._calls import frames
+from ._calls import arguments_of, frames
 from ._compiling import outside_graphs
 
 SHAPE = 1, 1  # Loops pick the weights out by their number of axes.
@@ -36,6 +36,7 @@ _MOVERS = tuple(
     for name in "distributed nn.parallel nn.modules.module optim amp jit fx export _dynamo "
     "_functorch _subclasses".split()
 )
+_STACKER = "torch._functorch.functional_call."  # It gives its stacks to the program.
 _GO_BETWEENS = tuple(
     f"{name}."
     for name in f"{__package__} torch._tensor torch.overrides torch._ops torch._compile "
@@ -55,7 +56,7 @@ def _is_pytorchs_own_call() -> bool:
     caller = next((x for x in callers if not x.startswith(_GO_BETWEENS)), "")
     if caller == "torch.optim.swa_utils.":  # Only an AveragedModel's update takes the tables too.
         return f"{__package__}._averaging." in callers
-    return caller.startswith(_MOVERS)
+    return caller.startswith(_MOVERS) and caller != _STACKER
 
 
 class Valueless(torch.Tensor):  # type: ignore[misc]
@@ -84,6 +85,8 @@ class Valueless(torch.Tensor):  # type: ignore[misc]
         is_allowed = name in cls._also_allowed or _NEEDING_NO_VALUE.fullmatch(name)
         if is_allowed and name != "is_nonzero" or _is_pytorchs_own_call():
             return torch._C._disabled_torch_function_impl(*call)
+        if name == "stack" and arguments_of(torch.func.stack_module_state) is not None:
+            return torch._C._disabled_torch_function_impl(*call).as_subclass(Valueless)
         if name not in _COPYING:
             raise RuntimeError(cls._refusal.format(f"`{name}`" if name.isidentifier() else name))
         result, source = torch._C._disabled_torch_function_impl(*call), arguments[0]
@@ -102,7 +105,7 @@ class Valueless(torch.Tensor):  # type: ignore[misc]
 
 
 class Switch(Valueless, torch.nn.Parameter):  # type: ignore[misc]
-    """Its pickle is a plain parameter, until its module takes it."""
+    """In a pickle of release 0.4 or earlier it is a plain parameter, until its module takes it."""
 
     def __hash__(self) -> int:
         return id(self)
@@ -117,7 +120,14 @@ class Switch(Valueless, torch.nn.Parameter):  # type: ignore[misc]
 
     def __reduce_ex__(self, protocol: Any) -> Any:
         with unwatched():
-            return torch.nn.Parameter.__reduce_ex__(self, protocol)
+            return _loaded_switch, torch.nn.Parameter.__reduce_ex__(self, protocol)
+
+
+def _loaded_switch(rebuild: Any, arguments: tuple[Any, ...]) -> Any:
+    """Pickles name it."""
+    switch = rebuild(*arguments)
+    switch.__class__ = Switch
+    return switch
 
 
 class SpentGradient(Valueless):

@@ -23,7 +23,7 @@ from ._pooling import Learning, Pooler, Pooling, checked_table
 from ._state import (
     SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
 )
-from ._state_tensors import Source, is_state_of, state_tensor
+from ._state_tensors import Source, is_state_of, note_change, state_tensor
 from ._switches import SHAPE, unwatched
 from ._tensors import as_array, as_tensor, dtype_of
 from ._weak import WeakSet
@@ -60,6 +60,7 @@ def _restore(table: Rows, saved: torch.Tensor) -> None:
     if isinstance(table, Table) and is_state_of(Source.of(table), saved):
         return
     dtype = dtype_of(table)
+    note_change([table])
     restore_rows(table, len(saved), lambda part: as_array(saved[part].to(dtype)))
 
 
@@ -107,6 +108,20 @@ class _Tables(Learner):
         self.lr, self.persistent = lr, persistent
         self._take(Pooler(tables, (), frozen))
         _modules.add(self)
+
+    def register_parameter(self, name: str, param: Optional[torch.nn.Parameter]) -> None:
+        if name == "table_switch" and param is not None:
+            self._require_same_tables(each for each in _modules if each._own_switch is param)
+        super().register_parameter(name, param)
+
+    def _require_same_tables(self, owners: Iterable["_Tables"]) -> None:
+        """To assign another module's parameter ties weights in PyTorch."""
+        theirs = [list(map(identity, each.tables)) for each in owners]
+        if theirs and list(map(identity, self.tables)) not in theirs:
+            raise RuntimeError(
+                "to share `table_switch` would not tie the tables: assign the other module's "
+                "`table` or `tables` to this one"
+            )
 
     def _take(self, pooler: Pooler) -> None:
         for place, table in enumerate(pooler.tables):

@@ -197,7 +197,9 @@ def test_nor_are_another_models_parameters(job):
     other = copy.deepcopy(own)
     other.table[:] = 1
     stacked, _ = torch.func.stack_module_state([own, other])
-    for switch in other.table_switch, stacked["table_switch"][1], torch.ones(1, 1):
+    with torch._C.DisableTorchFunctionSubclass():  # Otherwise this would raise already.
+        member = stacked["table_switch"][1]
+    for switch in other.table_switch, member, torch.ones(1, 1):
         with pytest.raises(RuntimeError, match="leave `table_switch` out"):
             torch.func.functional_call(own, {"table_switch": switch}, ids)
     with pytest.raises(RuntimeError, match="leave `table_switch` out"):

@@ -259,15 +259,29 @@ def test_closing_reads_nothing_for_a_state_that_was_dropped(monkeypatch, stateme
     assert not reads
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a step raises no tensor's version")
-def test_a_gradient_never_comes_from_rows_that_changed_after_the_forward_pass(job):  # noqa: F811
-    model = far.Embedding(store(job, torch.ones(ROWS, WIDTH)), lr=1)
+@pytest.mark.parametrize("view", [lambda w: w, torch.Tensor.detach, lambda w: w.T.T[:]])
+@pytest.mark.parametrize("change", ["lr", "optimizer", "load"])
+def test_a_gradient_never_comes_from_rows_that_changed_after_the_forward_pass(
+    job, view, change  # noqa: F811
+):
+    tables = [store(job, torch.ones(ROWS, WIDTH)) for _ in range(2)]
+    model = far.Embedding(tables[0], lr=1 if change == "lr" else None)
+    other = far.Embedding(tables[1])
     factor = torch.ones(ROWS, WIDTH, requires_grad=True)
-    loss = (factor * model.state_dict()["weight"]).sum()
-    model(ALL).sum().backward()
-    with contextlib.suppress(RuntimeError):  # As PyTorch raises.
-        loss.backward()
-        assert (factor.grad == 1).all()
+    stale, sound = ((factor * view(x.state_dict()["weight"])).sum() for x in (model, other))
+    gc.collect()
+    optimizers = [far.SGD(model, 1)] if change == "optimizer" else []
+    if change == "load":
+        model.load_state_dict({"weight": torch.zeros(ROWS, WIDTH)})
+    else:  # One pass may use both the state and the table.
+        (model(ALL) * factor * view(model.state_dict()["weight"])).sum().backward()
+    for each in optimizers:
+        each.step()
+    factor.grad = None
+    with pytest.raises(RuntimeError, match="modified by an inplace operation"):
+        stale.backward()
+    sound.backward()
+    assert (factor.grad == 1).all() and not tables[0][:].any()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the tensor's backend")

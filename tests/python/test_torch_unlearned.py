@@ -154,6 +154,37 @@ def test_a_loop_over_the_parameters_cannot_pass_a_table_by(job, statement, copie
     assert learnt(module) == [True]
 
 
+@pytest.mark.parametrize("copies", [
+    lambda module: pickle.loads(pickle.dumps(dict(module.named_parameters()))),
+    lambda module: torch.func.stack_module_state([module, module])[0],
+])
+def test_a_pickled_or_stacked_switch_has_no_value_either(job, copies):  # noqa: F811
+    found = copies(torch.nn.Sequential(far.Embedding(store(job, ONES)), torch.nn.PReLU()))
+    assert found["1.weight"].mean() == 0.25 and found["0.table_switch"].requires_grad
+    with pytest.raises(RuntimeError, match="would miss the table"):
+        found["0.table_switch"].mean()
+
+
+def test_only_modules_of_the_same_table_can_share_a_switch(job):  # noqa: F811
+    module, other = (far.Embedding(store(job, ONES)) for _ in range(2))
+    with pytest.raises(RuntimeError, match="would not tie the tables"):
+        other.table_switch = module.table_switch
+    other.table = module.table
+    other.table_switch = module.table_switch
+    optimizer = far.SGD(torch.nn.ModuleList([module, other]), 1)
+    (module(IDS) + other(IDS)).sum().backward()
+    optimizer.step()
+    assert module.table[1].tolist() == [-1, -1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that call asks no subclass")
+@pytest.mark.filterwarnings("ignore:To copy construct")
+def test_a_new_tensor_made_of_a_switch_has_the_table_or_raises(job):  # noqa: F811
+    (p,) = far.Embedding(store(job, ONES)).parameters()
+    with contextlib.suppress(RuntimeError):
+        assert torch.tensor(p).sum() == ONES.sum()
+
+
 def test_copies_of_the_parameters_are_refused_as_a_checkpoint(job):  # noqa: F811
     module = far.Embedding(store(job, ONES))
     kept = {name: each.detach().clone() for name, each in module.named_parameters()}
