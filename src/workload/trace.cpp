@@ -14,7 +14,7 @@ namespace ff {
 namespace {
 
 constexpr std::uint64_t kMaxThinkNs = 3600 * kSecond;
-// A few rows, such as headers, are replayed as their blocks: at most one access in so many.
+// A few rows are replayed as their blocks: at most one access in so many.
 constexpr std::size_t kAccessesPerRow = 10;
 constexpr std::size_t kAbsent = std::numeric_limits<std::size_t>::max();
 
@@ -88,6 +88,8 @@ class TraceReader {
       file_.reject("cannot write to region '{}': it is sealed", region.name);
     }
     step.block = static_cast<std::uint32_t>(block);
+    // A table's header is in its first block, and every job reads it as rows.
+    if (block != 0 && is_of_rows()) ++row_accesses_;
     step.stream = read_stream();
     const std::uint64_t think_ns = file_.number(columns_[kThinkNs], "think_ns");
     if (think_ns > kMaxThinkNs) file_.reject("think_ns {} is more than an hour", think_ns);
@@ -98,13 +100,18 @@ class TraceReader {
     return columns_[column] < file_.fields().size() ? file_.fields()[columns_[column]] : "";
   }
 
-  Op read_op() {
+  [[nodiscard]] char op_letter() const {
     const std::string_view op = text(kOp);
-    const char letter = op.size() == 1 ? absl::ascii_tolower(op.front()) : '\0';
-    if (letter == 'g' || letter == 's') ++row_accesses_;
+    return op.size() == 1 ? absl::ascii_tolower(op.front()) : '\0';
+  }
+
+  [[nodiscard]] bool is_of_rows() const { return op_letter() == 'g' || op_letter() == 's'; }
+
+  Op read_op() {
+    const char letter = op_letter();
     if (letter == 'r' || letter == 'g') return Op::kRead;
     if (letter == 'w' || letter == 's') return Op::kWrite;
-    file_.reject("op must be r or w, not {}", excerpt(op));
+    file_.reject("op must be r or w, not {}", excerpt(text(kOp)));
   }
 
   std::size_t read_region() {

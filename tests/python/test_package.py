@@ -173,7 +173,6 @@ def test_a_trace_of_rows_that_fill_their_blocks_is_replayed(job, tmp_path: Path,
     assert replay.returncode == 0, replay.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header counts as two rows")
 def test_a_trace_of_a_few_blocks_is_replayed(job: fairfetch.Job, tmp_path: Path):
     assert replay_of(job, tmp_path / "few.csv", "table[:640]").returncode == 0
 

@@ -41,13 +41,17 @@ TEST_F(TraceFile, QuotesKeepASeparatorInAName) {
 }
 
 TEST_F(TraceFile, AFewRowsAreReplayedAsTheirBlocks) {
-  std::string text = "op,region,block,think_ns\ng,edges,0,0\ns,ranks,1,0\n";
+  std::string text = "op,region,block,think_ns\ng,edges,2,0\ns,ranks,1,0\n";
   for (int line = 0; line < 18; ++line) text += "r,edges,5,0\n";
   const Trace trace = read(text);
   EXPECT_EQ(trace.at(0).op, Op::kRead);
   EXPECT_EQ(trace.at(1).op, Op::kWrite);
-  EXPECT_THAT([&] { read(text + "g,edges,0,0\n"); },
+  EXPECT_THAT([&] { read(text + "g,edges,2,0\n"); },
               testing::ThrowsMessage<Error>(HasSubstr("3 of its 21 accesses are of rows")));
+}
+
+TEST_F(TraceFile, AHeaderDoesNotCountAsRows) {
+  EXPECT_EQ(read("op,region,block,think_ns\ng,edges,0,0\ng,edges,0,0\nr,edges,1,0\n").size(), 3);
 }
 
 TEST_F(TraceFile, KeepsAThinkTimeThatOverflowsAStep) {
