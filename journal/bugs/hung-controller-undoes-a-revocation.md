@@ -28,7 +28,22 @@ since, and the caller could reach no other controller. An operator could list th
 
 Such a change now takes two commits. The first only *announces* it, and the second is on condition of that head. A controller that finds an announcement waits up to 100 ms for the head to change, and otherwise makes an empty commit,
 before it answers anything. So only the reads that could be wrong pay for a commit, and a backup stays good. `ACommitThatIsHeldUpIsVoidOnceTheCatalogIsSeenWithoutIt` fails without the announcement.
-The cost is one more commit for each publish, delete, grant, drain and change of a tenant, so etcd must be twice as quick to finish one within a call's time. A failover waits up to 100 ms for a controller that died in between. A full etcd takes no empty commit, so reads go on there without one.
+The cost is one more commit for each publish, delete, grant, drain and change of a tenant, so etcd must be twice as quick to finish one within a call's time. A failover waits up to 100 ms for a controller that died in between.
+
+**A full etcd** takes no empty commit, so reads went on there without one, and the change could land once there was room. But it takes deletions. An announcement now leaves a copy of its head under `~next`,
+the change is on condition of that copy, and a reader that finds etcd full deletes it, on condition of the head. Whatever rewrites the head deletes the copy too, `fairfetch adopt` included, so one condition is enough.
+A change that is refused twice at one head has lost its guard, so its controller makes an empty commit and announces it again.
+
+| option | why not |
+|---|---|
+| Refuse reads while an announcement stands | etcd often fills between the two commits, since the second is the larger. Nothing could then be opened. |
+| Delete `announcement` itself | It is a record, so the head's digest would show another program's deletion. |
+| Delete the announcement's entry in the log | Every controller that is behind would have to read all of etcd again. |
+
+The deletion raises etcd's revision without a commit, which the compactor would take for another program's write, and so compact nothing for an hour just after etcd was full. A controller that withdraws an announcement therefore counts such writes afresh.
+One that starts later still pauses for that hour, unless the operator has compacted etcd, as the error advises.
+It costs one more key in both commits, and one more request for each batch of reads while etcd is full and an announcement stands.
+`ACommitThatIsHeldUpIsVoidOnceAFullEtcdIsSeenWithoutIt` failed before, and spec/announcements.pml fails without each of three rules.
 
 **What remains.** The commit can still land after its call has failed if no controller has read etcd since: the expected failure `ACommitThatIsHeldUpIsVoidOnceItsCallHasFailed`. No user can tell that from a commit that landed at once and whose answer was lost, which
 "may have taken effect" allows. Nor can it be closed. Some message to etcd makes the change, and the caller and its controller can be cut off from then on. The caller must give up in the end, and etcd acts alike whenever the message arrives, unless its

@@ -243,8 +243,19 @@ TEST_F(LateCallTest, ACommitThatIsHeldUpIsVoidOnceAFullEtcdIsSeenWithoutIt) {
   ASSERT_TRUE(succeeds_in_time([&] { EXPECT_EQ(operators.tenants().size(), 1); }));
   cluster->kill(Role::kController, 0);
   set_etcd_full(false);
-  const bool has_landed = lands();
-  expect_known_issue([&] { EXPECT_FALSE(has_landed); });
+  EXPECT_FALSE(lands());
+}
+
+TEST_F(LateCallTest, AChangeSucceedsAfterAFullEtcdsAnnouncementWasWithdrawn) {
+  hold_up_a_commit();
+  set_etcd_full(true);
+  cluster->start(Role::kController, 0);
+  const OperatorClient operators(patient(cluster->config()));
+  ASSERT_TRUE(succeeds_in_time([&] { std::ignore = operators.tenants(); }));
+  set_etcd_full(false);
+  EXPECT_TRUE(succeeds_in_time([&] { cluster->add_tenant("next"); }));
+  EXPECT_FALSE(lands());
+  EXPECT_EQ(operators.tenants().size(), 2);
 }
 
 // Answers no "/change" until it is destroyed.

@@ -1,6 +1,7 @@
 #include "runtime/control/adoption.h"
 
 #include "base/error.h"
+#include "runtime/control/commit_log.h"
 #include "runtime/control/etcd_client.h"
 #include "runtime/control/provenance.h"
 #include "runtime/control/wait_until.h"
@@ -31,7 +32,8 @@ std::optional<std::vector<std::string>> adopt_records(const ClusterConfig& confi
       head.controllers = config.controller_addresses();
       ++head.adoptions;
       problem = "controllers keep committing first: stop them";
-      return etcd.commit_if({kHeadKey, stored}, {{kHeadKey, pack_head(head)}});
+      return etcd.commit_if({kHeadKey, stored},
+                            {{kHeadKey, pack_head(head)}, {kGuardKey, std::nullopt}});
     } catch (const Error& error) {
       problem = error.what();
       return false;

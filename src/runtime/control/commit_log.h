@@ -11,6 +11,10 @@
 
 namespace ff {
 
+// An announcement's *guard*: a copy of its head, which whatever rewrites the head deletes. The next
+// commit depends on the copy, so deleting that voids it. Like the log, it is not a record.
+constexpr const char* kGuardKey = "~next";
+
 // It follows every record's key.
 inline constexpr const char* kLogPrefix = "~log/";
 

@@ -15,6 +15,8 @@ class Compactor {
   // Straight after each of this controller's commits, with its number among the cluster's and
   // the bytes that it wrote. The cluster has so many keys.
   void on_commit(std::uint64_t sequence, std::size_t bytes, std::size_t keys, Nanos now);
+  // Withdrawing an announcement raises etcd's revision without a commit, as other programs do.
+  void on_withdrawal() { others_writes_.reset(); }
 
  private:
   bool is_shared(Nanos now);

@@ -266,7 +266,11 @@ bool Ledger::has_announcement() const { return records_.find(kAnnouncementKey) =
 // False if the commit that it announces may still take effect.
 bool Ledger::outwait_announcement() {
   // A full etcd takes no commit, and reads must go on.
-  if (!commit_problem_.empty() && !etcd_.check_room().empty()) return true;
+  if (!commit_problem_.empty() && !etcd_.check_room().empty() &&
+      etcd_.commit_if({kHeadKey, head_}, {{kGuardKey, std::nullopt}})) {
+    compactor_.on_withdrawal();
+    return true;
+  }
   const std::optional<std::string> announced = head_;
   return wait_until(kAnnouncementPatience, [&] {
     refresh();
@@ -459,21 +463,34 @@ bool Ledger::commit(Edit edit, bool needs_roll_call) {
     if (commit(std::move(note), false)) provenance_.noted_full_stop();
     return false;
   }
-  if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
   edit.erase(kHeadKey);
+  const bool is_guarded = has_announcement() && !edit.empty();
+  if (is_guarded && refused_head_ == head_) {
+    commit({},
+           needs_roll_call);  // This ends the withdrawn announcement, so that another can begin.
+    return false;
+  }
+  const bool announces = edit.contains(kAnnouncementKey);
+  if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
   const Head head = provenance_.next_head(records_.digest_after(edit));
   Edit writes = records_.lay_out(edit);
   const EtcdClient::Range old_entries = log_.append(head.sequence, edit, writes);
   writes[kHeadKey] = pack_head(head);
+  if (has_announcement()) writes[kGuardKey] = std::nullopt;
+  if (announces) writes[kGuardKey] = writes[kHeadKey];
   const Nanos sent = clock_now();
-  const bool is_committed = etcd_.commit_if({kHeadKey, head_}, writes, old_entries);
+  const bool is_committed =
+      etcd_.commit_if({is_guarded ? kGuardKey : kHeadKey, head_}, writes, old_entries);
   {
     const std::lock_guard lock(peek_);
     commit_problem_.clear();
     room_problem_.clear();
     commit_times_.record(clock_now() - sent);
   }
-  if (!is_committed) return false;
+  if (!is_committed) {
+    refused_head_ = head_;
+    return false;
+  }
   adopt({&edit, 1});
   adopt_head(writes[kHeadKey].value());
   on_map_(state_.map);

@@ -5,7 +5,8 @@
 //
 // A commit can be held up on its way, and takes effect whenever it arrives, unless the head has
 // changed. So one whose caller may go on without it is *announced* by an earlier one, and no
-// controller answers from an announcement before the head has changed.
+// controller answers from an announcement before the head has changed. A full etcd takes only
+// deletions, so there it *withdraws* the announcement instead: see kGuardKey.
 //
 // A change that may outgrow a commit is recorded as an Intent. Whichever controller finds one
 // carries it out before it decides anything else. While etcd takes no commit, it answers lookups as
@@ -145,6 +146,8 @@ class Ledger {
   EtcdClient etcd_;
   Compactor compactor_{etcd_};
   std::optional<std::string> head_;
+  // The last at which a commit's condition failed. If it is still the head, its guard is gone.
+  std::optional<std::string> refused_head_;
   // How often other programs had written to etcd when the last whole audit began, and the present.
   std::int64_t audited_writes_ = 0;
   std::int64_t auditing_writes_ = 0;
