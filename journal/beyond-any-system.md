@@ -29,8 +29,8 @@ No message crosses the cut, and an exact image has every byte of its machine, so
 The cut-off side reads the same as in a third history, in which only the controllers are down, and in which open regions are promised to go on.
 So both sides serve. In each test the operator has also said, by `forget`, that a running server is gone for good.
 
-The proof needs the cut. An image of a node's machine that is started while the first is still heard also passes for a reboot, and frees its programs' private regions and replaced versions.
-A controller could tell that, since the first agent goes on speaking after its machine is said to have restarted. So it is a bug: `Reboot.IsNotAssumedWhileTheFirstAgentIsStillHeard`.
+The proof needs the cut. An image of a node's machine that is started while the first is still heard can be told from a reboot, since the first agent goes on speaking.
+So that case was a bug, and [is fixed](bugs/a-second-host-took-programs-for-ended.md).
 
 ## A commit that is held up
 
@@ -43,8 +43,7 @@ etcd has had the same messages in both, and it can make no commit depend on the 
 No client can tell B from a commit that landed at once and whose answer was lost, since any read of the catalog [voids a commit that is held up](bugs/hung-controller-undoes-a-revocation.md).
 So the history is linearizable, and the error already says that the change may have taken effect.
 
-The proof needs an etcd that takes commits. While it is full, reads go on and void nothing, so a client can see the catalog without the change, which then lands once there is room.
-That is a bug: `LateCallTest.ACommitThatIsHeldUpIsVoidOnceAFullEtcdIsSeenWithoutIt`. A full etcd still takes deletions, so the commit could depend on a key that a reader deletes. That was not built.
+The proof needs an etcd that takes commits. While it was full, reads went on and voided nothing, which was a bug. A full etcd still takes deletions, so the commit now depends on a key that a reader deletes.
 
 ## A backup of a cluster that half of the servers slept through
 

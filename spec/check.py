@@ -34,7 +34,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 
 # These have their bounds in their files.
 FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "ownership", "permits"]
-FIXED += ["lock_free_reads", "disks", "appends", "file_appends"]
+FIXED += ["lock_free_reads", "disks", "appends", "file_appends", "announcements", "images"]
 FIXED += ["intents", "folder_moves", "receipts", "doubts"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
 FIXED += ["searches", "synced_names"]

@@ -94,6 +94,14 @@ std::vector<HiddenRegion> Catalog::hidden_regions(NodeId node) const {
   std::vector<HiddenRegion> found;
   if (!has_hidden_regions(node)) return found;
   for (const RegionId id : hidden_.at(node)) found.push_back(regions_.at(id).as_hidden());
+  if (!agents_.contains(node)) return found;
+  // Whoever is told of a region judges its owner, which an image's files would show as ended.
+  const AgentRecord& agent = agents_.at(node);
+  std::erase_if(found, [&](const HiddenRegion& region) {
+    const std::string& boot = region.owner.boot;
+    return !boot.empty() && boot != agent.folder.boot &&
+           std::ranges::count(agent.doubted_boots, Boot{.id = boot}) != 0;
+  });
   return found;
 }
 

@@ -25,6 +25,8 @@ class FailureDetector {
   [[nodiscard]] Nanos silence_ns(ServerId server) const {
     return awake_ns_ - watches_[server].since;
   }
+  // A clock that stands still while this controller does not run.
+  [[nodiscard]] Nanos awake_ns() const { return awake_ns_; }
   [[nodiscard]] bool is_heard(ServerId server) const;
   // The servers that are up in the map, and should not be. Call it at least once a heartbeat.
   [[nodiscard]] std::vector<ServerId> suspects(const std::vector<ServerEntry>& servers);

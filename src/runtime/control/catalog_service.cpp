@@ -12,6 +12,7 @@
 #include "controller/capacity.h"
 #include "controller/catalog_keys.h"
 #include "controller/footprint.h"
+#include "controller/images.h"
 #include "controller/names.h"
 #include "runtime/catalog_client.h"
 #include "runtime/control/crypto.h"
@@ -60,6 +61,11 @@ Json register_agent(const Json& request, const State& state, Edit& edit) {
   const Catalog& catalog = state.catalog;
   const std::optional<AgentRecord> record = catalog.register_agent(agent, *state.map, edit);
   if (!record) return {{"incarnation", catalog.incarnation(agent.node)}};
+  if (must_listen_first(catalog, agent)) {
+    if (request.value("listened_for", 0U) != catalog.incarnation(agent.node))
+      fail(FF_UNAVAILABLE, "another agent of node {} has just started", agent.node);
+    if (request.at("is_heard")) note_image(catalog, *record, edit);
+  }
   Registration registration{agent.node, agent.incarnation};
   registration.cluster_id = state.map->cluster_id;
   registration.must_wait = record->must_wait;
@@ -713,6 +719,18 @@ Json commit_growth(Json request, Nanos deadline, Ledger& ledger, MapKeeper& keep
   return reply;
 }
 
+// Adds to a registration whether the node's last agent is still heard, if that matters.
+Json with_hearing(Json request, const Ledger& ledger, const Enforcer& enforcer) {
+  const auto agent = packed<AgentRecord>(request, "agent");
+  std::uint32_t last = 0;
+  ledger.peek([&](const State& state) {
+    if (must_listen_first(state.catalog, agent)) last = state.catalog.incarnation(agent.node);
+  });
+  request["listened_for"] = last;
+  request["is_heard"] = last != 0 && enforcer.hears_agent(agent.node);
+  return request;
+}
+
 // The caller waits for the rest of a silence.
 Json after(const std::optional<Silence>& silence, Json reply) {
   if (!silence) return reply;
@@ -778,7 +796,9 @@ void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper,
                    const Enforcer& enforcer) {
   for (const auto& [path, call] : kCalls) {
     admin.handle(path, [&, call = call](const Json& request, Nanos deadline) {
-      return serve(call, request, deadline, ledger, keeper, enforcer);
+      if (call != register_agent) return serve(call, request, deadline, ledger, keeper, enforcer);
+      return serve(call, with_hearing(request, ledger, enforcer), deadline, ledger, keeper,
+                   enforcer);
     });
   }
 }

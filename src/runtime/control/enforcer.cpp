@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "controller/forgetting.h"
+#include "protocol/permit.h"
 #include "runtime/control/wait_until.h"
 #include "runtime/http/admin_client.h"
 
@@ -76,6 +77,24 @@ void Enforcer::await_voters() const {
        "the node's last agent may still serve elsewhere, by the votes of {}, which must first be "
        "heard or forgotten",
        name_servers(std::vector(lagging.begin(), lagging.end())));
+}
+
+// An agent sends a heartbeat at least once in each period of renewal.
+bool Enforcer::hears_agent(NodeId node) const {
+  constexpr Nanos kLongSilenceNs = 4 * kPermitRenewalNs;
+  const auto report = [&] {
+    const Host::Guard guard(host_);
+    return controller_.node_report(node);
+  };
+  const NodeReport first = report();
+  bool is_heard = false;
+  const bool can_tell = wait_until(2 * kPermitRenewalNs, [&] {
+    const NodeReport latest = report();
+    is_heard = latest.heartbeats != first.heartbeats;
+    return is_heard || latest.silence_ns >= kLongSilenceNs;
+  });
+  if (!can_tell) fail(FF_UNAVAILABLE, "the last agent of node {} may still run elsewhere", node);
+  return is_heard;
 }
 
 void Enforcer::recall(Pursuit& pursuit) const {

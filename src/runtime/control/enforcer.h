@@ -31,6 +31,9 @@ class Enforcer {
   // For an agent that takes a node over: until its predecessors can renew no permit, which the
   // stored map forbids them. Throws FF_UNAVAILABLE if too few servers have that.
   void await_voters() const;
+  // Whether an agent of the node speaks from now on. False once none has been heard of for long.
+  // Throws FF_UNAVAILABLE if it is too soon to tell.
+  [[nodiscard]] bool hears_agent(NodeId node) const;
   // Until the servers have made the room of deleted regions, which a new one may need.
   void await_room() const;
   // Until the map has no server up that this controller has stopped hearing, since a region that
