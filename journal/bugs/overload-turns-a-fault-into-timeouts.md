@@ -19,4 +19,6 @@ The longest such wait is then about 0.55 s, and the last read ends about 1.5 s i
 
 **Cost.** The old copy becomes the primary, so a move that was for a drain starts again.
 
-**Left open.** Late in a move, a merge still pulls much of the shard. No read times out if the server dies up to 3 s into that test's moves, 7 do at 4 s, and 21 at 6 s: `Overload.NorDoesItLateInTheMoves` is an expected failure.
+**Left open.** Late in a move, a merge pulled much of the shard. No read timed out if the server died up to 3 s into that test's moves, 7 did at 4 s, and 21 at 6 s.
+Since [short absences](../short-absences.md), that pause moves nothing, and a merge pulls only what its backup lacks, so no read fails at that size even after a pause of a minute.
+With twice the data, 41 of 256 reads fail if the server dies 10 s into the moves: `Overload.ADeathHalfWayThroughLargeMovesFailsNoRead` is an expected failure.

@@ -44,6 +44,11 @@ void print_shards(const Json& status) {
              status["copies"] == 1 ? ", with one copy each, which a crash loses" : "");
   if (!is_cut_off && status["unavailable_shards"] != 0)
     fmt::print("{} shards have no copy that is up\n", status["unavailable_shards"].dump());
+  for (const Json& server : status["servers"]) {
+    if (server["rebuilds_put_off"] == 0) continue;
+    fmt::print("{} shards await server {}, and are rebuilt unless it is back within seconds\n",
+               server["rebuilds_put_off"].dump(), server["id"].dump());
+  }
   if (status["moving_shards"] != 0)
     fmt::print("{} shards are being moved\n", status["moving_shards"].dump());
   if (status["shards_without_room"] != 0) {

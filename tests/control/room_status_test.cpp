@@ -74,6 +74,17 @@ TEST_F(RoomStatusTest, ACopyThatIsStillBeingMendedIsDegraded) {
   EXPECT_EQ(described["balanced"], false);
 }
 
+TEST_F(RoomStatusTest, ShardsThatAwaitAServerAreDegradedAndNameIt) {
+  found("abcd");
+  map = repair(map, {.up = {{1, false}}, .awaited = {{1, true}}});
+  const Json absent = status()["servers"][1];
+  EXPECT_GT(absent["rebuilds_put_off"], 0);
+  EXPECT_EQ(absent["rebuilds_put_off"], absent["shards_held"]);
+  EXPECT_EQ(absent["rebuilds_put_off"], status()["degraded_shards"]);
+  map = repair(map, {.awaited = {{1, false}}});
+  EXPECT_EQ(status()["servers"][1]["rebuilds_put_off"], 0);
+}
+
 // A merge would have nothing else for the blocks that the new backup has yet to pull.
 TEST_F(RoomStatusTest, SoIsAMovingShardWhoseBaseIsDamaged) {
   found("abc");

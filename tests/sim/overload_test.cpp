@@ -9,17 +9,16 @@
 namespace ff::sim {
 namespace {
 
-constexpr std::uint32_t kOverloadBlocks = 16384;
-
 // Returns how many of the reads that follow a server's death fail.
-int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond) {
+int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond,
+                 std::uint32_t stored_blocks = 16384) {
   ClusterOptions options{
-      .servers = 4, .nodes = 1, .shards = 32, .capacity_blocks = 2 * kOverloadBlocks};
+      .servers = 4, .nodes = 1, .shards = 32, .capacity_blocks = 2ULL * stored_blocks};
   options.server_costs = {.message_ns = kMillisecond};
   ScriptedCluster cluster(options);
-  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, kOverloadBlocks));
+  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, stored_blocks));
   std::vector<std::uint32_t> blocks(256);
-  for (std::uint32_t first = 0; first < kOverloadBlocks; first += blocks.size()) {
+  for (std::uint32_t first = 0; first < stored_blocks; first += blocks.size()) {
     std::iota(blocks.begin(), blocks.end(), first);
     EXPECT_EQ(job.await(job.start_write(blocks, {1})).status, FF_OK);
   }
@@ -32,7 +31,7 @@ int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond)
   cluster.servers[1].stop(true);
 
   std::vector<ScriptedJob::Ticket> reads;
-  for (std::uint32_t block = 0; block < kOverloadBlocks; block += 4 * kExtentBlocks) {
+  for (std::uint32_t block = 0; block < stored_blocks; block += 4 * kExtentBlocks) {
     reads.push_back(job.start_read(block));
   }
   return static_cast<int>(std::ranges::count_if(reads, [&](ScriptedJob::Ticket read) {
@@ -49,9 +48,14 @@ TEST(Overload, NorDoesItAfterAnotherWasSuspected) {
   EXPECT_EQ(failed_reads(400 * kMillisecond), 0);
 }
 
-// The new copies have much of their shards by then, which the old ones must pull.
-TEST(Overload, NorDoesItLateInTheMoves) {
-  const int failed = failed_reads(400 * kMillisecond, 6 * kSecond);
+TEST(Overload, ADeathSecondsAfterAShortPauseFailsNoRead) {
+  EXPECT_EQ(failed_reads(400 * kMillisecond, 6 * kSecond), 0);
+}
+
+// After so long a pause its shards have been rebuilt, and move back. Half-way through a move,
+// either copy lacks half of the shard.
+TEST(Overload, ADeathHalfWayThroughLargeMovesFailsNoRead) {
+  const int failed = failed_reads(90 * kSecond, 10 * kSecond, 32768);
   expect_known_issue([&] { EXPECT_EQ(failed, 0); });
 }
 

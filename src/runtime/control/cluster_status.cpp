@@ -32,7 +32,9 @@ std::vector<ServerId> awaited_in_vain(ClusterMap map, const std::vector<ServerRe
 Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& reports) {
   std::vector<std::size_t> led(map.servers.size());
   std::vector<std::size_t> held(map.servers.size());
+  std::vector<std::size_t> put_off(map.servers.size());
   for (const ShardConfig& shard : map.shards) {
+    if (map.is_put_off(shard)) ++put_off[shard.bases.front()];
     if (!shard.primary_gone) {
       ++led[shard.primary];
       ++held[shard.primary];
@@ -62,6 +64,7 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
                     {"map_epoch", reports[id].map_epoch},
                     {"shards_led", led[id]},
                     {"shards_held", held[id]},
+                    {"rebuilds_put_off", put_off[id]},
                     {"used_bytes", reports[id].used_blocks * kBlockBytes},
                     {"capacity_bytes", server.capacity_blocks * kBlockBytes},
                     {"scrub_age_seconds", scrub_age}});

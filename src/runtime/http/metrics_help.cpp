@@ -78,6 +78,7 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_servers_damaged_files_total", "Files on its disk that have failed a check."},
     {"controller_servers_scrub_age_seconds",
      "The time since the server's last whole check of its blocks began."},
+    {"controller_servers_rebuilds_put_off", "Shards that await the server before they rebuild."},
     {"controller_servers_shards_held", "Shards of which the server has a copy."},
     {"controller_servers_shards_led", "Shards of which the server is the primary."},
     {"controller_servers_up",
