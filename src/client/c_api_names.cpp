@@ -57,7 +57,7 @@ ff_status ff_list_page(ff_job* job, const char* prefix, const char* after, int b
                                     job->client.call_deadline());
     auto own = std::make_unique<OwnedPage>();
     own->names = std::move(listed.names);
-    for (const auto& [name, size_bytes, kind, id] : own->names) {
+    for (const auto& [name, size_bytes, kind, id, may_have_states] : own->names) {
       own->views.push_back(
           {name.c_str(), id, size_bytes, static_cast<ff_region_kind>(kind), id == 0 ? 1 : 0});
     }
@@ -67,6 +67,10 @@ ff_status ff_list_page(ff_job* job, const char* prefix, const char* after, int b
 }
 
 void ff_free_page(ff_page* page) { delete static_cast<OwnedPage*>(page); }
+
+bool ff::may_have_states(const ff_page& page, std::size_t place) {
+  return static_cast<const OwnedPage&>(page).names.at(place).may_have_states;
+}
 
 ff_status ff::begin_change(ff_job* job, ChangeId* change) {
   return guarded([&] {

@@ -22,6 +22,9 @@ ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor
 // it last asked. Their status is that of an outage.
 bool has_met_disk_failure();
 
+// False if the entry in that place is known to be no table with optimizers' states.
+bool may_have_states(const ff_page& page, std::size_t place);
+
 // For a renaming that is repeated after outages. It changes nothing itself.
 ff_status begin_change(ff_job* job, ChangeId* change);
 

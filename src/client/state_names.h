@@ -1,11 +1,10 @@
-// How an optimizer's state is found from its table: its name is this prefix and its rule's name.
+// The names of optimizers' states, as a job has them.
 #pragma once
 
 #include "client/c_api.h"
+#include "protocol/state_prefix.h"
 
 namespace ff {
-
-inline constexpr std::string_view kStateFolder = ".state/";
 
 // As a job spells it, with a leading '/' or without.
 inline bool is_state_name(std::string_view name) {
@@ -14,10 +13,6 @@ inline bool is_state_name(std::string_view name) {
   name.remove_prefix(kStateFolder.size());
   const std::size_t digits = name.find_first_not_of("0123456789");
   return digits != 0 && digits != std::string_view::npos && name[digits] == '.';
-}
-
-inline std::string state_prefix(FullRegionId table) {
-  return fmt::format("{}{}.", kStateFolder, table);
 }
 
 inline std::string state_prefix(const ff_region& table) {

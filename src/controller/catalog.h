@@ -286,8 +286,9 @@ struct Intent {
   Epoch map_epoch = 0;
   VersionMove versions;
   FolderMove folder;  // Only format 5 has recorded one here.
+  Nanos wall_time = 0;
 
-  FF_FIELDS(job, regions, map_epoch, versions, folder)
+  FF_FIELDS(job, regions, map_epoch, versions, folder, wall_time)
 };
 
 // Values for keys. No value erases the key.
@@ -375,7 +376,7 @@ class Catalog {
   // `draft` has all but its info. Its name may begin with its own "TENANT/". It starts unpublished.
   RegionInfo create(RegionRecord draft, const ClusterMap& map, Edit& edit) const;
   RegionInfo publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit,
-                     std::optional<FullRegionId> predecessor = {}) const;
+                     std::optional<FullRegionId> predecessor = {}, Nanos wall_time = 0) const;
   // Records the intent, unless any of its regions can't be published. Returns their sealed_epoch.
   Epoch publish_all(const Intent& intent, Edit& edit) const;
   [[nodiscard]] bool has_intent() const { return intent_.has_value(); }
@@ -549,7 +550,7 @@ class Catalog {
   // It was deleted with its tenant, its lineage or its table, or after a restore, and only has yet
   // to be swept.
   [[nodiscard]] bool is_orphan(const RegionRecord& region) const;
-  RegionInfo give_name(RegionRecord region, Epoch map_epoch, Edit& edit) const;
+  RegionInfo give_name(RegionRecord region, Epoch map_epoch, Nanos wall_time, Edit& edit) const;
   // A renaming that has been checked. True if a grantee loses.
   bool change_name(const RegionRecord& source, const std::string& name, std::uint64_t request,
                    Edit& edit) const;

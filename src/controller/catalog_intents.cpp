@@ -40,7 +40,7 @@ void Catalog::pursue_intent(Edit& edit) const {
   const auto next =
       std::find_if(std::ranges::partition_point(intent_->regions, is_named), end, is_hidden);
   if (next != end) {
-    give_name(regions_.at(*next), intent_->map_epoch, edit);
+    give_name(regions_.at(*next), intent_->map_epoch, intent_->wall_time, edit);
   } else if (move_some_versions(intent_->versions, edit)) {
     if (!move_next_region(intent_->folder, edit)) edit[std::string(kIntentKey)].reset();
   }

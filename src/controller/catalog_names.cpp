@@ -3,6 +3,7 @@
 #include "base/printable.h"
 #include "controller/catalog_keys.h"
 #include "controller/names.h"
+#include "protocol/state_prefix.h"
 
 namespace ff {
 
@@ -88,7 +89,7 @@ RegionInfo Catalog::open(TenantId tenant_id, const std::string& name) const {
 }
 
 ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes) const {
-  constexpr std::size_t kBytesBesideName = 24;
+  constexpr std::size_t kBytesBesideName = 25;
   std::ignore = tenant(owner);
   const std::string prefix = without_root(query.prefix);
   const auto folder_of = [&](const std::string& name) {
@@ -100,6 +101,7 @@ ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes
     const std::string last = folder.empty() ? name : past(folder);
     return region_names_.upper_bound({owner, last});
   };
+  const bool has_any_states = first_within(owner, std::string(kStateFolder)) != nullptr;
   ListPage page;
   auto entry =
       query.after < prefix ? region_names_.lower_bound({owner, prefix}) : next_after(query.after);
@@ -110,6 +112,8 @@ ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes
     entry = listed.name.empty() ? std::next(entry) : next_after(listed.name);
     if (listed.name.empty())
       listed = {region.spec.name, region.info.size_bytes, region.info.kind, region.info.full_id()};
+    listed.may_have_states =
+        has_any_states && listed.id != 0 && first_within(owner, state_prefix(listed.id)) != nullptr;
     const std::size_t needed = listed.name.size() + kBytesBesideName;
     page.has_more = needed > bytes;
     if (page.has_more) break;

@@ -206,7 +206,7 @@ const RegionRecord* Catalog::made_by(const JobRef& job, RegionId id) const {
 }
 
 RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edit& edit,
-                            std::optional<FullRegionId> predecessor) const {
+                            std::optional<FullRegionId> predecessor, Nanos wall_time) const {
   const RegionRecord* made = made_by(job, id);
   if (made == nullptr) fail(FF_NOT_FOUND, "the region has been deleted");
   RegionRecord region = *made;
@@ -221,10 +221,14 @@ RegionInfo Catalog::publish(const JobRef& job, RegionId id, Epoch map_epoch, Edi
   require_free_name(region);
   if (const RegionRecord* old = named(region.tenant, region.spec.name))
     require_as_safe(region, *old);
-  return give_name(std::move(region), map_epoch, edit);
+  return give_name(std::move(region), map_epoch, wall_time, edit);
 }
 
-RegionInfo Catalog::give_name(RegionRecord region, Epoch map_epoch, Edit& edit) const {
+RegionInfo Catalog::give_name(RegionRecord region, Epoch map_epoch, Nanos wall_time,
+                              Edit& edit) const {
+  const RegionRecord* replaced = named(region.tenant, region.spec.name);
+  region.info.first_version = replaced != nullptr ? replaced->info.file_id() : 0;
+  region.info.published_at = wall_time;
   take_name(region, edit);
   region.spec.owner = {};  // No process owns it any more, and this is most of its record.
   region.spec.machine = 0;

@@ -18,9 +18,10 @@ struct ListedName {
   std::string name;
   std::uint64_t size_bytes = 0;
   RegionKind kind = RegionKind::kShared;
-  FullRegionId id = 0;  // 0 for a folder.
+  FullRegionId id = 0;          // 0 for a folder.
+  bool may_have_states = true;  // Earlier releases don't say.
 
-  FF_FIELDS(name, size_bytes, kind, id)
+  FF_FIELDS(name, size_bytes, kind, id, may_have_states)
 };
 
 struct ListPage {

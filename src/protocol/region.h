@@ -63,9 +63,16 @@ struct RegionInfo {
   RegionId hashed_as = 0;         // Nonzero: the id that its extents are hashed with.
   RegionId state_of = 0;          // As in Likeness.
   Extents extents;
+  // The first of the versions that it has replaced in turn, or 0. Renamings leave it as it is.
+  FullRegionId first_version = 0;
+  Nanos published_at = 0;  // By a controller's wall clock. 0 if an earlier release published it.
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
+  // The same for all versions of one file, under whatever names.
+  [[nodiscard]] FullRegionId file_id() const {
+    return first_version != 0 ? first_version : full_id();
+  }
   [[nodiscard]] std::uint64_t blocks() const { return layout().blocks_for(size_bytes); }
   [[nodiscard]] ShardId shard_of(std::uint32_t block, std::size_t shard_count) const {
     return shard_of_extent(extents.of(block), shard_count);
@@ -100,7 +107,7 @@ struct RegionInfo {
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
             first_block_bytes, grant, stretches, hashed_shards, min_servers, hashed_as, state_of,
-            extents)
+            extents, first_version, published_at)
 };
 
 // What a hidden region is once it has got its name, under a map of that epoch.

@@ -170,13 +170,15 @@ Json publish_region(const Json& request, const State& state, Edit& edit) {
   const Epoch epoch = std::max(request.at("epoch").get<Epoch>(), state.map->epoch);
   std::optional<FullRegionId> predecessor;
   if (request.contains("predecessor")) predecessor = request.at("predecessor").get<FullRegionId>();
-  return pack(
-      completed(state.catalog.publish(job, request.at("id"), epoch, edit, predecessor), state));
+  const Nanos now = read_clock(CLOCK_REALTIME);
+  return pack(completed(state.catalog.publish(job, request.at("id"), epoch, edit, predecessor, now),
+                        state));
 }
 
 Json publish_all(const Json& request, const State& state, Edit& edit) {
   auto intent = packed<Intent>(request, "intent");
   intent.map_epoch = std::max(intent.map_epoch, state.map->epoch);
+  intent.wall_time = read_clock(CLOCK_REALTIME);
   for (const RegionId id : intent.regions) require_whole_if_hidden(intent.job, id, state);
   return state.catalog.publish_all(intent, edit);
 }
