@@ -22,9 +22,13 @@ So every old checkpoint would have been copied before it was removed, and a tena
 A table that is rewritten with the same bytes, as by a second `cp -r`, lost the states that had just arrived. The mount now holds the old table's file open through the replacement, and offers it to the new one.
 And what an unlinked table had left made `get` refuse the folder once a new table of that name was trained. The new states now take its place, in `get` as on the mount.
 
-**Cost.** One more listing for each listing of a folder, each `unlink` and each replacement, and up to three more lookups for each file that is published or renamed. A tenant that has states also lists the folder twice.
+The file could at first never be opened for writing. A `cp -r` of a later checkpoint over an earlier one failed there, went on to replace the table, and left a copy with no states. It is now sealed if its table and its states are, and is then replaced like any file.
+A writable table's stays closed to writers, or the same `cp` would end a running trainer's states and then fail on the table.
+
+**Cost.** One more listing for each `unlink` and each replacement, and up to three more lookups for each file that is published or renamed. A folder with a trained table takes three listings. Every other took two, until the catalog's listing said which names have states.
 `rm TABLE` frees no room until the file of states is removed too, so `rm FOLDER/*` no longer empties a folder with trained tables.
 
 **Left.** If there is no room to make the states of a table that has been copied in, the mount says so in its own output, and they stay a plain file. Renaming the table away and back tries again.
+A table whose path has over 782 bytes leaves no room for that of its file, so it can't be unlinked until it has a shorter one.
 
 **Tests.** tests/python/test_torch_mount_states.py trains on after each kind of copy, and compares the rows with those of a table that never moved. Ten of its first twelve cases failed before.

@@ -11,3 +11,17 @@
 **Test.** `test_a_mapping_that_outlives_its_descriptor_is_read_once_it_ends`, in tests/python/test_mount_writers.py.
 
 **Cost.** Each request takes a shared lock. Other nodes still get the version before until the publication ends, unless the writer calls `msync`.
+
+## Other nodes: still open
+
+**What `munmap` waits for.** Only the writing of pages that are still dirty. With the mount stopped by `SIGSTOP`, it waited if a page was dirty, and returned at once after a `syncfs` had written that page back.
+The kernel may do that at any time, and the mount causes it when it drops pages to keep within `--local`. So the mount alone could end the lag only by publishing at every write-back, and none says whether the program has finished.
+
+| option | outcome |
+|---|---|
+| Publish before answering each write-back | [Built and undone](../limits-of-files-that-stay.md): 64 MiB took 12 s. |
+| If the opener has no descriptor left, hold each answer for 20 ms, and publish unless another write-back has come | Built and undone. It ended the lag in four cases of four, where all four had lagged, and 64 MiB took 1.06 s against 0.71. But while a program filled 32 MiB under `--local 16M`, another node read 28 half-written versions in 31 looks, against none. With `--local 1G` one `syncfs` was enough. A half-written checkpoint that replaces a whole one is worse than an old one. |
+| Refuse in time | A store to a mapped page asks nobody, and a fault doesn't say that it is for writing. So the mount could only refuse every page after the last close, and `torch.from_file` would end with `SIGBUS`. |
+| Have opens elsewhere wait | Not built. The last close would have to mark the name in the catalog, for as long as the mapping lasts, and every open on every node would have to ask that mount whether its release has come. Nodes have no such call. While that node is down, readers would wait for bytes that exist only in its `$TMPDIR`. This is the one way that is left. |
+
+**Test.** `test_another_node_reads_what_was_unmapped_before` is expected to fail.

@@ -18,11 +18,21 @@
 |---|---|
 | Always give the present time | Not built. `tar` fails on a folder whose time changes while it reads. |
 | Compare only folders of up to 1,000 names, and move the others' time after each listing | `tar` 1.34 failed on those. |
-| **Compare all, and move the time on at a lookup once that has cost about 30 listings** | Kept. `realpath` of each file in a large folder would otherwise take quadratic time. |
+| Compare all, and move the time on at a lookup once that has cost about 30 listings | It made queries slow: see below. Without that limit, `realpath` of each file in a large folder would take quadratic time. |
+| **Do that only while the folder is open, and otherwise move the time on at the first `stat` after a listing** | Kept. `tar` has the folder open for as long as it cares. Python lists again after each `stat` that follows a listing, which costs it what the comparison did. |
 
 A compared `stat` took 2.8 ms against 0.08, on a machine with more busy threads than cores. There, a query over 20 folders of one tiny file each took 462 ms against 196 in DuckDB, 219 against 116 in pyarrow and 206 against 118 in Polars (medians of five, before the limit on comparisons, which such queries don't reach).
-A counter of changes for each folder, which agents cached as they do names, would make that free. Under `--allow-other` the kernel would have asked for each part of every path, so the mount now checks other users itself.
+Comparing only open folders, and listing once where a folder has no trained table, took that cost back. These are medians of 15 such queries in ms, with the three builds in turn, on a machine as busy:
 
-**Files' times.** They were kept in the inode, so a file looked new once the kernel had forgotten it. They are now kept by version, with inode numbers that listings can give too. An unsealed region has the time of its last lookup, since rsync would skip a table whose rows had changed.
+| engine | 0.4.0 | comparing all | now |
+|---|---|---|---|
+| DuckDB | 253 | 884 | 249 |
+| pyarrow | 132 | 508 | 135 |
+| Polars | 135 | 359 | 126 |
 
-**Still open.** The free space ignores the cluster and the quota, for which no job can ask. Its test is expected to fail.
+The price is a time that moves though nothing has changed, so `rsync -a` sets its copies' folders' times again, and `make` rebuilds what depends on a listed folder. A counter of changes for each folder, which agents cached as they do names, would end that. Under `--allow-other` the kernel would have asked for each part of every path, so the mount now checks other users itself.
+
+**Files' times.** They were kept in the inode, so a file looked new once the kernel had forgotten it. They are now kept by version, with inode numbers that listings can give too. That was still the time at which the mount first saw the version. So `rsync -a` from one folder of a mount to another saw both files in one second, and silently skipped every file that had kept its size, as checkpoints do.
+The catalog now records when each version is published. Making the mount's own times differ was rejected: a thousand shards of one size would be a thousand seconds in the future. An unsealed region has the time of its last lookup, since rsync would skip a table whose rows had changed.
+
+**Still open.** The free space ignores the cluster and the quota, for which no job can ask. A time that a program sets is not kept, so `rsync` still skips a file that changes, and keeps its size, in the very second in which it was copied to the mount. Their tests are expected to fail.

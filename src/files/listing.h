@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/c_api_versions.h"
 #include "fairfetch/fairfetch.hpp"
 
 namespace ff {
@@ -8,6 +9,7 @@ struct Entry {
   std::string path;
   std::uint64_t size_bytes = 0;
   std::uint64_t id = 0;
+  bool may_have_states = false;
 
   [[nodiscard]] bool is_folder() const { return path.ends_with('/'); }
 };
@@ -30,8 +32,9 @@ inline std::vector<Entry> list_names(const fairfetch::Job& job, const std::strin
   for (bool has_more = true; has_more;) {
     const char* after = entries.empty() ? nullptr : entries.back().path.c_str();
     const NamesPage page = list_page(job, prefix, after, listed == Listed::kByFolder);
-    for (const ff_entry& entry : std::span(page->entries, page->count)) {
-      entries.push_back({entry.name, entry.size_bytes, entry.id});
+    for (std::size_t at = 0; at < page->count; ++at) {
+      const ff_entry& entry = page->entries[at];
+      entries.push_back({entry.name, entry.size_bytes, entry.id, may_have_states(*page, at)});
     }
     has_more = page->has_more != 0 && listed != Listed::kFirstPage;
   }

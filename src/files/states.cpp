@@ -231,7 +231,11 @@ StatesFile::StatesFile(const fairfetch::Job& job, std::shared_ptr<const fairfetc
                        std::span<const Entry> states)
     : table_(std::move(table)) {
   const auto size_of = [&](const fairfetch::Region& region) {
-    if (region.info().kind != FF_REGION_SEALED) region.refresh_to(UINT64_MAX);
+    if (region.info().kind != FF_REGION_SEALED) {
+      region.refresh_to(UINT64_MAX);
+      kind_ = FF_REGION_SHARED;
+    }
+    published_at_ = std::max(published_at_, region.get()->handle->info().published_at);
     id_ = mix(mix(id_ + region.id()) + region.info().size_bytes);
     return region.info().size_bytes;
   };

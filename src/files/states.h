@@ -31,6 +31,10 @@ class StatesFile {
   StatesFile(const fairfetch::Job& job, std::shared_ptr<const fairfetch::Region> table,
              std::span<const Entry> states);
 
+  // Sealed if the table and all its states are.
+  [[nodiscard]] ff_region_kind kind() const { return kind_; }
+  // The latest of the table's and its states' times, as in RegionInfo.
+  [[nodiscard]] std::int64_t published_at() const { return published_at_; }
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
   // It changes with the table's states and their sizes, and not with their bytes.
   [[nodiscard]] std::uint64_t id() const { return id_; }
@@ -43,6 +47,8 @@ class StatesFile {
   std::vector<std::pair<fairfetch::Region, std::uint64_t>> states_;  // Each with its size.
   std::string tail_;                                                 // With no true checksum.
   std::uint64_t size_bytes_ = 0;
+  std::int64_t published_at_ = 0;
+  ff_region_kind kind_ = FF_REGION_SEALED;
   std::uint64_t id_ = 0;
 };
 

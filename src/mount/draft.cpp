@@ -29,6 +29,7 @@ void append_range(const ByteSource& source, std::uint64_t begin, std::uint64_t e
 
 std::uint64_t size_of(const Version& version) { return version ? version->info().size_bytes : 0; }
 std::uint64_t id_of(const Version& version) { return version ? version->id() : 0; }
+std::uint64_t file_id_of(const Version& version) { return version ? version->file_id() : 0; }
 
 std::exception_ptr loss_of_name(const std::string& path) {
   return std::make_exception_ptr(std::system_error(
@@ -43,8 +44,14 @@ Draft::Draft(Store& store, const Outcomes& outcomes, std::string path, Version b
       outcomes_(outcomes),
       size_bytes_(size_of(base)),
       version_id_(id_of(base)),
+      file_id_(file_id_of(base)),
       path_(std::move(path)),
       version_(std::move(base)) {}
+
+// Until now its openers could read the other pages.
+Draft::~Draft() {
+  if (is_set_aside_ && state_ == State::kEnded) written_.free_others(file_, size_of(version_));
+}
 
 void Draft::check_alive() const {
   if (cause_of_end_) std::rethrow_exception(cause_of_end_);
@@ -53,14 +60,14 @@ void Draft::check_alive() const {
 void Draft::end(std::exception_ptr cause, Remains remains) {
   if (state_ == State::kEnded) return;
   takes_late_pages_ = remains == Remains::kSetAside;
-  if (takes_late_pages_ && state_ == State::kChanged) set_aside();
-  state_ = State::kEnded;
+  if (state_.exchange(State::kEnded) == State::kChanged && takes_late_pages_) set_aside();
   cause_of_end_ = std::move(cause);
   room_ = {};
 }
 
 void Draft::take_version(Version version) {
   version_id_ = id_of(version);
+  file_id_ = file_id_of(version);
   version_ = std::move(version);
   is_emptied_ = false;
 }
@@ -242,6 +249,7 @@ std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes by
   take_base(size_bytes());
   if (!is_mapped) pages_.copy_before_write(file_, offset, bytes.size());
   extend_file(offset);
+  written_.add(offset, bytes.size());
   const std::size_t written =
       checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
   size_bytes_ = std::max(size_bytes(), offset + written);
@@ -272,6 +280,7 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
     note_author(author);
     has_mapped_changes_ = true;
     take_base(size_bytes());
+    written_.add(offset, bytes.size());
     write_all_at(file_, offset, pages_.merge(file_, offset, bytes));
     set_aside();
     return;
@@ -434,7 +443,9 @@ void Draft::set_aside() {
                        fmt::format("fairfetch-unfinished-{:08x}", std::random_device()());
     const std::string link = fmt::format("/proc/self/fd/{}", file_.get());
     checked(linkat(AT_FDCWD, link.c_str(), AT_FDCWD, place.c_str(), AT_SYMLINK_FOLLOW));
-    outcome = "what it has so far is in " + place.string();
+    outcome = (state_ == State::kEnded ? "the pages that were written are in "
+                                       : "what it has so far is in ") +
+              place.string();
   } catch (const std::exception& error) {
     outcome = error.what();
   }
@@ -443,7 +454,8 @@ void Draft::set_aside() {
 }
 
 void Draft::note_publication() {
-  if (version_) outcomes_.on_published(path_, version_id_);
+  if (version_) outcomes_.on_published(path_, file_id_);
+  written_ = {};
   is_emptied_ = false;
   room_ = {};
   const std::scoped_lock users(users_mutex_);

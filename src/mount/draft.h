@@ -20,6 +20,7 @@
 #include "base/types.h"
 #include "mount/given_pages.h"
 #include "mount/store.h"
+#include "mount/written_pages.h"
 
 namespace ff::mount {
 
@@ -38,7 +39,7 @@ using PagesHome = std::shared_ptr<const std::uint64_t>;
 
 // What becomes of drafts. They call these while they are locked.
 struct Outcomes {
-  std::function<void(const std::string& path, std::uint64_t version_id)> on_published;
+  std::function<void(const std::string& path, std::uint64_t file_id)> on_published;
   std::function<void()> on_set_aside;
 };
 
@@ -58,9 +59,11 @@ class Draft {
 
   // It starts with the bytes of `base`, which is null if the name has no file.
   Draft(Store& store, const Outcomes& outcomes, std::string path, Version base);
+  ~Draft();
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
-  // Of the base or the last publication, or 0.
+  // These two are of the base or the last publication, or 0.
+  [[nodiscard]] std::uint64_t file_id() const { return file_id_; }
   [[nodiscard]] std::uint64_t version_id() const { return version_id_; }
   [[nodiscard]] bool has_changes() const {
     const State state = state_;
@@ -168,6 +171,7 @@ class Draft {
   const Outcomes& outcomes_;
   std::atomic<std::uint64_t> size_bytes_;
   std::atomic<std::uint64_t> version_id_;
+  std::atomic<std::uint64_t> file_id_;
   std::atomic<State> state_ = State::kPublished;
   std::atomic<std::uint64_t> claim_id_ = 0;
   std::atomic<bool> has_mapped_changes_ = false;
@@ -184,6 +188,7 @@ class Draft {
   Version version_;  // The base, or the last publication. It has the bytes while there is no file.
   FileDescriptor file_;
   GivenPages pages_;
+  WrittenPages written_;  // Since the last publication.
   Room room_;
   std::exception_ptr cause_of_end_;
   bool takes_late_pages_ = false;  // It has ended, but what mappings write is still set aside.

@@ -105,6 +105,26 @@ std::uint64_t Locks::latest_grant(const void* file, const void* handle, std::uin
   return latest;
 }
 
+void Locks::note_read(const void* file, const void* handle) {
+  const std::scoped_lock guard(mutex_);
+  const auto found = held_.find(file);
+  if (found == held_.end()) return;
+  for (Lock& held : found->second) {
+    if (held.handle == handle) held.unread_inode = 0;
+  }
+}
+
+const void* Locks::unread_file(std::uint64_t inode, pid_t process) {
+  const auto is_it = [&](const Lock& held) {
+    return held.unread_inode == inode && held.asker == process;
+  };
+  const std::scoped_lock guard(mutex_);
+  for (const auto& [file, locks] : held_) {
+    if (std::ranges::any_of(locks, is_it)) return file;
+  }
+  return nullptr;
+}
+
 void Locks::drop(const void* file, const std::function<bool(const Lock&)>& has_ended) {
   const std::scoped_lock guard(mutex_);
   const auto found = held_.find(file);

@@ -27,6 +27,9 @@ struct Lock {
   off_t last = kNoEnd;
   pid_t process = 0;
   std::uint64_t grant = 0;  // Later ones have higher numbers.
+  // The inode of its handle's version and the process that asked for it, until it has been read.
+  std::uint64_t unread_inode = 0;
+  pid_t asker = 0;
 };
 
 // Thread-safe. A request that waits takes no thread.
@@ -46,6 +49,9 @@ class Locks {
   std::optional<Lock> obstacle_to(const Lock& wanted);
   // The number of the latest lock that this handle or this owner holds on the file, or 0.
   std::uint64_t latest_grant(const void* file, const void* handle, std::uint64_t owner);
+  void note_read(const void* file, const void* handle);
+  // The file on which the process holds a lock that has this unread inode, or null.
+  const void* unread_file(std::uint64_t inode, pid_t process);
   void drop(const void* file, const std::function<bool(const Lock&)>& has_ended);
 
  private:

@@ -14,7 +14,7 @@ struct Content {
 };
 
 // Its address stands for a file in the table of locks. Openings share it if they have one name or
-// one version, so it follows other nodes' replacements and their renamings.
+// one file id, so it follows other nodes' replacements and their renamings.
 struct Lockable {};
 
 // What has been opened of one file. The tree's mutex guards it.

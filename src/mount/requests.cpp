@@ -16,13 +16,13 @@ namespace {
 constexpr std::size_t kMostReadBytes = 1 << 20;  // The kernel cuts longer reads.
 constexpr double kForEverSeconds = 1e9;
 
-using Listing = std::vector<Child>;
-
 Served& served(fuse_req_t request) { return *static_cast<Served*>(fuse_req_userdata(request)); }
 Tree& tree(fuse_req_t request) { return served(request).tree; }
 pid_t caller(fuse_req_t request) { return fuse_req_ctx(request)->pid; }
 OpenFile& file_of(const fuse_file_info* info) { return *reinterpret_cast<OpenFile*>(info->fh); }
-Listing& listing_of(const fuse_file_info* info) { return *reinterpret_cast<Listing*>(info->fh); }
+OpenFolder& folder_of(const fuse_file_info* info) {
+  return *reinterpret_cast<OpenFolder*>(info->fh);
+}
 
 int errno_of(const fairfetch::Error& error) {
   switch (error.status()) {
@@ -98,7 +98,7 @@ fuse_entry_param entry_of(const Facts& facts) {
   static const uid_t user = getuid();
   static const gid_t group = getgid();
   fuse_entry_param entry{.ino = facts.number};
-  entry.attr_timeout = facts.kind == Facts::kSealed ? kForEverSeconds : 0;
+  entry.attr_timeout = facts.kind == Facts::kSealed && !facts.has_been_locked ? kForEverSeconds : 0;
   struct stat& status = entry.attr;
   status.st_ino = facts.shown_number;
   status.st_mode = facts.kind == Facts::kFolder ? S_IFDIR | 0755 : S_IFREG | 0644;
@@ -149,9 +149,20 @@ void on_forget(fuse_req_t request, fuse_ino_t inode, std::uint64_t references) {
   fuse_reply_none(request);
 }
 
-void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*info*/) {
-  const fuse_entry_param entry = entry_of(tree(request).facts(inode));
+void reply_attributes(fuse_req_t request, const Facts& facts) {
+  const fuse_entry_param entry = entry_of(facts);
   fuse_reply_attr(request, &entry.attr, entry.attr_timeout);
+}
+
+// The kernel doesn't say which descriptor an fstat is of, so a lock's holder is known by its
+// process.
+void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*info*/) {
+  const Facts facts = tree(request).facts(inode);
+  if (facts.has_been_locked) {
+    const void* file = served(request).locks.unread_file(inode, process_of(caller(request)));
+    if (file != nullptr) tree(request).refuse_if_resized(inode, file);
+  }
+  reply_attributes(request, facts);
 }
 
 // Modes, owners and times are not stored. Refusing them would fail most programs that copy.
@@ -162,7 +173,7 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
     info != nullptr ? file_of(info).draft->resize({&file_of(info)}, wanted->st_size)
                     : tree(request).resize(inode, wanted->st_size, caller(request));
   }
-  on_getattr(request, inode, info);
+  reply_attributes(request, tree(request).facts(inode));
 }
 
 void on_access(fuse_req_t request, fuse_ino_t inode, int wanted) {
@@ -178,11 +189,13 @@ void on_mkdir(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*
   reply_entry(request, tree(request).make_folder(parent, name));
 }
 
-void reply_unlinked(fuse_req_t request, const std::set<InodeNumber>& inodes) {
+void drop_attributes(fuse_req_t request, InodeNumber inode) {
   constexpr off_t kNoPages = -1;
-  for (const InodeNumber inode : inodes) {
-    fuse_lowlevel_notify_inval_inode(served(request).session, inode, kNoPages, 0);
-  }
+  fuse_lowlevel_notify_inval_inode(served(request).session, inode, kNoPages, 0);
+}
+
+void reply_unlinked(fuse_req_t request, const std::set<InodeNumber>& inodes) {
+  for (const InodeNumber inode : inodes) drop_attributes(request, inode);
   fuse_reply_err(request, 0);
 }
 
@@ -262,6 +275,7 @@ void check_after_lock(fuse_req_t request, OpenFile& file, std::uint64_t owner) {
   if (grant <= file.checked_grant) return;
   tree(request).refuse_if_outdated(file);
   file.checked_grant = grant;
+  served(request).locks.note_read(file.lockable.get(), &file);
 }
 
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
@@ -406,11 +420,17 @@ void unlock(fuse_req_t request, const OpenFile& file, const Lock& range) {
   if (file.draft && file.draft->share_of({&file}) != Draft::Share::kNothing) file.draft->publish();
 }
 
-void set_lock(fuse_req_t request, const OpenFile& file, const Lock& lock, bool waits) {
+void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock lock, bool waits) {
   if (lock.type == F_UNLCK) {
     unlock(request, file, lock);
     fuse_reply_err(request, 0);
     return;
+  }
+  if (is_sealed(file.version)) {
+    lock.unread_inode = inode;
+    lock.asker = process_of(caller(request));
+    tree(request).note_lock_on(inode);
+    drop_attributes(request, inode);
   }
   Locks& locks = served(request).locks;
   const auto interrupt = [](fuse_req_t id, void* all) { static_cast<Locks*>(all)->interrupt(id); };
@@ -432,27 +452,27 @@ void on_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, st
   fuse_reply_lock(request, range);
 }
 
-void on_setlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, struct flock* range,
+void on_setlk(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info, struct flock* range,
               int waits) {
-  set_lock(request, file_of(info), lock_of(request, info, *range), waits != 0);
+  set_lock(request, inode, file_of(info), lock_of(request, info, *range), waits != 0);
 }
 
-void on_flock(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, int operation) {
+void on_flock(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info, int operation) {
   Lock lock = lock_of(request, info, {.l_type = F_UNLCK});
   lock.is_flock = true;
   if ((operation & LOCK_SH) != 0) lock.type = F_RDLCK;
   if ((operation & LOCK_EX) != 0) lock.type = F_WRLCK;
-  set_lock(request, file_of(info), lock, (operation & LOCK_NB) == 0);
+  set_lock(request, inode, file_of(info), lock, (operation & LOCK_NB) == 0);
 }
 
-void on_opendir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  info->fh = reinterpret_cast<std::uint64_t>(new Listing);
-  if (fuse_reply_open(request, info) != 0) delete &listing_of(info);
+void on_opendir(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+  info->fh = reinterpret_cast<std::uint64_t>(new OpenFolder(tree(request).open_folder(inode)));
+  if (fuse_reply_open(request, info) != 0) delete &folder_of(info);
 }
 
 void on_readdir(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t next,
                 fuse_file_info* info) {
-  Listing& listing = listing_of(info);
+  std::vector<Child>& listing = folder_of(info).listing;
   if (next == 0) listing = tree(request).read_folder(inode);
   std::vector<char> reply(size);
   std::size_t used = 0;
@@ -470,7 +490,7 @@ void on_readdir(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t ne
 }
 
 void on_releasedir(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  delete &listing_of(info);
+  delete &folder_of(info);
   fuse_reply_err(request, 0);
 }
 

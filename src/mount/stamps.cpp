@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 
+#include <algorithm>
 #include <chrono>
 #include <random>
 
@@ -43,8 +44,10 @@ Stamps::Folder& Stamps::record_of(const std::string& folder) {
 
 std::uint64_t Stamps::number_of(std::uint64_t version_id) { return record_of(version_id).number; }
 
-timespec Stamps::time_of(std::uint64_t version_id) {
-  return as_timespec(record_of(version_id).time_ns);
+timespec Stamps::time_of(std::uint64_t version_id, std::int64_t published_at) {
+  std::int64_t& time_ns = record_of(version_id).time_ns;
+  if (published_at != 0) time_ns = std::min(time_ns, published_at);
+  return as_timespec(time_ns);
 }
 
 std::uint64_t Stamps::number_of(const std::string& folder) { return record_of(folder).number; }

@@ -1,5 +1,6 @@
-// The times and inode numbers that programs see. The catalog has neither, and they must outlast the
-// kernel's inodes, or rsync, make and caches would take an unchanged file for a new one.
+// The times and inode numbers that programs see. The catalog has only files' times, and the rest
+// must outlast the kernel's inodes, or rsync, make and caches would take an unchanged file for a
+// new one.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -19,8 +20,8 @@ class Stamps {
   Stamps();
 
   std::uint64_t number_of(std::uint64_t version_id);
-  // When it was first asked for.
-  timespec time_of(std::uint64_t version_id);
+  // When it was published, unless that is not known (0), or is after it was first asked for.
+  timespec time_of(std::uint64_t version_id, std::int64_t published_at);
 
   std::uint64_t number_of(const std::string& folder);
   // Programs keep a listing for as long as this stays the same.
@@ -29,9 +30,9 @@ class Stamps {
   std::optional<std::uint64_t> digest_of(const std::string& folder);
   void note_listing(const std::string& folder, std::uint64_t digest);
   void note_comparison(const std::string& folder, std::size_t names);
-  // A program that stats a folder for each of its files would list it as often. So once that has
-  // cost enough, the time moves on, which ends the need. Doing so only at a lookup in the folder
-  // spares tar, which fails if the time changes between its opening and its listing.
+  // A program that stats an open folder for each of its files would list it as often. So once that
+  // has cost enough, the time moves on, which ends the need. Doing so only at a lookup in the
+  // folder spares tar, which fails if the time changes between its opening and its listing.
   void note_lookup_in(const std::string& folder);
   void note_change(const std::string& folder);
   // For when it is renamed, since its inode and those below it take their numbers along.

@@ -59,6 +59,14 @@ void read_range(const fairfetch::Region& version, std::uint64_t offset,
 
 }  // namespace
 
+std::uint64_t OpenVersion::file_id() const {
+  return states_ ? states_->id() : region_->get()->handle->info().file_id();
+}
+
+Nanos OpenVersion::published_at() const {
+  return states_ ? states_->published_at() : region_->get()->handle->info().published_at;
+}
+
 std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
                          std::span<std::byte> out) try {
   if (const auto& states = version.states()) return states->read(offset, out);
@@ -205,7 +213,12 @@ void Store::load(Room& room, const std::string& path, std::uint64_t size_bytes,
 Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
   const std::string path = without_root(loaded->region().get()->handle->name);
   const Version earlier = open_states(states_path(path));
-  const Sealing outcome = seal_region(loaded, predecessor);
+  // The catalog doesn't know a file of states, but only the region, if any, that has its name.
+  const Version states = open_states(path);
+  const Sealing outcome = seal_region(loaded, [&] {
+    const auto id = predecessor();
+    return states && id == states->id() ? find_region(path).value_or(Found{}).id : id;
+  });
   if (outcome == Sealing::kDone) join_states(path, earlier);
   return outcome;
 }

@@ -16,7 +16,7 @@
 namespace ff::mount {
 
 // One version of a file, which stays readable while it is open. It is a region's bytes, or the file
-// of that region's states, which passes for a region that is not sealed.
+// of that region's states.
 class OpenVersion {
  public:
   explicit OpenVersion(fairfetch::Region region)
@@ -25,9 +25,13 @@ class OpenVersion {
       : region_(table.region_), states_(std::in_place, job, region_, states) {}
 
   [[nodiscard]] std::uint64_t id() const { return states_ ? states_->id() : region_->id(); }
+  // The same for all versions of one file, through any node's renamings.
+  [[nodiscard]] std::uint64_t file_id() const;
+  // By the wall clock, or 0 if that is not known.
+  [[nodiscard]] Nanos published_at() const;
   [[nodiscard]] ff_region_info info() const {
     if (!states_) return region_->info();
-    return {.size_bytes = states_->size_bytes(), .kind = FF_REGION_SHARED};
+    return {.size_bytes = states_->size_bytes(), .kind = states_->kind()};
   }
   void refresh_to(std::uint64_t needed_bytes) const {
     if (!states_) region_->refresh_to(needed_bytes);

@@ -69,7 +69,8 @@ std::vector<Entry> Store::list(const std::string& folder, Listed listed) const {
     for (Entry& entry : entries) {
       if (const Version states = open_states(entry.path)) entry.id = states->id();
     }
-  } else if (listed == Listed::kByFolder && !list_states(folder).empty()) {
+  } else if (listed == Listed::kByFolder && std::ranges::any_of(entries, &Entry::may_have_states) &&
+             !list_states(folder).empty()) {
     entries.push_back({folder + std::string(kLocalStateFolder) + '/'});
   }
   return entries;

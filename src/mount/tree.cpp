@@ -70,7 +70,7 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
   ++inode.references;
   if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
     inode.version_id = *id;
-    inode.facts.time = stamps_.time_of(*id);
+    inode.facts.time = stamps_.time_of(*id, content.version ? content.version->published_at() : 0);
     // It may have been written at any moment. The time rests between lookups, or tar would fail.
     if (facts.kind == Facts::kShared) clock_gettime(CLOCK_REALTIME, &inode.facts.time);
   }
@@ -203,7 +203,9 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
 Facts Tree::facts(InodeNumber number) {
   Inode inode = find(number);
   inode.facts.is_unlinked = inode.unlinking != 0;
-  if (inode.facts.kind == Facts::kFolder) inode.facts.time = time_of_folder(inode.path);
+  if (inode.facts.kind == Facts::kFolder) {
+    inode.facts.time = time_of_folder(inode.path, !inode.openings.expired());
+  }
   if (const auto draft = inode.draft.lock()) {
     inode.facts.size_bytes = draft->size_bytes();
     inode.facts.is_unlinked = draft->is_unlinked();

@@ -35,12 +35,18 @@ struct Facts {
   timespec time{};
   InodeNumber shown_number = 0;  // What programs see. The twins of an inode share it.
   bool is_unlinked = false;
+  bool has_been_locked = false;  // Then the kernel must ask for its size each time.
 };
 
 struct Child {
   std::string name;
   bool is_folder = false;
   InodeNumber shown_number = 0;
+};
+
+struct OpenFolder {
+  std::shared_ptr<const InodeNumber> openings;  // One for all of a folder's.
+  std::vector<Child> listing;
 };
 
 bool opens_to_write(int flags);
@@ -61,6 +67,7 @@ class Tree {
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);
   void resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller);
+  OpenFolder open_folder(InodeNumber folder);
   std::vector<Child> read_folder(InodeNumber folder);
   void sync_folder(InodeNumber folder);
   // Saves its version, and all that others have written to the file since. A part of another
@@ -68,6 +75,9 @@ class Tree {
   void sync_for_reader(const OpenFile& file, pid_t caller);
   // Gives ESTALE if its file has newer bytes than it would read, published or on this mount.
   void refuse_if_outdated(const OpenFile& file);
+  // The same for the size of a version that is locked, if one of another size has been published.
+  void refuse_if_resized(InodeNumber number, const void* lockable);
+  void note_lock_on(InodeNumber number);
   // Comes before each append, so that all of this mount's keep their order.
   void publish_earlier_appends(const OpenFile& file);
   void remove_folder(InodeNumber parent, const std::string& name);
@@ -98,6 +108,7 @@ class Tree {
     Version::weak_type version;
     std::weak_ptr<Draft> draft;
     std::string inhabitant;  // Of a folder. Opening that costs less than listing.
+    std::weak_ptr<const InodeNumber> openings;  // Of a folder.
   };
   // A folder is known by its path, a version by its id, and a draft by its address.
   using Identity = std::variant<std::string, std::uint64_t, const Draft*>;
@@ -118,7 +129,7 @@ class Tree {
   bool is_folder(const std::string& path);
   // With paths that are relative to it.
   std::vector<Entry> list(const std::string& path);
-  timespec time_of_folder(const std::string& path);
+  timespec time_of_folder(const std::string& path, bool is_open);
   void touch(InodeNumber folder);
   // A folder lasts until it is removed, even if it began with its first file.
   void keep_folder(const std::string& path);
@@ -149,7 +160,9 @@ class Tree {
   template <typename Key>
   FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
   void finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number = 0);
-  void note_publication(const std::string& path, std::uint64_t version_id);
+  void note_publication(const std::string& path, std::uint64_t file_id);
+  // What has the names under which this file of the table of locks is open.
+  std::vector<Found> latest_versions_of(const void* lockable);
   // The caller of these three holds the mutex.
   InodeNumber shown_number_of(const std::string& folder);
   void find_lockable(OpenFile& file);
@@ -185,7 +198,7 @@ class Tree {
   std::map<std::string, std::vector<std::weak_ptr<Draft>>> earlier_drafts_;
   std::map<std::string, FileIdentity::weak_type> identities_;
   std::map<std::uint64_t, FileIdentity::weak_type> unsealed_regions_;
-  std::map<std::uint64_t, std::weak_ptr<const Lockable>> lockables_;  // By version.
+  std::map<std::uint64_t, std::weak_ptr<const Lockable>> lockables_;  // By file id.
   // The pages of drafts that several unknown callers have opened to read and write.
   std::map<const Draft*, PagesHome::weak_type> crowded_homes_;
   std::map<std::string, Nanos> rewritten_;  // When unknown callers last began to write each path.

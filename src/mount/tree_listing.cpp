@@ -20,6 +20,17 @@ InodeNumber Tree::shown_number_of(const std::string& folder) {
                                  : inodes_.at(known->second).second.facts.shown_number;
 }
 
+OpenFolder Tree::open_folder(InodeNumber folder) {
+  const std::scoped_lock lock(mutex_);
+  Inode& inode = inodes_.at(folder).second;
+  auto openings = inode.openings.lock();
+  if (openings) return {openings};
+  // That spares opendir's own fstat a listing.
+  if (stamps_.digest_of(inode.path)) stamps_.note_change(inode.path);
+  inode.openings = openings = std::make_shared<InodeNumber>(folder);
+  return {openings};
+}
+
 std::vector<Child> Tree::read_folder(InodeNumber folder) {
   const auto in_use = use_paths_of({folder});
   const std::string path = find(folder).path;
@@ -46,12 +57,14 @@ std::vector<Child> Tree::read_folder(InodeNumber folder) {
   return children;
 }
 
-timespec Tree::time_of_folder(const std::string& path) {
+// A listing that programs have may be out of date, and finding out costs as much as making another.
+// So the time just moves on, unless the folder is open: tar fails if it changes while tar reads.
+timespec Tree::time_of_folder(const std::string& path, bool is_open) {
   std::unique_lock lock(mutex_);
   const auto listed = stamps_.digest_of(path);
   lock.unlock();
   std::optional<std::vector<Entry>> entries;
-  if (listed) Patience::unless_in_outage([&] { entries = list(path); });
+  if (listed && is_open) Patience::unless_in_outage([&] { entries = list(path); });
   const auto present = entries ? std::optional(digest_of(*entries)) : std::nullopt;
   lock.lock();
   // A stat needs no controller, so in an outage the folder counts as changed.

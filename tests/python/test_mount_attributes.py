@@ -3,11 +3,15 @@
 import errno
 import os
 import shutil
+import signal
+import subprocess
 import sys
+import time
 
 import fairfetch
+import numpy as np
 import pytest
-from harness import attempt, kill_all, local_cluster, output
+from harness import attempt, first, kill_all, local_cluster, output, pause
 from mounts import contents, error_of, mounted
 
 CHANGES = {
@@ -28,8 +32,22 @@ def folder(here):
     return here / "folder"
 
 
+@pytest.fixture
+def held(folder):
+    """While the folder is open, its time changes only with its names."""
+    descriptor = os.open(folder, os.O_RDONLY)
+    yield
+    os.close(descriptor)
+
+
+@pytest.fixture(params=["open", "closed"])
+def held_or_not(request):
+    if request.param == "open":
+        request.getfixturevalue("held")
+
+
 @pytest.mark.parametrize("change", CHANGES)
-def test_its_time_changes_with_its_names(folder, change):
+def test_its_time_changes_with_its_names(folder, held, change):
     before = folder.stat().st_mtime_ns
     os.listdir(folder)
     assert folder.stat().st_mtime_ns == before
@@ -39,7 +57,8 @@ def test_its_time_changes_with_its_names(folder, change):
 
 @pytest.mark.parametrize("change", CHANGES)
 @pytest.mark.parametrize("is_listed_again", [False, True])
-def test_a_folders_time_follows_other_nodes_changes(folder, there, change, is_listed_again):
+def test_a_folders_time_follows_other_nodes_changes(
+        folder, there, held_or_not, change, is_listed_again):
     before = folder.stat().st_mtime_ns
     os.listdir(folder)
     CHANGES[change](there / "folder")
@@ -59,7 +78,7 @@ def test_a_large_folder_can_be_archived_and_its_time_follows_changes(folder, her
     assert folder.stat().st_mtime_ns != before
 
 
-def test_a_folder_that_is_often_looked_at_is_not_listed_each_time(folder, there):
+def test_a_folder_that_is_often_looked_at_is_not_listed_each_time(folder, there, held):
     os.listdir(folder)
     for _ in range(50):
         (folder / "file").resolve()
@@ -79,13 +98,63 @@ import added
     assert output(sys.executable, "-Bc", program) == "imported\n"
 
 
+def test_a_folder_can_be_archived_while_others_list_it(folder, here, tmp_path):
+    with subprocess.Popen(["sh", "-c", f"until [ -e {tmp_path}/end ]; do ls -lR {here}; done"],
+                          stdout=subprocess.DEVNULL):
+        try:
+            for _ in range(20):
+                output("tar", "-cf", tmp_path / "archive", "-C", here, "folder")
+        finally:
+            (tmp_path / "end").touch()
+
+
 @pytest.mark.timed
-def test_a_listed_folders_time_needs_no_controller():
-    with local_cluster(), mounted() as (root, _):
+@pytest.mark.parametrize("is_open", [False, True])
+def test_a_listed_folders_time_needs_no_controller(is_open):
+    with local_cluster(), mounted() as (root, _), os.scandir(root) as opening:
+        if not is_open:
+            opening.close()
         before = root.stat().st_mtime_ns
         os.listdir(root)
         kill_all("controller")
         assert root.stat().st_mtime_ns != before
+
+
+@pytest.mark.timed
+def test_a_stat_of_a_listed_folder_makes_no_call_to_the_agent():
+    with local_cluster(), mounted() as (root, _):
+        os.listdir(root)
+        root.stat()
+        os.listdir(root)
+        pause(agent := first("agent"))
+        try:
+            subprocess.run(["stat", root], timeout=20, check=True)  # A call waits for 30 s.
+        finally:
+            os.kill(agent, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("way", ["mount", "seal", "snapshot"])
+def test_a_files_time_is_that_of_its_publication_on_every_mount(here, there, way):
+    """If it were when a mount first saw it, rsync would take two files of one size for the same."""
+    with fairfetch.Job(node=1) as job:
+        source = job.store(f"{here.name}/source", np.arange(3), writable=True)
+        before = time.time_ns()
+        if way == "mount":
+            (there / "file").write_bytes(b"new")
+        elif way == "seal":
+            job.create(f"{here.name}/file", 3, "sealed").seal()
+        else:
+            job.snapshot({f"{here.name}/file": source})
+        after = time.time_ns()
+        assert before <= (there / "file").stat().st_mtime_ns <= after
+        (there / "file").rename(there / "moved")
+    assert (here / "moved").stat().st_mtime_ns == (there / "moved").stat().st_mtime_ns <= after
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version's time can't be changed")
+def test_a_copy_keeps_the_time_that_rsync_gives_it(folder):
+    os.utime(folder / "file", (1000, 1000))
+    assert (folder / "file").stat().st_mtime == 1000
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="a remount needs root")

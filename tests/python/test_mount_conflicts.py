@@ -29,6 +29,25 @@ def test_a_change_in_place_that_missed_another_fails_and_is_set_aside(there, tmp
     assert process.returncode == 1
 
 
+@pytest.mark.parametrize("mode", ["r+b", "a+b"])
+def test_repeated_conflicts_leave_only_their_own_pages_in_tmpdir(there, tmp_path, mode):
+    size, place = 1 << 20, 100_000
+    (there / "file").write_bytes(b"." * size)
+    with mounted(TMPDIR=str(tmp_path)) as (root, _):
+        for _ in range(5):
+            file = open(root / there.name / "file", mode, 0)
+            file.truncate(size)
+            os.pwrite(file.fileno(), b"mine", place)
+            patch(there / "file", 3, b"B")
+            assert error_of(os.fsync, file) == errno.ESTALE
+            assert os.pread(file.fileno(), 1, size // 2) == b"."
+            assert error_of(file.close) == errno.ESTALE
+    kept = list(tmp_path.glob("fairfetch-unfinished-*"))
+    assert [path.read_bytes().find(b"mine") for path in kept] == [
+        place if mode == "r+b" else size] * 5
+    assert sum(path.stat().st_blocks * 512 for path in kept) < size
+
+
 @pytest.mark.parametrize("change", [lambda file: file.write(b"A"), lambda file: file.truncate(0)])
 def test_a_change_to_a_replaced_version_fails_at_once(here, there, change):
     (here / "file").write_bytes(b"....")

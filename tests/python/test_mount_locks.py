@@ -63,13 +63,28 @@ def test_a_lock_holds_through_another_nodes_renaming(here, there, moved, is_rewr
 
 
 @pytest.mark.timed
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has a new name and a new version")
-def test_a_lock_holds_when_another_node_rewrites_and_renames_its_file(here, there):
+@pytest.mark.parametrize("is_renamed_first", [False, True])
+def test_a_lock_holds_when_another_node_rewrites_and_renames_its_file(
+        here, there, is_renamed_first):
     (here / "lock").touch()
     with locker(here / "lock", "flock(file, LOCK_EX)"):
-        (there / "lock").write_bytes(b"owner")
-        os.rename(there / "lock", there / "moved")
+        if is_renamed_first:
+            os.rename(there / "lock", there / "between")
+        path = there / ("between" if is_renamed_first else "lock")
+        for content in b"owner", b"next owner":
+            path.write_bytes(content)
+        os.rename(path, there / "moved")
         assert is_locked(here / "moved")
+
+
+@pytest.mark.timed
+def test_a_lock_does_not_hold_on_a_file_that_has_only_passed_through_its_name(here, there):
+    (here / "lock").touch()
+    with locker(here / "lock", "flock(file, LOCK_EX)"):
+        (there / "other").touch()
+        os.rename(there / "other", there / "lock")
+        os.rename(there / "lock", there / "moved")
+        assert not is_locked(here / "moved")
 
 
 @pytest.mark.timed
@@ -96,13 +111,30 @@ def test_a_locks_holder_reads_no_version_that_was_replaced_before(here, there, l
         assert bystander.read() == b"0"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel keeps a version's size")
-def test_a_locks_holder_gets_no_old_size(here):
+@pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
+def test_a_locks_holder_gets_no_old_size(here, lock):
     (here / "file").touch()
-    with open(here / "file", "rb") as file, contextlib.suppress(OSError):
+    with open(here / "file", "rb", 0) as file:
         (here / "file").write_bytes(b"new")
+        lock(file, fcntl.LOCK_SH)
+        assert error_of(os.fstat, file.fileno()) == errno.ESTALE
+        assert error_of(file.seek, 0, os.SEEK_END) == errno.ESTALE
+        assert (here / "file").stat().st_size == 3
+        lock(file, fcntl.LOCK_UN)
+        assert os.fstat(file.fileno()).st_size == 0
+
+
+def test_a_lock_leaves_fstat_to_a_bystander_and_to_a_holder_that_has_read(here, there):
+    (here / "file").write_bytes(b"old")
+    with open(here / "file", "rb", 0) as file:
         fcntl.flock(file, fcntl.LOCK_SH)
-        assert os.fstat(file.fileno()).st_size == 3
+        (there / "file").write_bytes(b"longer")
+        assert attempt("stat", "-c", "%s", "-", stdin=file).stdout == "3\n"
+    with open(here / "file", "rb", 0) as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        file.read(1)
+        (there / "file").write_bytes(b"new")
+        assert os.fstat(file.fileno()).st_size == 6
 
 
 def test_a_lock_of_a_process_guards_its_other_descriptors(here):

@@ -69,6 +69,25 @@ def test_training_goes_on_from_a_copy_on_the_mount(job, root, trained_on):
 
 
 @pytest.mark.parametrize("is_table_first", [False, True])
+@pytest.mark.parametrize("mode", ["wb", "r+b"])
+def test_a_later_checkpoint_can_be_copied_over_an_earlier_one(job, root, is_table_first, mode):
+    output("cp", "-r", root / "model", root / "copy")
+    train(job.table("model/items"))
+    for name in sorted(["items", f"{STATES}/items"], reverse=is_table_first):
+        path = root / "copy" / name
+        with open(path, mode if path.exists() else "wb") as file:
+            file.write((root / "model" / name).read_bytes())
+    assert contents(root / "copy") == contents(root / "model")
+    assert_trains_on(job, "copy/items", train(job.table("model/items")))
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="its file of states has too long a path")
+def test_a_trained_table_with_the_longest_path_can_be_unlinked(root):
+    (root / "model/items").rename(root / ("n" * 800))
+    (root / ("n" * 800)).unlink()
+
+
+@pytest.mark.parametrize("is_table_first", [False, True])
 def test_files_may_arrive_under_other_names_in_any_order_and_again(
         job, root, tmp_path, trained_on, is_table_first):
     output(FAIRFETCH, "get", "model", tmp_path)
