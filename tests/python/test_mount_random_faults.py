@@ -121,7 +121,6 @@ def test_no_confirmed_change_is_erased_or_missed(seed):
                 trial.is_over.set()
                 for worker in workers:
                     worker.result()
-        print(trial.successes.values())
         for root, _ in trial.mounts:
             trial.read(root, rng)
             assert [len(os.listdir(each)) for each in (root / "tree").iterdir()] == [NAMES]
