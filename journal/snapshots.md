@@ -65,3 +65,17 @@ Until it has, a snapshot of several writable tables refuses `replace`. A restore
 A separate load checked over 600 snapshots and restored copies through about 1,000 faults, against a record of adds, scatters, steps, appends, optimizers' steps and those of two ranks. None divided a call that had succeeded, or lacked one that had returned.
 What broke was progress. A dead agent's lapsed claim began again at each new copy of a shard, so every later failover stopped snapshots for longer than their timeout. With the first fix one mix of faults let 2 snapshots through, and with the second 71.
 A table that was restored from a sealed copy could not grow. And killing a program while it replaced a snapshot of 400 tables left names of two moments once in 25 tries, and never in 60 with 26 tables.
+
+## A planted bug that only one seed caught
+
+"Snapshot after one clear turn" stopped being caught for the second time when unrelated messages changed, since only one of the hundred random trials had ever met its case.
+That case needs two slow links at once: a step's last write waits on one, while the snapshot's second turn waits on another. Of 40 seeds, these caught it:
+
+| trial | seeds that caught it |
+|---|---|
+| No faults, and one packet in 2 to 20 late by up to 5 or 30 ms | 0 in 23 settings, and 1 in one |
+| One link at a time stalls for up to 10 ms | 0 in all 18 settings |
+| Overlapping stalls of up to 6 ms | 0 or 1 |
+| Overlapping stalls of up to 30 ms, six servers, and a step of two blocks | 11 |
+
+`Snapshots.ShowOneMomentThoughLinksKeepStalling` is the last, with 20 seeds. Adding lucky seeds to the random trials, as was done the first time, lasts only until the next change.

@@ -150,6 +150,39 @@ TEST(Snapshots, ShowOneMomentUnderRandomFaults3) { run_fifth(3); }
 TEST(Snapshots, ShowOneMomentUnderRandomFaults4) { run_fifth(4); }
 TEST(Snapshots, ShowOneMomentUnderRandomFaults5) { run_fifth(5); }
 
+// A step that is half done at one turn can end while the next is on its way to one of the servers.
+TEST(Snapshots, ShowOneMomentThoughLinksKeepStalling) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Studio studio({.world = {.seed = seed, .delay_ns = 100 * kMicrosecond},
+                   .servers = 6,
+                   .nodes = 2,
+                   .shards = 8},
+                  30 * kMillisecond);
+    studio.add_team({0}, 4, kMillisecond);
+    const Photographer& photographer = studio.add_photographer(1);
+    Cluster& cluster = studio.stage.cluster;
+    Random random(seed);
+    const auto any_link = [&] {
+      Host* node = &cluster.nodes[random.below(2)].host();
+      return std::pair(node, cluster.servers[random.below(cluster.servers.size())].host().id());
+    };
+    // Each stall overlaps the one before it and the one after it.
+    auto last = any_link();
+    last.first->stall(last.second, Lane::kDemand);
+    for (int stall = 0; stall < 600; ++stall) {
+      const auto next = any_link();
+      if (next == last) continue;
+      next.first->stall(next.second, Lane::kDemand);
+      studio.wait(random.between(0, 30) * kMillisecond);
+      last.first->release(last.second, Lane::kDemand);
+      studio.wait(random.between(0, 30) * kMillisecond);
+      last = next;
+    }
+    EXPECT_FALSE(photographer.pictures.empty()) << "seed " << seed;
+    EXPECT_EQ(studio.flaw(), "") << "seed " << seed;
+  }
+}
+
 TEST(Snapshots, FailNoWriteAndHoldNoneForLong) {
   Studio studio({.world = {.delay_ns = 200 * kMicrosecond}, .nodes = 3, .shards = 8});
   studio.add_team({0, 1}, 2, 20 * kMillisecond);
