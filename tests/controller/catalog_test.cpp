@@ -383,10 +383,10 @@ TEST_F(CatalogTest, ATenantListsItsOwnPublishedRegionsInPages) {
     return all;
   };
   EXPECT_EQ(names("", 1000), "abc");
-  EXPECT_EQ(names("", 50), "ab");
-  EXPECT_EQ(names("b", 50), "c");
-  EXPECT_EQ(names("c", 50), "");
-  EXPECT_EQ(catalog.list(kAnn, {}, 50).names.at(0).size_bytes, 7);
+  EXPECT_EQ(names("", 52), "ab");
+  EXPECT_EQ(names("b", 52), "c");
+  EXPECT_EQ(names("c", 52), "");
+  EXPECT_EQ(catalog.list(kAnn, {}, 52).names.at(0).size_bytes, 7);
 }
 
 TEST_F(CatalogTest, AReplacedVersionStaysUntilItsLastHolderLetsGo) {
