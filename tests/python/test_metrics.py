@@ -1,5 +1,6 @@
 """What each daemon's /metrics shows to a scraper with the token, and to anyone else."""
 
+import functools
 import json
 import os
 import re
@@ -15,19 +16,28 @@ import fairfetch
 from harness import FAIRFETCH, output, wait_for
 
 
+def daemons(role):
+    return tomllib.loads(Path(os.environ["FAIRFETCH_DIR"], "cluster.toml").read_text())[role]
+
+
+def page_of(daemon, token=None):
+    headers = {"Authorization": f"Bearer {token}"} if token is not None else {}
+    request = urllib.request.Request(f"http://{daemon['admin']}/metrics", headers=headers)
+    with urllib.request.urlopen(request) as reply:
+        return reply.read().decode()
+
+
+def id_of_tenant(name):
+    tenants = json.loads(output(FAIRFETCH, "tenant", "list", "--json"))
+    (number,) = [each["id"] for each in tenants if each["name"] == name]
+    return number
+
+
 @pytest.fixture(params=["controller", "server", "node"])
 def scrape(request):
-    config = tomllib.loads(Path(os.environ["FAIRFETCH_DIR"], "cluster.toml").read_text())
-    url = f"http://{config[request.param][0]['admin']}/metrics"
-
-    def get(token=None):
-        headers = {"Authorization": f"Bearer {token}"} if token is not None else {}
-        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as reply:
-            return reply.read().decode()
-
     with fairfetch.Job() as job:
         job.store(request.node.name, np.ones((8192, 128), np.float32))[:]
-        yield get
+        yield functools.partial(page_of, daemons(request.param)[0])
 
 
 def test_only_the_token_shows_tenants(scrape):
@@ -60,10 +70,12 @@ def test_a_row_that_is_missed_counts_once(scrape):
         assert int(last_tenants) > 0
 
 
-@pytest.mark.parametrize("scrape", ["server"], indirect=True)
-def test_a_server_counts_rows_as_the_blocks_that_they_would_fill(scrape):
+def test_servers_count_rows_as_the_blocks_that_they_would_fill():
     def count(kind):
-        return int((re.findall(rf"tenants_{kind}_total{{.*}} (\d+)", scrape(token)) or [0])[-1])
+        """Of all servers, since either copy may serve a sealed table."""
+        pages = "".join(page_of(server, token) for server in daemons("server"))
+        series = rf'tenants_{kind}_total{{.*tenant="{tenant}".*}} (\d+)'
+        return sum(map(int, re.findall(series, pages)))
 
     def hint():
         table.hint(ids[8192:16_384] + random.integers(8) * 32_768)
@@ -71,13 +83,14 @@ def test_a_server_counts_rows_as_the_blocks_that_they_would_fill(scrape):
 
     token, random = output(FAIRFETCH, "metrics-token").strip(), np.random.default_rng(1)
     credential = output(FAIRFETCH, "tenant", "add", "sparse").strip()
+    tenant = id_of_tenant("sparse")
     with fairfetch.Job(credential=credential, prefetch="off") as job:
         table = job.store("rows", np.ones((262_144, 64), np.float32))
         ids, before = random.permutation(32_768), count("demand_blocks")
         table[ids[:8192] * 8]
-        # These are 512 blocks' worth, of which this server sends its part.
-        wait_for(lambda: count("demand_blocks") - before > 64)
-        assert count("demand_blocks") - before < 600
+        # These are 512 blocks' worth. A server that is slow has its part asked of the other too.
+        wait_for(lambda: count("demand_blocks") - before > 500)
+        assert count("demand_blocks") - before < 4096
         wait_for(hint)
         assert count("prefetch_blocks") <= count("prefetches_offered")  # Both only rise.
 
@@ -86,8 +99,7 @@ def test_a_server_counts_rows_as_the_blocks_that_they_would_fill(scrape):
 def test_an_agent_forgets_a_removed_tenant(scrape):
     with fairfetch.Job(credential=output(FAIRFETCH, "tenant", "add", "passing").strip()) as job:
         job.store("rows", np.arange(5000))[:]
-    tenants = json.loads(output(FAIRFETCH, "tenant", "list", "--json"))
-    (number,) = [each["id"] for each in tenants if each["name"] == "passing"]
+    number = id_of_tenant("passing")
     token = output(FAIRFETCH, "metrics-token").strip()
     assert f'tenant="{number}"' in scrape(token)
     output(FAIRFETCH, "tenant", "remove", "passing", "--delete-regions")
