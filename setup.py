@@ -63,7 +63,7 @@ class WheelForAnyPython(bdist_wheel):  # type: ignore[misc]
 setup(
     version=re.findall(r"fairfetch VERSION (\S+)", (SOURCE / "CMakeLists.txt").read_text())[0],
     distclass=Compiled,
-    scripts=["python/launcher.cpp"],
+    scripts=["python/native/launcher.cpp"],
     cmdclass={
         "build_py": BuildWithCMake,
         "build_scripts": BuildLauncher,

@@ -1,5 +1,5 @@
 /*
- * Appends of one row each to one table, as python/fairfetch/_appends.py makes them.
+ * Appends of one row each to one table, as python/fairfetch/_tables/appends.py makes them.
  *
  * A swap of the header is one atomic step here. Any append may stop for good anywhere, and any
  * claim's term may end at any time.

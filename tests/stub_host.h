@@ -1,7 +1,7 @@
 // A host that runs no threads, and loses what is sent.
 #pragma once
 
-#include "runtime/host.h"
+#include "net/host.h"
 
 namespace ff {
 

@@ -1,7 +1,7 @@
 // A local cluster whose timers follow from the test's mark (timed.h).
 #pragma once
 
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 #include "timed.h"
 
 namespace ff {

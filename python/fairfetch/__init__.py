@@ -7,16 +7,20 @@
 fairfetch.torch, fairfetch.pyg and fairfetch.fsspec each need the library that they are named for.
 """
 
-from . import _imports, _uncompiled
-from ._abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
-from .file import File
-from .graph import Graph, Sample
-from .job import Entry, Job, RegionEntry
-from .lookahead import Lookahead
-from .mapping import Mapping, map_private, map_sealed
-from .ragged import RaggedTable
-from .region import Kind, Region, set_stream
-from .table import Table
+import sys as _sys
+
+from fairfetch._core import imports as _imports
+from fairfetch._core import pickled_names as _pickled_names
+from fairfetch._core.abi import BLOCK_SIZE, Error, JobStats, MappingStats, Prefetch, Status
+from fairfetch._interop import uncompiled as _uncompiled
+from fairfetch.file import File
+from fairfetch.graph import Graph, Sample
+from fairfetch.job import Entry, Job, RegionEntry
+from fairfetch.lookahead import Lookahead
+from fairfetch.mapping import Mapping, map_private, map_sealed
+from fairfetch.ragged import RaggedTable
+from fairfetch.region import Kind, Region, set_stream
+from fairfetch.table import Table
 
 __all__ = [
     "BLOCK_SIZE",
@@ -42,4 +46,5 @@ __all__ = [
     "set_stream",
 ]
 
+_sys.meta_path.append(_pickled_names.Finder())
 _imports.once_imported("torch._dynamo.trace_rules", _uncompiled.keep_compiler_out)

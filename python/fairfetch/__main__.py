@@ -5,7 +5,7 @@ import signal
 import sys
 from pathlib import Path
 
-from ._abi import PREFIX
+from fairfetch._core.abi import PREFIX
 
 
 def _callers_state() -> list[bytes]:

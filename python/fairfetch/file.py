@@ -8,9 +8,9 @@ import os
 import struct
 from typing import Any, Optional
 
-from . import _exit_wait
-from ._abi import check, lib, new_bytes
-from .region import Region
+from fairfetch._core.abi import check, lib, new_bytes
+from fairfetch._interop import exit_wait as _exit_wait
+from fairfetch.region import Region
 
 _PEEK_BYTES = 1024
 _MOST_BYTES_OF_LINES = 256 << 10

@@ -21,18 +21,20 @@ from fsspec import AbstractFileSystem
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.utils import stringify_path, tokenize
 
-from . import _shared_jobs
-from ._abi import Error, Handle, JobKeywords, Status, check, lib, text
-from ._arrow_readers import versions_of_caller
-from ._byte_ranges import read_ranges
-from ._calls import arguments_of, caller_of
-from ._duckdb import Footers, is_duckdb_calling, undoubled, with_single_slashes
-from ._file_names import ERRNOS, as_os_errors, folders_of, unrooted, whole_folders, without_states
-from ._new_file import NewFile, NewFiles, NewText, adapt_codecs
-from ._new_version import NewVersion
-from .file import File
-from .job import Job
-from .region import STEP_BYTES, Region
+from fairfetch._core.abi import Error, Handle, JobKeywords, Status, check, lib, text
+from fairfetch._core.calls import arguments_of, caller_of
+from fairfetch._files import shared_jobs as _shared_jobs
+from fairfetch._files.arrow_readers import versions_of_caller
+from fairfetch._files.byte_ranges import read_ranges
+from fairfetch._files.duckdb import Footers, is_duckdb_calling, undoubled, with_single_slashes
+from fairfetch._files.file_names import (
+    ERRNOS, as_os_errors, folders_of, unrooted, whole_folders, without_states,
+)
+from fairfetch._files.new_file import NewFile, NewFiles, NewText, adapt_codecs
+from fairfetch._files.new_version import NewVersion
+from fairfetch.file import File
+from fairfetch.job import Job
+from fairfetch.region import STEP_BYTES, Region
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack

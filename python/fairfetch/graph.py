@@ -8,16 +8,16 @@ from typing import Any, Callable, Iterable, NamedTuple, Optional, Sequence, Type
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _stored_graph
-from ._abi import unsigned
-from ._csr import Csr, windows
-from ._graph_build import Progress, build, chunks_of
-from ._kernels import Ids, Rows, checked_ids, number_ids
-from ._layout import Layout
-from ._summaries import Summaries
-from .job import Job
-from .region import Region, create
-from .table import Table
+from fairfetch._core.abi import unsigned
+from fairfetch._core.layout import Layout
+from fairfetch._graphs import stored_graph as _stored_graph
+from fairfetch._graphs.csr import Csr, windows
+from fairfetch._graphs.graph_build import Progress, build, chunks_of
+from fairfetch._graphs.summaries import Summaries
+from fairfetch._tables.kernels import Ids, Rows, checked_ids, number_ids
+from fairfetch.job import Job
+from fairfetch.region import Region, create
+from fairfetch.table import Table
 
 Seed = Union[int, np.random.Generator, None]
 T = TypeVar("T")

@@ -8,15 +8,17 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Optional, Union, get_args
 
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from . import _abi, _snapshots, _storing
-from ._abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
-from ._elements import as_dtype
-from ._layout import Shape, as_shape
-from ._membership import Membership
-from ._weak import WeakSet
-from .ragged import RaggedTable, store_rows
-from .region import Kind, Region, create, region_options
-from .table import Lookups, Table, Updates, gather, gather_async, update
+from fairfetch._core import abi as _abi
+from fairfetch._core.abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
+from fairfetch._core.elements import as_dtype
+from fairfetch._core.layout import Shape, as_shape
+from fairfetch._core.membership import Membership
+from fairfetch._core.weak import WeakSet
+from fairfetch._tables import snapshots as _snapshots
+from fairfetch._tables import storing as _storing
+from fairfetch.ragged import RaggedTable, store_rows
+from fairfetch.region import Kind, Region, create, region_options
+from fairfetch.table import Lookups, Table, Updates, gather, gather_async, update
 
 if TYPE_CHECKING:
     from concurrent.futures import Future

@@ -14,8 +14,8 @@ from typing import Any, Callable, Generic, Iterable, Iterator, Mapping, Protocol
 
 import numpy as np
 
-from ._abi import Error, unsigned
-from ._hint_pauses import HintPauses
+from fairfetch._core.abi import Error, unsigned
+from fairfetch._lookahead.hint_pauses import HintPauses
 
 Batch = TypeVar("Batch")
 Item = TypeVar("Item")
@@ -42,7 +42,7 @@ def _container_type(batches: object) -> Any:
 def _deep_copy(batch: Batch) -> Batch:
     if "torch" not in sys.modules:
         return copying.deepcopy(batch)
-    from ._tensor_copies import CloningTensors
+    from fairfetch._lookahead.tensor_copies import CloningTensors
 
     with CloningTensors():
         return copying.deepcopy(batch)
@@ -85,7 +85,9 @@ class Lookahead(Generic[Batch]):
 
     def _judge(self, loader: Any) -> None:
         if "torch" in sys.modules:
-            from ._data_loaders import is_foreseeable, is_stock, makes_new_tensors
+            from fairfetch._lookahead.data_loaders import (
+                is_foreseeable, is_stock, makes_new_tensors,
+            )
 
             # Workers run ahead as it is, but share their tensors' memory.
             if is_stock(loader) and loader.num_workers > 0:
@@ -131,7 +133,7 @@ class Lookahead(Generic[Batch]):
             yield batch
 
     def _peek_into(self, loader: Any) -> Iterator[Batch]:
-        from ._data_loaders import in_step, peek
+        from fairfetch._lookahead.data_loaders import in_step, peek
 
         batch_of = functools.partial(peek, loader.dataset)
         return in_step(loader, lambda order: self._read_ahead(order, batch_of))

@@ -6,11 +6,11 @@ from typing import TYPE_CHECKING, Any, Optional
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from . import _abi
-from ._abi import Handle, JobKeywords, JobStats, MappingStats, check, lib
-from ._in_place import without_operators_in_place
-from ._layout import Layout, Shape, as_shape, find_layout
-from ._values import plain
+from fairfetch._core import abi as _abi
+from fairfetch._core.abi import Handle, JobKeywords, JobStats, MappingStats, check, lib
+from fairfetch._core.in_place import without_operators_in_place
+from fairfetch._core.layout import Layout, Shape, as_shape, find_layout
+from fairfetch._core.values import plain
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack

@@ -11,13 +11,13 @@ from torch.utils.data import DataLoader
 from torch_geometric import data, loader
 from torch_geometric.data.storage import N_KEYS
 
-from ._pyg_features import FeatureStore, Key, Started, label, names_edges, names_nodes
-from ._pyg_graphs import (
+from fairfetch._lookahead.staging import in_background
+from fairfetch._pyg.pyg_features import FeatureStore, Key, Started, label, names_edges, names_nodes
+from fairfetch._pyg.pyg_graphs import (
     EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng, require_given_order,
     stores_of,
 )
-from ._staging import in_background
-from .graph import Graph
+from fairfetch.graph import Graph
 
 __all__ = ["FeatureStore", "GraphStore", "LinkNeighborLoader", "NeighborLoader", "NeighborSampler"]
 

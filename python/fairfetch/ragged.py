@@ -8,12 +8,12 @@ from typing import IO, Any, Optional, Union
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._abi import BLOCK_SIZE
-from ._layout import RAGGED_MAGIC, Layout
-from ._ragged_rows import RowKind, flatten, for_arrow
-from ._storing import Create, Report, Stream
-from .region import STEP_BYTES, Region
-from .table import Table
+from fairfetch._core.abi import BLOCK_SIZE
+from fairfetch._core.layout import RAGGED_MAGIC, Layout
+from fairfetch._tables.ragged_rows import RowKind, flatten, for_arrow
+from fairfetch._tables.storing import Create, Report, Stream
+from fairfetch.region import STEP_BYTES, Region
+from fairfetch.table import Table
 
 Ids = Union[ArrayLike, slice]
 

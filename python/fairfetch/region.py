@@ -9,10 +9,12 @@ from typing import Any, Iterable, Iterator, Literal, Optional, Union, get_args
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from ._abi import BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned
-from ._membership import Membership
-from ._values import bytes_of, pieces
-from ._weak import WeakSet
+from fairfetch._core.abi import (
+    BLOCK_SIZE, Handle, RegionInfo, RegionOptions, check, lib, text, unsigned,
+)
+from fairfetch._core.membership import Membership
+from fairfetch._core.values import bytes_of, pieces
+from fairfetch._core.weak import WeakSet
 
 Kind = Literal["shared", "sealed", "private"]
 Data = Union[NDArray[Any], bytes, bytearray, memoryview]

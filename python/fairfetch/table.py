@@ -9,16 +9,16 @@ from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from ._abi import BLOCK_SIZE, NUMPY_API, Error, Rows, Status, check
-from ._appends import Appends
-from ._elements import as_new_rows, as_rows, element_of
-from ._in_place import without_operators_in_place
-from ._layout import Layout, Shape, find_layout
-from ._numpy_index import index_as_numpy, read_only, whole_rows
-from ._numpy_take import take_as_numpy
-from ._spare_room import despite_lost_room, set_lost_end
-from ._values import is_comparable
-from .region import Region, as_integers
+from fairfetch._core.abi import BLOCK_SIZE, NUMPY_API, Error, Rows, Status, check
+from fairfetch._core.elements import as_new_rows, as_rows, element_of
+from fairfetch._core.in_place import without_operators_in_place
+from fairfetch._core.layout import Layout, Shape, find_layout
+from fairfetch._core.values import is_comparable
+from fairfetch._tables.appends import Appends
+from fairfetch._tables.numpy_index import index_as_numpy, read_only, whole_rows
+from fairfetch._tables.numpy_take import take_as_numpy
+from fairfetch._tables.spare_room import despite_lost_room, set_lost_end
+from fairfetch.region import Region, as_integers
 
 if TYPE_CHECKING:
     from concurrent.futures import Future
@@ -401,7 +401,8 @@ def gather(
 
 
 def gather_async(lookups: Lookups, result: Callable[[list[NDArray[Any]]], Any]) -> "Future[Any]":
-    from ._reading import Reading  # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
+    # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
+    from fairfetch._core.reading import Reading
 
     pairs = tuple(lookups)
     ends: list[int] = []

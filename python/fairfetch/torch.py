@@ -11,23 +11,27 @@ from typing import Any, Iterable, Mapping, Optional, Sequence
 import numpy as np
 import torch
 
-from . import _averaging, _passes, _ranks, _scaling, _trainers
-from ._calls import arguments_of
-from ._clipping import clip_grad_norm_
-from ._compiling import is_tracing, outside_graphs
-from ._imports import once
-from ._kernels import Rows
-from ._learning import Learner, check_training
-from ._optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
-from ._pooling import Learning, Pooler, Pooling, checked_table
-from ._state import (
+from fairfetch._core.calls import arguments_of
+from fairfetch._core.imports import once
+from fairfetch._core.weak import WeakSet
+from fairfetch._interop.compiling import is_tracing, outside_graphs
+from fairfetch._interop.tensors import as_array, as_tensor, dtype_of
+from fairfetch._tables.kernels import Rows
+from fairfetch._tables.state import (
     SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
 )
-from ._state_tensors import Source, is_state_of, note_change, state_tensor
-from ._switches import SHAPE, unwatched
-from ._tensors import as_array, as_tensor, dtype_of
-from ._weak import WeakSet
-from .table import Table, stand_ins
+from fairfetch._torch import averaging as _averaging
+from fairfetch._torch import passes as _passes
+from fairfetch._torch import ranks as _ranks
+from fairfetch._torch import scaling as _scaling
+from fairfetch._torch import trainers as _trainers
+from fairfetch._torch.clipping import clip_grad_norm_
+from fairfetch._torch.learning import Learner, check_training
+from fairfetch._torch.optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
+from fairfetch._torch.pooling import Learning, Pooler, Pooling, checked_table
+from fairfetch._torch.state_tensors import Source, is_state_of, note_change, state_tensor
+from fairfetch._torch.switches import SHAPE, unwatched
+from fairfetch.table import Table, stand_ins
 
 __all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "as_tensor"]
 __all__ += ["SGD", "Adagrad", "RowWiseAdagrad", "Adam", "clip_grad_norm_"]

@@ -1,1 +1,1 @@
-fairfetch_module(bench ff_runtime ff_client ff_checkers)
+fairfetch_module(bench ff_cluster ff_client ff_checkers)

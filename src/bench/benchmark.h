@@ -9,7 +9,7 @@
 #include "bench/link_recorder.h"
 #include "bench/progress.h"
 #include "checkers/promises.h"
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 
 namespace ff {
 

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 #include "workload/scenario.h"
 
 namespace ff {

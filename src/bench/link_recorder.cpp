@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "daemon/catalog_client.h"
+#include "daemon/tally_recorder.h"
 #include "link/link.h"
 #include "report/output.h"
-#include "runtime/catalog_client.h"
-#include "runtime/tally_recorder.h"
 
 namespace ff {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "checkers/share.h"
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 
 namespace ff {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 #include "workload/read_checker.h"
 
 namespace ff {

@@ -3,7 +3,7 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/adoption.h"
+#include "cluster/adoption.h"
 
 namespace ff {
 namespace {

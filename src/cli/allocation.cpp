@@ -1,4 +1,4 @@
-// Puts a daemon's reserve of memory behind malloc: see runtime/net/memory_reserve.h.
+// Puts a daemon's reserve of memory behind malloc: see net/memory_reserve.h.
 //
 // Replacing `new` would not be enough. OpenSSL, files and exceptions call malloc, and so does the
 // C library, which ends the process if that fails when a thread first uses a thread_local.
@@ -14,7 +14,7 @@
 #include <cstdlib>
 #include <cstring>
 
-#include "runtime/net/memory_reserve.h"
+#include "net/memory_reserve.h"
 
 namespace {
 

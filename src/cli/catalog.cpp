@@ -1,13 +1,13 @@
 // fairfetch tenant and region.
 #include <nlohmann/json.hpp>
 
+#include "admin/crypto.h"
 #include "base/error.h"
 #include "base/size.h"
 #include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/operator_client.h"
+#include "cluster/operator_client.h"
 
 namespace ff {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/local/local_cluster.h"
-#include "runtime/local/local_config.h"
+#include "cluster/local_cluster.h"
+#include "cluster/local_config.h"
 
 namespace ff {
 namespace {

@@ -1,21 +1,21 @@
 // fairfetch server, agent and controller, and the secret that they share.
-#include "runtime/daemons.h"
+#include "daemon/daemons.h"
 
 #include <fcntl.h>
 #include <poll.h>
 
 #include <csignal>
 
+#include "admin/admin_server.h"
+#include "admin/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/crypto.h"
-#include "runtime/daemon_log.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/local/own_addresses.h"
-#include "runtime/local/processes.h"
-#include "runtime/net/memory_reserve.h"
+#include "cluster/own_addresses.h"
+#include "cluster/processes.h"
+#include "daemon/daemon_log.h"
+#include "net/memory_reserve.h"
 
 namespace ff {
 namespace {

@@ -1,11 +1,11 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "admin/wait_until.h"
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/control/wait_until.h"
+#include "cluster/operator_client.h"
 
 namespace ff {
 namespace {

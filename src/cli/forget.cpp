@@ -4,14 +4,14 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "admin/wait_until.h"
 #include "base/error.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "cluster/operator_client.h"
 #include "controller/forgetting.h"
-#include "runtime/control/forget_call.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/control/unheard_servers.h"
-#include "runtime/control/wait_until.h"
+#include "controller_daemon/forget_call.h"
+#include "controller_daemon/unheard_servers.h"
 
 namespace ff {
 namespace {

@@ -5,7 +5,7 @@
 #include "base/directory.h"
 #include "base/error.h"
 #include "base/size.h"
-#include "runtime/local/own_addresses.h"
+#include "cluster/own_addresses.h"
 
 namespace ff {
 

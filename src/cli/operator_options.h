@@ -6,7 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
-#include "runtime/config.h"
+#include "config/config.h"
 
 namespace ff {
 

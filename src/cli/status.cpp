@@ -5,8 +5,8 @@
 #include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "cluster/operator_client.h"
 #include "protocol/codec.h"
-#include "runtime/control/operator_client.h"
 
 namespace ff {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/operator_client.h"
+#include "cluster/operator_client.h"
 
 namespace ff {
 namespace {

@@ -6,7 +6,7 @@
 #include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "runtime/control/activity.h"
+#include "cluster/activity.h"
 
 namespace ff {
 namespace {

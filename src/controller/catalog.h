@@ -59,7 +59,7 @@ struct FileId {
 };
 
 // The process that made or holds a region, as far as any start of its agent needs to tell that it
-// has ended. See runtime/agent/roll.h. Release 0.1 left it empty.
+// has ended. See agent_daemon/roll.h. Release 0.1 left it empty.
 struct Owner {
   FileId roll;
   std::string boot;  // The kernel's id for this start of the machine.

@@ -1,1 +1,1 @@
-fairfetch_module(files ff_client ff_runtime)
+fairfetch_module(files ff_client ff_admin)

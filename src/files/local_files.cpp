@@ -4,12 +4,12 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "admin/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
 #include "files/draft.h"
 #include "files/npy_rows.h"
 #include "files/whole_transfers.h"
-#include "runtime/control/crypto.h"
 
 namespace ff {
 namespace {

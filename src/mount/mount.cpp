@@ -13,10 +13,10 @@
 #include <filesystem>
 
 #include "base/error.h"
+#include "daemon/stop_signal.h"
 #include "mount/listeners.h"
 #include "mount/requests.h"
 #include "mount/unmappable.h"
-#include "runtime/stop_signal.h"
 
 namespace ff::mount {
 namespace {

@@ -1,5 +1,5 @@
 // What a server hands over to be saved when it stops, and how the next process takes that up or
-// gives it back. The files themselves are the business of runtime/server.
+// gives it back. The files themselves are the business of server_daemon.
 #include "protocol/last_word.h"
 #include "server/server.h"
 

@@ -1,1 +1,1 @@
-fairfetch_tests(agent ff_runtime)
+fairfetch_tests(agent ff_cluster)

@@ -1,5 +1,5 @@
 // An agent's demand thread that is paused after it has taken the lock, while requests arrive.
-#include "runtime/agent/demand_source.h"
+#include "agent_daemon/demand_source.h"
 
 #include <gtest/gtest.h>
 

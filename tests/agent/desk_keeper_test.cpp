@@ -1,4 +1,4 @@
-#include "runtime/agent/desk_keeper.h"
+#include "agent_daemon/desk_keeper.h"
 
 #include <gtest/gtest.h>
 

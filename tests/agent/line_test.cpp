@@ -1,4 +1,4 @@
-#include "runtime/agent/line.h"
+#include "agent_daemon/line.h"
 
 #include <gtest/gtest.h>
 #include <sys/socket.h>

@@ -4,10 +4,10 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

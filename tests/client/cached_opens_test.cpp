@@ -2,11 +2,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/clock.h"
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

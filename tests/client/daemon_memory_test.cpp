@@ -5,12 +5,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/http_client.h"
+#include "admin/wait_until.h"
 #include "base/files.h"
 #include "base/scratch_directory.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/http/http_client.h"
 
 namespace ff {
 namespace {

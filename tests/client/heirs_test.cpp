@@ -1,11 +1,11 @@
 // A forked worker has the sealed regions that it inherits open, also before its first call.
 #include <nlohmann/json.hpp>
 
+#include "admin/wait_until.h"
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

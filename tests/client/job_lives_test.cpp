@@ -7,11 +7,11 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/files.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -4,10 +4,10 @@
 #include <future>
 #include <latch>
 
+#include "admin/wait_until.h"
+#include "agent_daemon/memory_charge.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/agent/memory_charge.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

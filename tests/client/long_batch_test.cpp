@@ -1,10 +1,10 @@
 // Batches that are long enough to be read in several messages.
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/random.h"
 #include "cluster_fixture.h"
 #include "protocol/job_rings.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

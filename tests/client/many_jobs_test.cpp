@@ -1,9 +1,9 @@
 // A node whose jobs are parked, or have much to reclaim.
 #include <nlohmann/json.hpp>
 
+#include "admin/wait_until.h"
 #include "client/patience.h"
 #include "cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -6,9 +6,9 @@
 #include <filesystem>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -3,11 +3,11 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/random.h"
 #include "child.h"
 #include "cluster_fixture.h"
 #include "known_issue.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -2,12 +2,12 @@
 #include <fstream>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/random.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
 #include "fairfetch/rows.hpp"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

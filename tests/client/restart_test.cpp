@@ -4,13 +4,13 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/files.h"
 #include "client/absences.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
 #include "control/etcd_relay.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -1,8 +1,8 @@
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/random.h"
 #include "cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

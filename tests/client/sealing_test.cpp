@@ -2,9 +2,9 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -3,10 +3,10 @@
 #include <latch>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -2,13 +2,13 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/clock.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
 #include "client/stand_in_courier.h"
 #include "protocol/agent_pulse.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

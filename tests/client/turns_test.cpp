@@ -2,9 +2,9 @@
 #include <fstream>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "cluster_fixture.h"
 #include "known_issue.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

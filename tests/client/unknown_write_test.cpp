@@ -1,9 +1,9 @@
 // Writes that the library itself reports as unknown, since their agent says nothing.
 #include <csignal>
 
+#include "admin/wait_until.h"
 #include "base/clock.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

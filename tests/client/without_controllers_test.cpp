@@ -1,6 +1,6 @@
 // What a program can do with its open regions while no controller answers.
+#include "admin/wait_until.h"
 #include "cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

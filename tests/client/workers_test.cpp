@@ -5,12 +5,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/wait_until.h"
 #include "base/random.h"
 #include "client/c_api.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff {
 namespace {

@@ -10,12 +10,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/admin_client.h"
+#include "admin/admin_server.h"
+#include "admin/http_server.h"
+#include "cluster/ports.h"
 #include "fails.h"
-#include "runtime/http/admin_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/http/http_server.h"
-#include "runtime/local/ports.h"
-#include "runtime/net/socket.h"
+#include "net/socket.h"
 #include "timed.h"
 
 namespace ff {

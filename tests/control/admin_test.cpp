@@ -1,14 +1,14 @@
 // Admin calls, also when someone without the secret has bound a stopped daemon's port.
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_client.h"
+#include "admin/admin_server.h"
+#include "admin/crypto.h"
+#include "admin/http.h"
+#include "cluster/local_config.h"
+#include "cluster/operator_client.h"
+#include "config/address.h"
 #include "fails.h"
-#include "runtime/address.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/http/admin_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/http/http.h"
-#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

@@ -4,18 +4,18 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/admin_server.h"
+#include "admin/message.h"
+#include "agent_daemon/node_claims.h"
+#include "agent_daemon/node_holds.h"
 #include "base/files.h"
 #include "base/pack.h"
 #include "base/parallel.h"
+#include "cluster/operator_client.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
-#include "runtime/agent/node_claims.h"
-#include "runtime/agent/node_holds.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/http/message.h"
-#include "runtime/life_sign.h"
+#include "controller_daemon/etcd_client.h"
+#include "daemon/life_sign.h"
 
 namespace ff {
 namespace {

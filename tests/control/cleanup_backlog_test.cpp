@@ -1,9 +1,9 @@
 // An agent that has many regions to delete still does its other duties.
+#include "admin/admin_server.h"
 #include "base/files.h"
+#include "cluster/operator_client.h"
+#include "cluster/ports.h"
 #include "control/control_fixture.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

@@ -4,12 +4,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/metrics.h"
 #include "base/files.h"
 #include "base/parallel.h"
+#include "cluster/operator_client.h"
 #include "control/control_fixture.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/http/metrics.h"
+#include "controller_daemon/etcd_client.h"
 
 namespace ff {
 namespace {

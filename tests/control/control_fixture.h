@@ -2,10 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/crypto.h"
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
 #include "control/patience.h"
-#include "runtime/control/crypto.h"
 
 namespace ff {
 

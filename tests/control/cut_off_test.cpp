@@ -1,15 +1,15 @@
 // What becomes of open handles when their regions, grants or credentials end.
 #include <csignal>
 
+#include "admin/crypto.h"
+#include "cluster/operator_client.h"
+#include "cluster/ports.h"
 #include "control/deployment_fixture.h"
 #include "controller/enforcement.h"
+#include "controller_daemon/forget_call.h"
+#include "daemon/catalog_client.h"
 #include "known_issue.h"
 #include "protocol/permit.h"
-#include "runtime/catalog_client.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/forget_call.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

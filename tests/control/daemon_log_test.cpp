@@ -1,4 +1,4 @@
-#include "runtime/daemon_log.h"
+#include "daemon/daemon_log.h"
 
 #include <fcntl.h>
 #include <gmock/gmock.h>

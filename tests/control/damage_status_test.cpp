@@ -3,7 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/control/cluster_status.h"
+#include "controller_daemon/cluster_status.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {

@@ -7,7 +7,7 @@
 
 #include "base/files.h"
 #include "control/control_fixture.h"
-#include "runtime/control/etcd_client.h"
+#include "controller_daemon/etcd_client.h"
 
 namespace ff {
 

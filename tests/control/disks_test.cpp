@@ -5,12 +5,12 @@
 #include <fstream>
 
 #include "base/pack.h"
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
 #include "fails.h"
 #include "fairfetch/snapshots.h"
 #include "fairfetch/steps.h"
 #include "protocol/sync.h"
-#include "runtime/control/operator_client.h"
 
 namespace ff {
 namespace {

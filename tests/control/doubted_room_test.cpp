@@ -1,7 +1,7 @@
 // The room of replaced versions that a node may have open, though no record says so.
+#include "admin/admin_client.h"
+#include "cluster/operator_client.h"
 #include "control/control_fixture.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_server.h"
 #include "base/files.h"
 #include "base/pack.h"
 #include "base/scratch_directory.h"
+#include "cluster/local_config.h"
 #include "protocol/sync.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

@@ -1,11 +1,11 @@
 // How controllers reach etcd, and what they say of one that is set up otherwise than they need.
 #include <nlohmann/json.hpp>
 
+#include "admin/http_server.h"
+#include "cluster/ports.h"
+#include "config/address.h"
+#include "controller_daemon/etcd_client.h"
 #include "fails.h"
-#include "runtime/address.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/http/http_server.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

@@ -2,8 +2,8 @@
 #include <absl/strings/escaping.h>
 
 #include "control/control_fixture.h"
-#include "runtime/control/compactor.h"
-#include "runtime/control/provenance.h"
+#include "controller_daemon/compactor.h"
+#include "controller_daemon/provenance.h"
 
 namespace ff {
 namespace {

@@ -6,12 +6,12 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/http.h"
+#include "admin/wait_until.h"
 #include "base/files.h"
+#include "cluster/local_cluster.h"
 #include "control/patience.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/http/http.h"
-#include "runtime/local/local_cluster.h"
+#include "controller_daemon/etcd_client.h"
 
 namespace ff {
 

@@ -4,14 +4,14 @@
 #include <csignal>
 #include <fstream>
 
+#include "admin/crypto.h"
 #include "base/files.h"
 #include "base/parallel.h"
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
+#include "controller_daemon/etcd_client.h"
+#include "daemon/catalog_client.h"
 #include "known_issue.h"
-#include "runtime/catalog_client.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/control/operator_client.h"
 
 namespace ff {
 namespace {

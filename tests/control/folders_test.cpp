@@ -6,10 +6,10 @@
 #include <csignal>
 
 #include "base/directory.h"
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/control/provenance.h"
-#include "runtime/life_sign.h"
+#include "controller_daemon/provenance.h"
+#include "daemon/life_sign.h"
 
 namespace ff {
 namespace {

@@ -5,11 +5,11 @@
 #include <csignal>
 #include <list>
 
+#include "admin/http_server.h"
+#include "cluster/adoption.h"
 #include "control/deployment_fixture.h"
+#include "controller_daemon/forget_call.h"
 #include "protocol/codec.h"
-#include "runtime/control/adoption.h"
-#include "runtime/control/forget_call.h"
-#include "runtime/http/http_server.h"
 
 namespace ff {
 namespace {

@@ -1,9 +1,9 @@
 // Clusters that earlier releases saved, and those releases' controllers.
 #include "base/pack.h"
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
+#include "controller_daemon/provenance.h"
 #include "files/folders.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/control/provenance.h"
 
 namespace ff {
 namespace {

@@ -1,11 +1,11 @@
-#include "runtime/agent/holds_file.h"
+#include "agent_daemon/holds_file.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
+#include "agent_daemon/term_record.h"
 #include "base/scratch_directory.h"
-#include "runtime/agent/term_record.h"
 
 namespace ff {
 namespace {

@@ -5,19 +5,19 @@
 #include <csignal>
 #include <latch>
 
+#include "admin/admin_server.h"
+#include "admin/crypto.h"
+#include "admin/http.h"
 #include "base/local_socket.h"
+#include "cluster/local_config.h"
+#include "cluster/operator_client.h"
+#include "config/address.h"
 #include "control/deployment_fixture.h"
 #include "control/etcd_relay.h"
+#include "controller_daemon/etcd_client.h"
+#include "daemon/catalog_client.h"
 #include "known_issue.h"
 #include "protocol/job_control.h"
-#include "runtime/address.h"
-#include "runtime/catalog_client.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/http/http.h"
-#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

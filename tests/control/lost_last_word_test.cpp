@@ -1,7 +1,7 @@
 // A real server stops, and its hang-up is all that reaches the controller.
 #include "control/deployment_fixture.h"
 #include "controller/controller.h"
-#include "runtime/host.h"
+#include "net/host.h"
 
 namespace ff {
 namespace {

@@ -1,11 +1,11 @@
 // A controller's proposal that is overtaken by maps which only follow the catalog.
-#include "runtime/control/map_keeper.h"
+#include "controller_daemon/map_keeper.h"
 
+#include "admin/admin_client.h"
 #include "base/pack.h"
 #include "control/control_fixture.h"
 #include "controller/maps.h"
 #include "controller/transitions.h"
-#include "runtime/http/admin_client.h"
 
 namespace ff {
 namespace {

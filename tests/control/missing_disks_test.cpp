@@ -1,8 +1,8 @@
 // Servers that start without their disks, so that shards are reset, and later get them back.
 #include <absl/strings/match.h>
 
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
-#include "runtime/control/operator_client.h"
 
 namespace ff {
 namespace {

@@ -4,9 +4,9 @@
 
 #include <future>
 
+#include "admin/admin_client.h"
 #include "control/deployment_fixture.h"
-#include "runtime/http/admin_client.h"
-#include "runtime/net/socket.h"
+#include "net/socket.h"
 
 namespace {
 

@@ -2,9 +2,9 @@
 #include <csignal>
 
 #include "base/files.h"
+#include "cluster/operator_client.h"
 #include "control/control_fixture.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/control/operator_client.h"
+#include "controller_daemon/etcd_client.h"
 
 namespace ff {
 namespace {

@@ -1,12 +1,12 @@
 // Parts of a cluster that come back from a backup, while others have gone on.
 #include <csignal>
 
+#include "agent_daemon/term_record.h"
+#include "cluster/ports.h"
 #include "control/deployment_fixture.h"
+#include "controller_daemon/forget_call.h"
 #include "known_issue.h"
 #include "protocol/permit.h"
-#include "runtime/agent/term_record.h"
-#include "runtime/control/forget_call.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

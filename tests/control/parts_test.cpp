@@ -1,12 +1,12 @@
 // The cluster file, sizes, metrics and `top`'s arithmetic.
+#include "admin/crypto.h"
+#include "admin/metrics.h"
 #include "base/files.h"
 #include "base/scratch_directory.h"
 #include "base/size.h"
+#include "cluster/activity.h"
+#include "cluster/local_config.h"
 #include "fails.h"
-#include "runtime/control/activity.h"
-#include "runtime/control/crypto.h"
-#include "runtime/http/metrics.h"
-#include "runtime/local/local_config.h"
 
 namespace ff {
 namespace {

@@ -6,9 +6,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "runtime/control/operator_client.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/local/local_cluster.h"
+#include "admin/wait_until.h"
+#include "cluster/local_cluster.h"
+#include "cluster/operator_client.h"
 
 namespace ff {
 

@@ -1,13 +1,13 @@
 // Many regions that get their names at one moment.
+#include "admin/admin_client.h"
 #include "base/pack.h"
 #include "client/c_api_regions.h"
 #include "client/c_api_versions.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
 #include "controller/catalog_keys.h"
-#include "runtime/catalog_client.h"
-#include "runtime/control/etcd_client.h"
-#include "runtime/http/admin_client.h"
+#include "controller_daemon/etcd_client.h"
+#include "daemon/catalog_client.h"
 
 namespace ff {
 namespace {

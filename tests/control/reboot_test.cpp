@@ -1,10 +1,10 @@
 // An agent's start with another boot id, which an image of a running machine has too.
 #include <csignal>
 
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
-#include "runtime/catalog_client.h"
-#include "runtime/control/operator_client.h"
-#include "runtime/machine_ids.h"
+#include "daemon/catalog_client.h"
+#include "daemon/machine_ids.h"
 
 namespace ff {
 namespace {

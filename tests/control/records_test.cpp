@@ -1,4 +1,4 @@
-#include "runtime/control/records.h"
+#include "controller_daemon/records.h"
 
 #include <gtest/gtest.h>
 

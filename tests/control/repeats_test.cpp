@@ -1,9 +1,9 @@
 // Changes that are sent again, after others have changed the same names.
 #include "base/pack.h"
+#include "cluster/operator_client.h"
 #include "control/control_fixture.h"
 #include "control/etcd_relay.h"
-#include "runtime/catalog_client.h"
-#include "runtime/control/operator_client.h"
+#include "daemon/catalog_client.h"
 
 namespace ff {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/agent/roll.h"
+#include "agent_daemon/roll.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

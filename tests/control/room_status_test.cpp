@@ -3,12 +3,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_server.h"
 #include "base/files.h"
 #include "base/scratch_directory.h"
+#include "cluster/ports.h"
 #include "controller/maps.h"
-#include "runtime/control/cluster_status.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/local/ports.h"
+#include "controller_daemon/cluster_status.h"
 
 namespace ff {
 namespace {

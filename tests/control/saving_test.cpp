@@ -5,12 +5,12 @@
 #include <csignal>
 #include <thread>
 
+#include "admin/admin_client.h"
 #include "control/deployment_fixture.h"
-#include "runtime/daemons.h"
-#include "runtime/http/admin_client.h"
-#include "runtime/server/save_state.h"
-#include "runtime/server/saved_file.h"
+#include "daemon/daemons.h"
 #include "saved_data/no_network.h"
+#include "server_daemon/save_state.h"
+#include "server_daemon/saved_file.h"
 
 namespace {
 

@@ -1,11 +1,11 @@
 // Controllers that work, but take long.
+#include "admin/admin_client.h"
+#include "admin/admin_server.h"
 #include "base/pack.h"
+#include "cluster/ports.h"
 #include "control/deployment_fixture.h"
 #include "control/etcd_relay.h"
 #include "controller/catalog.h"
-#include "runtime/http/admin_client.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

@@ -1,7 +1,7 @@
 #include <csignal>
 
+#include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
-#include "runtime/control/operator_client.h"
 
 namespace ff {
 namespace {

@@ -1,4 +1,4 @@
-#include "runtime/control/stored_map.h"
+#include "controller_daemon/stored_map.h"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>

@@ -1,11 +1,11 @@
 // A process that takes over a daemon's id or address, with other settings or on another host.
 #include <csignal>
 
+#include "admin/crypto.h"
+#include "cluster/ports.h"
 #include "control/deployment_fixture.h"
+#include "controller_daemon/forget_call.h"
 #include "known_issue.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/forget_call.h"
-#include "runtime/local/ports.h"
 
 namespace ff {
 namespace {

@@ -1,6 +1,6 @@
 // Changes to a controller's folder that are no restore.
 #include "control/deployment_fixture.h"
-#include "runtime/tripwire.h"
+#include "daemon/tripwire.h"
 
 namespace ff {
 namespace {

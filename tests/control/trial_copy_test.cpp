@@ -2,11 +2,11 @@
 #include <csignal>
 #include <ranges>
 
+#include "admin/crypto.h"
+#include "cluster/adoption.h"
+#include "cluster/ports.h"
 #include "control/deployment_fixture.h"
-#include "runtime/control/adoption.h"
-#include "runtime/control/crypto.h"
-#include "runtime/control/provenance.h"
-#include "runtime/local/ports.h"
+#include "controller_daemon/provenance.h"
 
 namespace ff {
 namespace {

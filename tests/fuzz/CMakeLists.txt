@@ -6,17 +6,17 @@ function(fairfetch_fuzzer name)
   target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
 endfunction()
 
-# Single files, because the whole runtime is slow to compile a fourth time.
-set(runtime ${PROJECT_SOURCE_DIR}/src/runtime)
-fairfetch_fuzzer(wire ${runtime}/net/inbox.cpp)
-fairfetch_fuzzer(saved_data ${runtime}/server/saved_data.cpp ${runtime}/server/postscripts.cpp
-                 ${runtime}/server/omissions.cpp ${runtime}/server/file_storage.cpp)
+# Single files, because the daemons are slow to compile a fourth time.
+set(src ${PROJECT_SOURCE_DIR}/src)
+fairfetch_fuzzer(wire ${src}/net/inbox.cpp)
+fairfetch_fuzzer(saved_data ${src}/server_daemon/saved_data.cpp ${src}/server_daemon/postscripts.cpp
+                 ${src}/server_daemon/omissions.cpp ${src}/server_daemon/file_storage.cpp)
 target_link_libraries(saved_data_fuzzer PRIVATE ff_server spdlog::spdlog)
 fairfetch_fuzzer(gather)
 target_link_libraries(gather_fuzzer PRIVATE ff_server)
-fairfetch_fuzzer(rings ${runtime}/agent/ring_reader.cpp)
-set(agent_parts runtime/agent/attached_job runtime/agent/ring_reader
-                runtime/agent/desk_keeper sim/node_machine sim/block_calls sim/library
+fairfetch_fuzzer(rings ${src}/agent_daemon/ring_reader.cpp)
+set(agent_parts agent_daemon/attached_job agent_daemon/ring_reader
+                agent_daemon/desk_keeper sim/node_machine sim/block_calls sim/library
                 sim/catalog_store sim/cluster sim/control_plane sim/daemons sim/disk sim/host
                 sim/processors sim/world)
 list(TRANSFORM agent_parts REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1.cpp")

@@ -3,9 +3,9 @@
 // any contents, which a real job takes to an agent in a simulated cluster.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "agent_daemon/attached_job.h"
 #include "fuzz/require.h"
 #include "protocol/job_control.h"
-#include "runtime/agent/attached_job.h"
 #include "sim/cluster.h"
 
 namespace ff {

@@ -2,9 +2,9 @@
 // limits. The input is a script of scribbles and of the agent's own steps.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "agent_daemon/ring_reader.h"
 #include "base/pack.h"
 #include "protocol/job_control.h"
-#include "runtime/agent/ring_reader.h"
 
 namespace ff {
 namespace {

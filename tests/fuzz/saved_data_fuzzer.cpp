@@ -3,8 +3,8 @@
 #include <sstream>
 
 #include "base/checksum.h"
-#include "runtime/server/saved_data.h"
 #include "saved_data/no_network.h"
+#include "server_daemon/saved_data.h"
 
 namespace ff {
 namespace {

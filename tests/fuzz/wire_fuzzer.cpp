@@ -2,7 +2,7 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "runtime/net/inbox.h"
+#include "net/inbox.h"
 
 namespace ff {
 namespace {

@@ -1,2 +1,2 @@
-fairfetch_tests(local ff_client ff_files ff_runtime)
+fairfetch_tests(local ff_client ff_files ff_cluster)
 add_dependencies(local_tests fairfetch)

@@ -7,14 +7,14 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "admin/wait_until.h"
 #include "base/files.h"
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/local/last_words.h"
-#include "runtime/local/ports.h"
-#include "runtime/net/socket.h"
-#include "runtime/server/save_state.h"
+#include "cluster/last_words.h"
+#include "cluster/ports.h"
+#include "net/socket.h"
+#include "server_daemon/save_state.h"
 
 namespace ff {
 namespace {

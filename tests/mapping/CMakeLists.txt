@@ -1,4 +1,4 @@
-fairfetch_tests(mapping ff_mapping ff_runtime)
+fairfetch_tests(mapping ff_mapping ff_cluster)
 add_dependencies(mapping_tests fairfetch)
 
 # What the tests of `fairfetch run` run. A sanitizer would replace malloc as well.

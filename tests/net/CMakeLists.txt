@@ -1,1 +1,1 @@
-fairfetch_tests(net ff_runtime)
+fairfetch_tests(net ff_cluster)

@@ -1,4 +1,4 @@
-#include "runtime/net/event_log.h"
+#include "net/event_log.h"
 
 #include <gmock/gmock.h>
 #include <spdlog/sinks/ostream_sink.h>

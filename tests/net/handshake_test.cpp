@@ -1,10 +1,10 @@
-#include "runtime/net/handshake.h"
+#include "net/handshake.h"
 
 #include <gtest/gtest.h>
 
 #include "base/error.h"
+#include "config/address.h"
 #include "net/peer.h"
-#include "runtime/address.h"
 
 namespace ff::net {
 namespace {

@@ -4,9 +4,9 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "net/connector.h"
 #include "net/peer.h"
 #include "protocol/codec.h"
-#include "runtime/net/connector.h"
 #include "server/frame_pool.h"
 #include "timed.h"
 

@@ -4,10 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_server.h"
+#include "admin/wait_until.h"
+#include "net/knock.h"
 #include "net/peer.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/http/admin_server.h"
-#include "runtime/net/knock.h"
 #include "timed.h"
 
 namespace ff {

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "base/clock.h"
-#include "runtime/host.h"
-#include "runtime/local/ports.h"
-#include "runtime/net/socket.h"
+#include "cluster/ports.h"
+#include "net/host.h"
+#include "net/socket.h"
 
 namespace ff {
 

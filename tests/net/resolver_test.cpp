@@ -1,8 +1,8 @@
-#include "runtime/net/resolver.h"
+#include "net/resolver.h"
 
+#include "admin/wait_until.h"
 #include "base/error.h"
 #include "fails.h"
-#include "runtime/control/wait_until.h"
 
 namespace ff::net {
 namespace {

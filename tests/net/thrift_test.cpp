@@ -3,9 +3,9 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include "net/poll_window.h"
+#include "net/socket.h"
 #include "protocol/machine.h"
-#include "runtime/net/poll_window.h"
-#include "runtime/net/socket.h"
 
 namespace ff::net {
 namespace {

@@ -1,13 +1,13 @@
-#include "runtime/net/wire.h"
+#include "net/wire.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
 #include "link/echo.h"
+#include "net/delay_line.h"
 #include "net/peer.h"
 #include "protocol/codec.h"
-#include "runtime/net/delay_line.h"
 
 namespace ff::net {
 namespace {

@@ -10,7 +10,8 @@ from harness import FAIRFETCH, output, wait_for
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch import Status, _appends
+from fairfetch import Status
+from fairfetch._tables import appends as _appends
 
 pytestmark = pytest.mark.timed
 ROWS = np.arange(1, 6001, dtype=np.int64).reshape(-1, 3)

@@ -18,7 +18,7 @@ from numpy.testing import assert_array_equal
 from regions import put
 
 import fairfetch
-from fairfetch._values import pieces
+from fairfetch._core.values import pieces
 
 MATRIX = np.arange(6000.0).reshape(200, 30)
 OLD = np.arange(5)

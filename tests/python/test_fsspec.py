@@ -296,7 +296,7 @@ def head():
 
 atexit.register(head) if sys.argv[1] == "in_a_handler" else None
 import fsspec, pyarrow.dataset
-from fairfetch._abi import lib
+from fairfetch._core.abi import lib
 
 def read_slowly(region, start, count, length, target, gather=lib.ff_gather):
     is_of_first_row_group = int.from_bytes(start, "little") < 1000

@@ -18,7 +18,7 @@ import pytest
 from fsspec.core import OpenFile
 from harness import FAIRFETCH, output
 
-from fairfetch import _calls
+from fairfetch._core import calls as _calls
 
 
 @pytest.fixture

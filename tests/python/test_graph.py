@@ -333,7 +333,7 @@ def test_a_graph_with_its_own_copies_never_reads_them_through_again(monkeypatch)
     wanted, graph = results(fairfetch.Graph(*arrays)), fairfetch.Graph(*arrays, copy=True)
     for array in arrays:
         array[:] = 0
-    monkeypatch.delattr(fairfetch._csr.Csr, "digest")
+    monkeypatch.delattr(fairfetch._graphs.csr.Csr, "digest")
     for each in graph, pickle.loads(pickle.dumps(graph)):
         assert_same(results(each), wanted)
         with pytest.raises(ValueError, match="read-only"):

@@ -12,7 +12,8 @@ import pytest
 from harness import FAIRFETCH, attempt, output, python_blocks
 
 import fairfetch
-from fairfetch import Graph, _graph_build
+from fairfetch import Graph
+from fairfetch._graphs import graph_build as _graph_build
 
 RANDOM = np.random.default_rng(1)
 

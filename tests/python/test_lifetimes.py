@@ -64,7 +64,8 @@ def test_ctrl_c_during_a_close_is_raised(close):
     program = START + f"""
     import json, subprocess, threading, time
     AGENT = "agent", 0
-    status = subprocess.check_output([fairfetch._abi.PREFIX / "bin/fairfetch", "status", "--json"])
+    command = fairfetch._core.abi.PREFIX / "bin/fairfetch"
+    status = subprocess.check_output([command, "status", "--json"])
     processes = json.loads(status)["processes"]
     agent = next(p["pid"] for p in processes if (p["role"], p["id"]) == AGENT)
     job = fairfetch.Job(timeout_ms=60_000)

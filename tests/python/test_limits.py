@@ -43,7 +43,7 @@ def test_a_daemon_starts_with_a_small_stack(role):
 def test_a_threads_first_failure_may_come_when_the_heap_is_used_up():
     program = """if True:
     import ctypes, os, resource, fairfetch
-    from fairfetch._abi import Status, lib
+    from fairfetch._core.abi import Status, lib
     job = fairfetch.Job()
     region = job.create("own", 4096, "private")
     region.read(0)

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 import fairfetch
-from fairfetch._abi import check, lib
+from fairfetch._core.abi import check, lib
 
 COUNT = 300_000
 

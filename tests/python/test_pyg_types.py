@@ -12,7 +12,7 @@ from torch_geometric.data import TensorAttr
 from torch_geometric.testing import MyFeatureStore, MyGraphStore
 
 import fairfetch
-from fairfetch import _pyg_features
+from fairfetch._pyg import pyg_features as _pyg_features
 from fairfetch.pyg import FeatureStore, GraphStore, NeighborLoader, NeighborSampler
 from fairfetch.torch import as_tensor
 

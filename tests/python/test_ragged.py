@@ -9,7 +9,8 @@ from harness import FAIRFETCH, output
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch import _storing, ragged
+from fairfetch._tables import storing as _storing
+from fairfetch import ragged
 
 WORDS = [f"word {number} " * (number % 7) for number in range(5000)]
 

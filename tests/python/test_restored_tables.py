@@ -11,7 +11,7 @@ import pytest
 from harness import FAIRFETCH, output
 
 import fairfetch
-from fairfetch._row_steps import Method, Step, Terms, take
+from fairfetch._tables.row_steps import Method, Step, Terms, take
 from fairfetch.table import gather
 
 pytestmark = pytest.mark.timed

@@ -10,7 +10,7 @@ import pytest
 from harness import FAIRFETCH, local_cluster, output, python_blocks
 
 import fairfetch
-from fairfetch._abi import lib
+from fairfetch._core.abi import lib
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -201,7 +201,7 @@ def test_a_signal_ends_one_that_waits(job):
             may_end.wait()
 
     def interrupt(_, frame):
-        if frame.f_code.co_filename.endswith("_snapshots.py"):
+        if frame.f_code.co_filename.endswith("/snapshots.py"):
             if next(turns, None) == 0:  # A call that takes no signals gives only a few turns.
                 raise KeyboardInterrupt
 

@@ -2,7 +2,7 @@
 
 import threading
 
-from fairfetch import _staging
+from fairfetch._lookahead import staging as _staging
 
 
 def test_no_item_is_lost_while_no_thread_can_start(monkeypatch):

@@ -16,7 +16,9 @@ from harness import FAIRFETCH, output
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch import Status, _numpy_index, _storing
+from fairfetch import Status
+from fairfetch._tables import numpy_index as _numpy_index
+from fairfetch._tables import storing as _storing
 
 ROWS = np.arange(1, 6001, dtype=np.int64).reshape(-1, 3)
 CUBE = np.arange(600).reshape(50, 4, 3)

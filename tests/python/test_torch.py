@@ -12,7 +12,7 @@ import torch
 from harness import FAIRFETCH, SOURCE, kill_all, output
 
 import fairfetch
-from fairfetch import _pooling
+from fairfetch._torch import pooling as _pooling
 from fairfetch.torch import Embedding, EmbeddingBag, EmbeddingBagCollection, as_array, as_tensor
 
 ROWS, WIDTH = 5000, 24

@@ -15,7 +15,7 @@ from torch.distributed.checkpoint.state_dict import StateDictOptions, get_state_
 
 import fairfetch
 import fairfetch.torch as far
-from fairfetch._membership import Membership
+from fairfetch._core.membership import Membership
 
 ROWS = torch.arange(60.0).view(15, 4)
 

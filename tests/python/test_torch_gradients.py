@@ -11,7 +11,7 @@ from test_torch_optimizers import Pair, job, store  # noqa: F401
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 
 import fairfetch.torch as far
-from fairfetch._piles import Pile
+from fairfetch._torch.piles import Pile
 
 IDS = torch.tensor([1])
 

@@ -11,7 +11,7 @@ from torch.optim import swa_utils
 from torch.utils.checkpoint import checkpoint
 
 import fairfetch
-from fairfetch import _state
+from fairfetch._tables import state as _state
 from fairfetch.torch import Embedding, EmbeddingBag, as_array, as_tensor
 
 ROWS, WIDTH = 50, 8

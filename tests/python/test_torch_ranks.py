@@ -314,7 +314,7 @@ def doubt_together(rank):
     def fail(*_):
         raise fairfetch.Error(fairfetch.Status.UNAVAILABLE, "the agent is away")
 
-    def end_late(handle, end=fairfetch._abi.lib.ff_end_step):
+    def end_late(handle, end=fairfetch._core.abi.lib.ff_end_step):
         return end(handle) or fairfetch.Status.WRITE_UNKNOWN
 
     faults = ("ff_step_rows", fail), ("ff_end_step", end_late)
@@ -323,7 +323,7 @@ def doubt_together(rank):
         finish = int if lr else fairfetch.torch.SGD(model).step
         with pytest.MonkeyPatch.context() as patch, pytest.raises(fairfetch.Error) as raised:
             if rank == 0:
-                patch.setattr(fairfetch._abi.lib, *fault)
+                patch.setattr(fairfetch._core.abi.lib, *fault)
             model(torch.arange(ROWS)).sum().backward()
             finish()
         assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN

@@ -14,7 +14,7 @@ from test_torch_passes import ROWS, WIDTH, job, store  # noqa: F401
 from torch.distributed import checkpoint
 from torch.distributed.checkpoint.state_dict import get_model_state_dict
 
-from fairfetch import _state
+from fairfetch._tables import state as _state
 from fairfetch.torch import SGD, Embedding, EmbeddingBagCollection, as_array, as_tensor
 
 ALL = torch.arange(ROWS)

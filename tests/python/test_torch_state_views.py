@@ -14,8 +14,8 @@ from test_torch_optimizers import job, names, store  # noqa: F401
 
 import fairfetch
 import fairfetch.torch as far
-from fairfetch import _state
-from fairfetch._protected_rows import ProtectedRows
+from fairfetch._tables import state as _state
+from fairfetch._tables.protected_rows import ProtectedRows
 
 ROWS, WIDTH = 50, 8
 ALL = torch.arange(ROWS)

@@ -10,7 +10,7 @@ from test_torch_optimizers import job, names  # noqa: F401
 
 import fairfetch
 import fairfetch.torch as far
-from fairfetch._abi import lib
+from fairfetch._core.abi import lib
 from fairfetch.table import update
 
 pytestmark = pytest.mark.timed
@@ -93,7 +93,7 @@ def test_a_load_that_fails_half_way_is_in_doubt(job, monkeypatch, statement):  #
         return fail() if table[:].any() else update([(table, ids, rows)], adds=False)
 
     module = far.Embedding(zeros(job, 4))
-    monkeypatch.setattr(fairfetch._state, "STEP_BYTES", 32)
+    monkeypatch.setattr(fairfetch._tables.state, "STEP_BYTES", 32)
     monkeypatch.setattr(fairfetch.Table, "__setitem__", write_once)
     with pytest.raises(fairfetch.Error) as raised:
         exec(statement, {"module": module, **module.state_dict()})

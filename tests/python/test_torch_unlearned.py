@@ -15,7 +15,7 @@ from test_torch_optimizers import job, names, store  # noqa: F401
 from torch.utils.flop_counter import FlopCounterMode
 
 import fairfetch.torch as far
-from fairfetch import _pooling
+from fairfetch._torch import pooling as _pooling
 
 IDS = torch.tensor([[1]])
 ONES = torch.ones(4, 2)

@@ -9,7 +9,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch._elements import BFLOAT16
+from fairfetch._core.elements import BFLOAT16
 
 RANDOM = np.random.default_rng(1)
 NUMBERS = ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8", "f2", "f4", "f8", "c8", "c16"]

@@ -11,7 +11,7 @@ from harness import FAIRFETCH, attempt, output
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch._layout import Layout
+from fairfetch._core.layout import Layout
 
 RANDOM = np.random.default_rng(1)
 

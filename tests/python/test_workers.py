@@ -16,7 +16,7 @@ from harness import FAIRFETCH, attempt, local_cluster, misses_in, output, wait_f
 from numpy.testing import assert_array_equal
 
 import fairfetch
-from fairfetch import _abi
+from fairfetch._core import abi as _abi
 
 ROWS = np.arange(4096 * 16, dtype=np.float32).reshape(4096, 16)
 IDS = np.arange(0, 4096, 67)

@@ -1,13 +1,13 @@
 // Saves that leave out the segments which a server's folder of sealed data has.
-#include "runtime/server/omissions.h"
+#include "server_daemon/omissions.h"
 
 #include <gtest/gtest.h>
 
 #include <sstream>
 
-#include "runtime/server/saved_data.h"
 #include "saved_data/no_network.h"
 #include "server/disk/archive.h"
+#include "server_daemon/saved_data.h"
 
 namespace ff {
 namespace {

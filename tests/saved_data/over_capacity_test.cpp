@@ -1,7 +1,7 @@
 #include "base/scratch_directory.h"
 #include "fails.h"
-#include "runtime/server/saved_data.h"
 #include "saved_data/no_network.h"
+#include "server_daemon/saved_data.h"
 
 namespace ff {
 namespace {

@@ -1,5 +1,5 @@
 // Giving a save's blocks back, to a primary that never answers.
-#include "runtime/server/salvager.h"
+#include "server_daemon/salvager.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "runtime/server/saved_data.h"
+#include "server_daemon/saved_data.h"
 
 #include <gtest/gtest.h>
 

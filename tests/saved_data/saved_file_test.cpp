@@ -1,5 +1,5 @@
 // Whose file a server may delete or replace.
-#include "runtime/server/saved_file.h"
+#include "server_daemon/saved_file.h"
 
 #include <gmock/gmock.h>
 
@@ -10,9 +10,9 @@
 
 #include "base/files.h"
 #include "base/scratch_directory.h"
-#include "runtime/server/postscripts.h"
 #include "saved_data/no_network.h"
 #include "server/disk/archive.h"
+#include "server_daemon/postscripts.h"
 
 namespace ff {
 namespace {

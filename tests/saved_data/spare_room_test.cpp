@@ -1,7 +1,7 @@
 // Sealed files leave a part of the disk to etcd and the logs.
 #include <gtest/gtest.h>
 
-#include "runtime/server/file_storage.h"
+#include "server_daemon/file_storage.h"
 
 namespace ff {
 namespace {

@@ -1,1 +1,1 @@
-fairfetch_tests(server ff_runtime)
+fairfetch_tests(server ff_cluster)

@@ -7,8 +7,8 @@
 #include "base/random.h"
 #include "known_issue.h"
 #include "net/peer.h"
-#include "runtime/server/server_hosts.h"
 #include "server/gathers.h"
+#include "server_daemon/server_hosts.h"
 #include "timed.h"
 
 namespace ff {

@@ -1,4 +1,4 @@
-fairfetch_tests(shortage ff_client ff_runtime)
+fairfetch_tests(shortage ff_client ff_cluster)
 add_dependencies(shortage_tests fairfetch)
 # See shortage.cpp.
 target_link_options(shortage_tests PRIVATE

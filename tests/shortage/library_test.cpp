@@ -5,9 +5,9 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "admin/wait_until.h"
 #include "base/scratch_directory.h"
 #include "client/cluster_fixture.h"
-#include "runtime/control/wait_until.h"
 #include "shortage/shortage.h"
 
 namespace ff {

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <vector>
 
-#include "runtime/net/memory_reserve.h"
+#include "net/memory_reserve.h"
 #include "shortage/shortage.h"
 
 namespace ff::net {

@@ -8,9 +8,9 @@
 #include "base/clock.h"
 #include "base/parallel.h"
 #include "base/random.h"
+#include "cluster/local_cluster.h"
 #include "fairfetch/fairfetch.hpp"
 #include "fairfetch/steps.h"
-#include "runtime/local/local_cluster.h"
 
 namespace ff {
 namespace {

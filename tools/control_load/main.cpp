@@ -6,7 +6,7 @@
 #include "base/clock.h"
 #include "base/error.h"
 #include "base/parallel.h"
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 
 namespace ff {
 namespace {

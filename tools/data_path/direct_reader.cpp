@@ -1,9 +1,9 @@
 #include "direct_reader.h"
 
 #include "base/checksum.h"
+#include "daemon/catalog_client.h"
 #include "memcached.h"
-#include "runtime/catalog_client.h"
-#include "runtime/net/handshake.h"
+#include "net/handshake.h"
 
 namespace ff::data_path {
 namespace {

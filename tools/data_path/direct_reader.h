@@ -4,9 +4,9 @@
 #include <array>
 
 #include "base/file_descriptor.h"
+#include "config/config.h"
+#include "net/inbox.h"
 #include "protocol/region.h"
-#include "runtime/config.h"
-#include "runtime/net/inbox.h"
 
 namespace ff::data_path {
 

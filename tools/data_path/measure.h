@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "runtime/config.h"
+#include "config/config.h"
 
 namespace ff::data_path {
 

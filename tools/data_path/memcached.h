@@ -12,7 +12,7 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "runtime/net/socket.h"
+#include "net/socket.h"
 
 namespace ff::data_path {
 

@@ -7,7 +7,7 @@
 #include "base/error.h"
 #include "measure.h"
 #include "memcached.h"
-#include "runtime/net/socket.h"
+#include "net/socket.h"
 
 namespace ff::data_path {
 namespace {

@@ -5,8 +5,8 @@
 #include "base/clock.h"
 #include "base/memory_map.h"
 #include "measure.h"
-#include "runtime/host.h"
-#include "runtime/net/socket.h"
+#include "net/host.h"
+#include "net/socket.h"
 
 namespace ff::data_path {
 namespace {

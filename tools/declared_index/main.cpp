@@ -2,7 +2,7 @@
 // the index declared, and with the program's own hints. Real processes, 10 us each way, 25% local.
 #include "base/clock.h"
 #include "base/error.h"
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 #include "workload/generators/popularity.h"
 
 namespace ff {

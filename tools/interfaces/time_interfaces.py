@@ -10,7 +10,7 @@ from typing import Callable
 import numpy as np
 
 import fairfetch
-from fairfetch._abi import PREFIX, check
+from fairfetch._core.abi import PREFIX, check
 
 FAIRFETCH = str(PREFIX / "bin" / "fairfetch")
 ROW_BYTES = 256

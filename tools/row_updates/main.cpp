@@ -6,9 +6,9 @@
 #include <CLI/CLI.hpp>
 
 #include "base/parallel.h"
+#include "cluster/local_cluster.h"
 #include "floor.h"
 #include "redis.h"
-#include "runtime/local/local_cluster.h"
 #include "workload/generators/popularity.h"
 
 namespace ff {

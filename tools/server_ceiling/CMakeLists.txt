@@ -1,2 +1,2 @@
 add_executable(server_ceiling main.cpp)
-target_link_libraries(server_ceiling PRIVATE ff_runtime CLI11::CLI11)
+target_link_libraries(server_ceiling PRIVATE ff_cluster CLI11::CLI11)

@@ -8,9 +8,9 @@
 #include "../data_path/memcached.h"
 #include "base/random.h"
 #include "link/echo.h"
-#include "runtime/net/connector.h"
-#include "runtime/net/inbox.h"
-#include "runtime/server/server_hosts.h"
+#include "net/connector.h"
+#include "net/inbox.h"
+#include "server_daemon/server_hosts.h"
 
 namespace ff {
 namespace {

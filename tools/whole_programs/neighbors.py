@@ -8,7 +8,7 @@ import numpy as np
 from arrays import Array
 from tenancy import Cluster, Tenancy
 
-from fairfetch._abi import PREFIX
+from fairfetch._core.abi import PREFIX
 
 # A share can be judged only between tenants that are both backlogged, as the programs seldom are.
 # So on fairfetch the flooder is two tenants, which together weigh as much as any other.

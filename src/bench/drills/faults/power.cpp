@@ -7,13 +7,13 @@
 #include <numeric>
 #include <set>
 
+#include "admin/wait_until.h"
 #include "base/clock.h"
 #include "base/interrupt.h"
 #include "base/random.h"
 #include "bench/drills/faults/volatile_disk.h"
 #include "bench/progress.h"
-#include "runtime/control/wait_until.h"
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 #include "workload/content.h"
 
 namespace ff {

@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "bench/drills/faults/socket_owner.h"
-#include "runtime/net/socket.h"
+#include "net/socket.h"
 
 namespace ff {
 namespace {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/file_descriptor.h"
-#include "runtime/local/local_cluster.h"
+#include "cluster/local_cluster.h"
 
 namespace ff {
 

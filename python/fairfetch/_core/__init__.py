@@ -1,0 +1,1 @@
+"""The C library, and the values that cross to it."""

@@ -1,0 +1,55 @@
+"""This process's handle on a job, which follows it into workers through fork and pickle."""
+
+import functools
+import os
+from typing import TYPE_CHECKING, Any, Optional
+
+from fairfetch._core.abi import Handle, answer_parent, await_child, check, lib, prepare_fork, text
+from fairfetch._core.weak import WeakSet
+
+if TYPE_CHECKING:
+    from fairfetch.region import Region
+
+_all: "WeakSet[Membership]" = WeakSet()
+
+
+class Membership(Handle):
+    """Its pickle holds the credential only if the program passed one."""
+
+    def __init__(self, credential: Optional[str], attach: Any, *arguments: object) -> None:
+        super().__init__(lib.ff_detach)
+        check(attach(*arguments, self.out()))
+        self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
+        self._credential = credential
+        self._token: bytes = lib.ff_job_token(self)
+        self._joined_by = self._token  # It differs if that job is another node's.
+        _all.add(self)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _join, (self._token, self._credential)
+
+
+def _join(token: bytes, credential: Optional[str], *_: object) -> Membership:
+    """Stored pickles name it. Those of release 0.2 have one more argument."""
+    secret = None if credential is None else text(credential)
+    # All that is unpickled in one process shares one handle.
+    if known := next((each for each in _all if token in (each._token, each._joined_by)), None):
+        return known
+    joined = Membership(credential, lib.ff_join, token, secret)
+    joined._joined_by = token
+    return joined
+
+
+def _inherit() -> None:
+    try:
+        for membership in _all:
+            check(lib.ff_inherit(membership))
+    finally:
+        answer_parent()
+
+
+os.register_at_fork(
+    before=functools.partial(prepare_fork, _all._references),
+    after_in_parent=await_child,
+    after_in_child=_inherit,
+)

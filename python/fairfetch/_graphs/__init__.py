@@ -1,0 +1,1 @@
+"""How graphs are built, stored and sampled."""

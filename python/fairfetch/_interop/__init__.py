@@ -1,0 +1,1 @@
+"""What PyTorch and pyarrow need from a program that imports only fairfetch."""

@@ -1,0 +1,1 @@
+"""Reading a loader's next batches early."""

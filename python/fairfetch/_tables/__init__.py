@@ -1,0 +1,1 @@
+"""How tables are stored, indexed, stepped and snapshotted."""

@@ -1,0 +1,1 @@
+"""The parts of fairfetch.torch, whose import patches PyTorch."""

@@ -1,0 +1,152 @@
+"""What an optimizer keeps for one table: a state for each row, and a count of steps."""
+
+import copy
+import ctypes
+import mmap
+from typing import Any, SupportsIndex
+
+import numpy as np
+import torch
+from numpy.typing import NDArray
+
+from fairfetch._core.abi import BLOCK_SIZE, Error, Status, check, lib
+from fairfetch._core.layout import Layout
+from fairfetch._interop.tensors import as_array, as_tensor
+from fairfetch._tables.kernels import Rows
+from fairfetch._tables.lost_blocks import lost_spans
+from fairfetch._tables.state import parts, saved_rows
+from fairfetch._tables.step_abi import CStep, Method, Terms, open_state, real_of
+from fairfetch._torch.state_tensors import Source, is_state_of, state_tensor
+from fairfetch.table import Table, stand_ins
+
+_COUNT = Layout(np.dtype(np.int64), (1,), 0)
+_CACHE_LINE_BYTES = 64
+
+
+class State:
+    """A Table's is at its servers, and all its optimizers of one method share it.
+
+    An array's is in memory that forked processes share.
+    """
+
+    rows: Rows
+    count: Rows  # One number.
+
+    def __init__(self, table: Rows, method: Method) -> None:
+        self.table, self._terms = table, Terms(method)
+        layout = Layout(real_of(table), self.shape, _CACHE_LINE_BYTES)
+        if isinstance(table, Table):
+            self._open(table, layout)
+        else:
+            memory = mmap.mmap(-1, layout.size_bytes)
+            self.rows = np.ndarray(layout.shape, layout.dtype, memory, layout.offset)
+            self.count = np.ndarray(_COUNT.shape, _COUNT.dtype, memory)
+
+    def _open(self, table: Table, layout: Layout) -> None:
+        region, found = open_state(table, self._terms.method)
+        padded = layout.shape[0], found.row_bytes // layout.dtype.itemsize
+        self.rows = Table._laid_out(region, layout._replace(shape=padded, offset=found.first_byte))
+        self.count = Table._laid_out(region, _COUNT)
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "State":
+        return _filled(copy.deepcopy(self.table, memo), self._terms.method, *self.saved())
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        """A pickle that holds a copy of the table, as torch.save's does, has one of this too."""
+        if not isinstance(self.table, Table) or not any(each(self.table) for each in stand_ins):
+            return super().__reduce_ex__(protocol)
+        count, rows = self.saved()
+        return _filled, (self.table, self._terms.method, count, as_tensor(rows))
+
+    @property
+    def shape(self) -> tuple[int, int]:
+        """Without the padding that `rows` may have."""
+        columns = self.table.shape[1]
+        widths = {Method.ROW_WISE_ADAGRAD: 1, Method.ADAM: 2 * columns}
+        return len(self.table), widths.get(self._terms.method, columns)
+
+    def _padded(self, rows: NDArray[Any]) -> NDArray[Any]:
+        padded = np.zeros((len(rows), self.rows.shape[1]), self.rows.dtype)
+        padded[:, :rows.shape[1]] = rows
+        return padded
+
+    def _set(self, ids: NDArray[np.int64], rows: NDArray[Any]) -> None:
+        step = CStep(self.table, self._terms, self.rows).of(ids, self._padded(rows))
+        check(lib.ff_set_states(ctypes.byref(step), 1))
+
+    def _caught_up(self, rows: Table) -> Table:
+        """With a row for each of the table's, which may have grown."""
+        shape = len(self.table), rows.shape[1]
+        self.make_room(shape[0])
+        return Table._laid_out(rows.region, rows._layout._replace(shape=shape))
+
+    def make_room(self, rows: int) -> None:
+        """A step would do that too, but its FULL doesn't tell whether any row has changed."""
+        if not isinstance(self.rows, Table):
+            return
+        region, size_bytes = self.rows.region, self.rows._offset + rows * self.rows._row_bytes
+        if not region.holds(size_bytes):
+            self._set(np.arange(0), np.empty((0, 0)))  # For the spare rows too, if they fit.
+        if not region.holds(size_bytes):
+            region.grow(size_bytes)
+
+    def saved(self) -> tuple[int, NDArray[Any]]:
+        """Copies of the count and the rows."""
+        if not isinstance(self.rows, Table):
+            return int(self.count[0]), self.rows.copy()
+        return int(self.count[0]), saved_rows(self._caught_up(self.rows), self.shape[1])
+
+    def _sources(self, rows: Table) -> dict[str, Source]:
+        assert isinstance(self.table, Table)
+        stored, regions = self._caught_up(rows), (rows.region, self.table.region)
+        count = Table._laid_out(rows.region, _COUNT._replace(shape=(1, 1)))
+        shape = stored.shape[0], self.shape[1]
+        return {"step": Source.of(count), "rows": Source(stored, shape, self._set, regions)}
+
+    def views(self) -> dict[str, torch.Tensor]:
+        """The count and the rows, for a state_dict."""
+        if not isinstance(self.rows, Table):
+            return {"step": as_tensor(self.count[:])[0], "rows": as_tensor(self.rows)}
+        step, rows = map(state_tensor, self._sources(self.rows).values())
+        return {"step": step[0, 0], "rows": rows}
+
+    def load_views(self, saved: dict[str, Any]) -> None:
+        """Takes what `views` gave, or copies of that."""
+        if isinstance(self.rows, Table):
+            if all(is_state_of(x, saved[key]) for key, x in self._sources(self.rows).items()):
+                return
+        self.load(int(saved["step"]), as_array(saved["rows"]))
+
+    def load(self, count: int, rows: NDArray[Any]) -> None:
+        if not isinstance(self.rows, Table):
+            self.rows[:], self.count[0] = rows, count
+            return
+        stored = self._caught_up(self.rows)
+        try:
+            self._set_all(stored, count, rows)
+        except Error as error:
+            if error.status != Status.DATA_LOST:
+                raise
+            self._write_lost_blocks(stored, count, rows)
+            self._set_all(stored, count, rows)
+
+    def _set_all(self, stored: Table, count: int, rows: NDArray[Any]) -> None:
+        for part in parts(stored, slice(len(rows))):
+            self._set(np.arange(part.start, part.stop), rows[part])
+        self.count[0] = count
+
+    def _write_lost_blocks(self, stored: Table, count: int, rows: NDArray[Any]) -> None:
+        """A state is set row by row, and a lost block must be written whole."""
+        region, offset, row_bytes = stored.region, stored._offset, stored._row_bytes
+        region.write(0, np.int64(count).tobytes().ljust(BLOCK_SIZE, b"\0"))
+        for span in lost_spans(region, BLOCK_SIZE):
+            first, skipped = divmod(max(span.start - offset, 0), row_bytes)
+            padded = self._padded(rows[first:first + len(span) // row_bytes + 2])
+            image = bytes(max(offset - span.start, 0)) + padded.tobytes()[skipped:]
+            region.scatter(span.start, image[:len(span)].ljust(len(span), b"\0"))
+
+
+def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:
+    state = State(table, method)
+    state.load(count, np.asarray(rows))
+    return state

@@ -1,0 +1,55 @@
+// An HTTP server that strangers can reach. One thread reads and writes every connection, so a slow
+// peer holds up nobody, and docs/limits.md has the bounds on what peers can make it keep.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+
+#include "admin/message.h"
+
+namespace ff {
+
+class HttpServer {
+ public:
+  // Connections that have no authenticated call under way. A new one displaces the stalest.
+  static constexpr std::size_t kMaxStrangers = 512;
+  // Pages that are being made or sent.
+  static constexpr std::size_t kMaxPages = 16;
+  // Probes that wait for their answer.
+  static constexpr std::size_t kMaxProbes = 128;
+  // With this many calls under way, new connections wait in the kernel's backlog.
+  static constexpr std::size_t kMaxCalls = 256;
+
+  // Work that may be slow or have a large reply. Each kind has its own threads, and only a call
+  // needs the secret.
+  struct Task {
+    enum class Kind : std::uint8_t { kProbe, kPage, kCall };
+    Kind kind = Kind::kPage;
+    std::function<HttpReply()> run;
+  };
+  struct Answer {
+    HttpReply reply;  // Unless there is a task.
+    Task task;
+  };
+  // Both run on the connections' thread, and must not block.
+  struct Router {
+    std::function<std::size_t(const HttpRequest& head)> body_limit;
+    std::function<Answer(const HttpRequest& request)> answer;
+  };
+
+  // Binds the address at once, and throws if it is in use.
+  explicit HttpServer(const std::string& address);
+  // Answers the calls that are under way.
+  ~HttpServer();
+  HttpServer(const HttpServer&) = delete;
+  HttpServer& operator=(const HttpServer&) = delete;
+
+  void start(Router router, std::size_t call_threads);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace ff

@@ -1,0 +1,108 @@
+// Runs one Courier on sockets of its own, and on a thread of its own or as a guest of a host's.
+#pragma once
+
+#include <map>
+
+#include "agent_daemon/line.h"
+#include "agent_daemon/tenant_meter.h"
+#include "base/crowding.h"
+#include "net/connector.h"
+#include "net/poll_window.h"
+
+namespace ff {
+
+class CourierThread final : private CourierHost, private WorkSource {
+ public:
+  // What all of an Agent's couriers use. It outlives them.
+  struct Shared {
+    const ClusterConfig& config;
+    Couriers& couriers;
+    LeaseTable& leases;
+    net::Wire& wire;
+    net::Connector& connector;
+  };
+
+  static std::uint32_t courier_of(LinkId line) { return line % kMaxCouriers; }
+
+  CourierThread(std::uint32_t number, const Shared& shared, std::unique_ptr<Admission> admission);
+  ~CourierThread() override { stop(); }
+
+  // One of these two, the second before the host starts.
+  void start();
+  void lodge_with(Host& host, Host::Thread thread);
+  void stop();
+
+  // These are thread-safe.
+  void wake();
+  // Wakes it for the job whenever this eventfd is written, without ever reading it.
+  void watch(int bell, JobId job);
+  void unwatch(int bell) { poller_.remove(bell); }
+  // With no socket if the line could not be made.
+  void adopt(LinkId line, FileDescriptor socket);
+  // Adds what each tenant has done here, and starts its latencies afresh if asked to.
+  void add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies);
+  void forget(TenantId tenant);
+
+ private:
+  LinkId connect(const ServerEntry& server) override;
+  void close(LinkId line) override;
+  void send(LinkId line, const Message& message) override;
+  [[nodiscard]] bool is_clogged(LinkId line) const override;
+  void on_ended(JobDesks& job, Desk& desk, std::uint32_t flags,
+                const ParcelOutcome& outcome) override;
+
+  bool poll(Nanos now) override;
+  Nanos before_sleep(Nanos now) override;
+  void after_sleep() override;
+  void on_bell(int fd) override { has_unread_ |= fd == poller_.descriptor(); }
+
+  void run();
+  Nanos do_due_work();
+  void open(LinkId id, FileDescriptor socket);
+  void flush();
+  // Polls, and handles what has come. False if nothing has.
+  bool look();
+  void handle(std::span<const epoll_event> events);
+  void receive(Line& line);
+  void deliver(Line& line);
+  void release_held(Nanos now);
+  // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
+  [[nodiscard]] bool stands_ground() const {
+    return spins_ && courier_.urgency() == Urgency::kSingle;
+  }
+  [[nodiscard]] bool should_poll(Nanos now) const;
+  [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
+  void spin(Nanos now);
+  void sleep(Nanos now);
+
+  const std::uint32_t number_;
+  const Shared shared_;
+  Courier courier_;
+  const bool spins_;  // While it is busy, it polls on a core that it claims.
+  const Nanos delay_ns_;
+  const bool has_dated_delay_;  // See DelayLine.
+  net::Poller poller_;
+  net::DelayLine delay_line_;
+  net::PollWindow window_;
+  Nanos worked_at_ = 0;
+  net::LastLook last_look_;
+  bool has_unread_ = false;  // Only a guest's: its poller may have events.
+  Crowding crowding_;
+  absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;
+  std::vector<std::unique_ptr<Line>> ended_;  // Kept while events or held frames may point at them.
+  std::vector<Line*> unflushed_;
+  LinkId last_line_;
+  std::string head_;
+  const MemoryMap scratch_{kMostFragmentBytes};
+
+  std::mutex meters_mutex_;
+  std::map<TenantId, TenantMeter> meters_;
+
+  Chute<std::pair<LinkId, FileDescriptor>> adopted_;
+  alignas(kCacheLine) std::atomic<bool> is_asleep_ = false;
+  std::atomic<bool> is_woken_ = false;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace ff

@@ -1,0 +1,35 @@
+// Lets another thread tell a host that its machine has work due, without taking the host's lock.
+#pragma once
+
+#include <atomic>
+
+#include "net/host.h"
+
+namespace ff {
+
+class Summons final : public WorkSource {
+ public:
+  Summons(Host& host, Host::Thread thread) : host_(host), thread_(thread) {
+    host.add_source(thread, *this);
+  }
+
+  // Thread-safe.
+  void issue() {
+    if (!is_issued_.exchange(true)) host_.wake(thread_);
+  }
+
+  // Taking the lock makes the host ask when work is due.
+  bool poll(Nanos /*now*/) override {
+    if (is_issued_ && is_issued_.exchange(false)) const Host::Guard guard(host_);
+    return false;
+  }
+  Nanos before_sleep(Nanos now) override { return is_issued_ ? now : kNever; }
+  void after_sleep() override {}
+
+ private:
+  Host& host_;
+  const Host::Thread thread_;
+  std::atomic<bool> is_issued_ = false;
+};
+
+}  // namespace ff

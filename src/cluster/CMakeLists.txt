@@ -1,0 +1,1 @@
+fairfetch_module(cluster ff_controller_daemon)

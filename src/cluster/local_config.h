@@ -1,0 +1,30 @@
+// Lays out a cluster on this machine: its ports, its memory and its threads.
+#pragma once
+
+#include "cluster/local_cluster.h"
+#include "cluster/ports.h"
+
+namespace ff {
+
+// The most threads that `cores` can carry. They spin only if each has a core of its own.
+struct CpuPlan {
+  CpuOptions server;
+  CpuOptions agent;
+};
+CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options);
+
+// All but the secret. Throws FF_INVALID if the options make no cluster.
+ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::path& directory,
+                           PortReservations& ports);
+
+// Keeps what was edited in the directory's last cluster file, unless the options change it. Ports
+// and threads are planned for each start.
+void keep_settings(const ClusterConfig& last, const LocalOptions& options, ClusterConfig& planned);
+
+// What `--slowdown` would have given this timing.
+Nanos slowdown_of(const Timing& timing);
+
+// For one more server. Empty if none names a rack.
+std::string smallest_rack(const ClusterConfig& config);
+
+}  // namespace ff

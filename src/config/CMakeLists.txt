@@ -1,0 +1,1 @@
+fairfetch_module(config ff_link ff_protocol tomlplusplus::tomlplusplus)

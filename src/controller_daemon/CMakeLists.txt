@@ -1,0 +1,1 @@
+fairfetch_module(controller_daemon ff_agent_daemon ff_server_daemon)

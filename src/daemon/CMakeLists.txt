@@ -1,0 +1,1 @@
+fairfetch_module(daemon ff_admin ff_controller)

@@ -1,0 +1,202 @@
+// Puts a Host together from a connector, a switchboard and its workers.
+#include <malloc.h>
+
+#include "net/host.h"
+#include "net/memory_reserve.h"
+#include "net/socket.h"
+#include "net/worker.h"
+
+namespace ff {
+namespace net {
+namespace {
+
+class TcpHost final : public Host {
+ public:
+  explicit TcpHost(const HostOptions& options)
+      : demand_lines_to_(dynamic_cast<TcpHost*>(options.demand_lines_to)),
+        wire_(options, options.shares_wire_with != nullptr
+                           ? &dynamic_cast<TcpHost&>(*options.shares_wire_with).wire_
+                           : nullptr),
+        connector_(options, {std::bind_front(&TcpHost::attach, this),
+                             [this](LinkId link) {
+                               const Guard guard(*this);
+                               board_.lose(link);
+                             }}),
+        board_(wire_, connector_) {
+    const CpuOptions& cpu = options.cpu;
+    const bool bulk_threads_work = cpu.bulk_threads > 0 && !options.bulk_threads_only_carry;
+    const Worker::Options carrier{
+        .spin = cpu.spin, .delay_ns = options.delay_ns, .lease_ns = options.lease_ns};
+    Worker::Options demand = carrier;
+    demand.name = options.thread_names[0];
+    demand.lanes = {Lane::kDemand};
+    demand.is_urgent = true;
+    demand.bypass = options.bypass;
+    demand.takes_in_first = options.only_serves_reads;
+    if (options.only_serves_reads) demand.rank = OwnCore::Rank::kSingleReads;
+    demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
+    demand.hands_over_bulk = cpu.bulk_threads > 0;
+    if (!bulk_threads_work && cpu.planner_threads == 0) demand.lanes.push_back(Lane::kBulk);
+    demand_readers_.push_back(add_worker(demand));
+
+    Worker::Options bulk = carrier;
+    bulk.name = options.thread_names[1];
+    bulk.naps = bulk_threads_work && cpu.spin;
+    // Where one thread can't fill a link with prefetches, several do so only on a core each.
+    const bool share_prefetches = demand_lines_to_ != nullptr && cpu.bulk_threads > 1;
+    if (bulk.naps && !share_prefetches) bulk.rank = OwnCore::Rank::kNoClaim;
+    if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
+    for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
+
+    Worker::Options planner = carrier;
+    planner.name = "ff-planner";
+    planner.hands_over_bulk = demand.hands_over_bulk;
+    if (!bulk_threads_work) planner.lanes = {Lane::kBulk};
+    for (int i = 0; i < cpu.planner_threads; ++i) {
+      add_worker(planner);
+      planner.lanes.clear();
+    }
+
+    demand.only_helps = true;
+    for (int i = 1; i < cpu.demand_threads; ++i) demand_readers_.push_back(add_worker(demand));
+    if (bulk_readers_.empty()) bulk_readers_ = demand_readers_;
+  }
+  ~TcpHost() override { stop(); }
+
+  void add_source(Thread thread, WorkSource& source) override {
+    workers_.at(thread)->add_source(source);
+  }
+  void start(Machine& machine) override {
+    note_serving();
+    {
+      const Guard guard(*this);
+      board_.set_machine(&machine);
+    }
+    try {
+      for (const auto& worker : workers_) worker->start();
+      connector_.start();
+    } catch (...) {
+      stop();  // The threads that did start must not outlive the machine.
+      throw;
+    }
+  }
+  void stop() override {
+    connector_.stop();
+    for (const auto& worker : workers_) worker->stop();
+    const Guard guard(*this);
+    board_.set_machine(nullptr);
+    board_.close_all();
+  }
+  void pause() override {
+    const Guard guard(*this);
+    board_.pause();
+  }
+  void resume(Machine& machine) override {
+    const Guard guard(*this);
+    board_.resume(machine);
+  }
+
+  void wake(Thread thread) override { workers_.at(thread)->wake(); }
+  void watch(Thread thread, int fd) override { workers_.at(thread)->poller().add_bell(fd); }
+  void unwatch(Thread thread, int fd) override { workers_.at(thread)->poller().remove(fd); }
+  std::set<std::string> peers() override { return connector_.log().peers(); }
+  void throttle(double gbps) override { wire_.throttle(gbps, clock_now()); }
+
+  LinkId connect(const std::string& address) override { return board_.connect(address, 0); }
+  LinkId connect_to(const ServerEntry& server) override {
+    return board_.connect(server.address, server.incarnation);
+  }
+  LinkId connect_line(const ServerEntry& server, Urgency urgency) override {
+    return board_.connect(server.address, server.incarnation, urgency);
+  }
+  void close(LinkId link) override { board_.close(link); }
+  void send(LinkId link, Lane lane, const Message& message) override {
+    board_.queue(link, lane, message, Custody::kCopied);
+  }
+  void lend(LinkId link, Lane lane, const Message& message) override {
+    board_.queue(link, lane, message, Custody::kLent);
+  }
+  void hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore) override {
+    board_.hand_out(link, lane, std::move(chore));
+  }
+  void recall() override { board_.recall(); }
+  [[nodiscard]] bool is_demand_waiting() const override { return board_.is_wanted(); }
+  WireLoad wire(Nanos /*now*/) override { return wire_.load(); }
+  Wire& own_wire() { return wire_; }
+
+ private:
+  Worker* add_worker(const Worker::Options& options) {
+    const auto wake = [this](Errands& errands) { wake_others(errands); };
+    return workers_.emplace_back(std::make_unique<Worker>(options, board_, wire_, wake)).get();
+  }
+
+  Nanos enter() override {
+    Worker* worker = Worker::current(board_);
+    return worker != nullptr ? worker->enter() : board_.lock(false);
+  }
+  void leave() override {
+    if (Worker* worker = Worker::current(board_)) return worker->leave();
+    Errands errands;
+    board_.unlock(errands);
+    wake_others(errands);
+    board_.do_chores(errands);
+    for (const ConnectionPtr& connection : errands.flushes) {
+      while (connection->flush()) {
+      }
+    }
+  }
+
+  void wake_others(Errands& errands) {
+    if (std::exchange(errands.wake_connector, false)) connector_.wake();
+    if (!std::exchange(errands.wake_workers, false)) return;
+    for (const auto& worker : workers_) worker->wake_if_work_is_due_sooner();
+  }
+
+  LinkId attach(LinkId link, LaneSockets sockets, std::optional<Urgency> line) {
+    if (link == kNoLink && line && line != Urgency::kPrefetch && demand_lines_to_ != nullptr) {
+      return demand_lines_to_->attach(link, std::move(sockets), line);
+    }
+    const auto [demand, bulk] = [&] {
+      const Guard guard(*this);
+      return board_.has_machine() ? board_.find_or_add(link, line) : Switchboard::Lanes{};
+    }();
+    if (!demand) return kNoLink;
+    const std::size_t turn = attached_[line]++;
+    const auto adopt = [&](const ConnectionPtr& connection, FileDescriptor& socket) {
+      const auto& readers = connection->lane == Lane::kDemand ? demand_readers_ : bulk_readers_;
+      readers[turn % readers.size()]->adopt(connection, std::move(socket));
+    };
+    adopt(demand, sockets[0]);
+    if (!line) adopt(bulk, sockets[1]);
+    return demand->link;
+  }
+
+  std::map<std::optional<Urgency>, std::size_t> attached_;  // Links, and lines of each urgency.
+  TcpHost* const demand_lines_to_;
+  Wire wire_;
+  Connector connector_;
+  Switchboard board_;
+  std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<Worker*> demand_readers_;
+  std::vector<Worker*> bulk_readers_;
+};
+
+// Growing a heap changes the address space, which waits for any other thread that is mapping or
+// populating memory. Under the machine's lock that holds up every read, for milliseconds.
+void grow_heaps_in_large_steps() {
+  mallopt(M_TOP_PAD, 64 << 20);
+  mallopt(M_MMAP_THRESHOLD, 32 << 20);
+}
+
+}  // namespace
+}  // namespace net
+
+net::Wire& wire_of(Host& host) { return dynamic_cast<net::TcpHost&>(host).own_wire(); }
+
+std::unique_ptr<Host> make_host(const HostOptions& options) {
+  net::raise_descriptor_limit();
+  net::grow_heaps_in_large_steps();
+  return std::make_unique<net::TcpHost>(options);
+}
+
+}  // namespace ff

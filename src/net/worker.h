@@ -1,0 +1,129 @@
+// One of a host's threads: it reads its connections, polls its sources and does its lanes' due
+// work.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "base/crowding.h"
+#include "base/own_core.h"
+#include "net/delay_line.h"
+#include "net/poll_window.h"
+#include "net/switchboard.h"
+
+namespace ff::net {
+
+class Worker {
+ public:
+  struct Options {
+    std::string name;
+    std::vector<Lane> lanes;       // Whose due work it does.
+    bool is_urgent = false;        // Whether it gets the lock first.
+    bool hands_over_bulk = false;  // It leaves writing to a bulk connection to its reader.
+    bool only_helps = false;       // Another thread has its lanes too, and wakes for their work.
+    bool spin = false;
+    // Its work comes in long pieces, which a wake-up hardly adds to. So it sleeps as soon as it is
+    // idle.
+    bool naps = false;
+    // No read waits for it, so it claims no core, and polls only while that usually finds work.
+    bool only_writes = false;
+    // It takes in the requests that are at hand before it answers any, so that they go in the
+    // scheduler's order and not in that of their sockets.
+    bool takes_in_first = true;
+    OwnCore::Rank rank = OwnCore::Rank::kSpare;  // It counts only with `spin`.
+    Bypass bypass;
+    Nanos delay_ns = 0;
+    Nanos lease_ns = 0;
+  };
+
+  // `wake_others` does the errands that concern other threads.
+  Worker(Options options, Switchboard& board, Wire& wire,
+         std::function<void(Errands&)> wake_others);
+
+  // The worker that is the calling thread, if it is one of this switchboard's.
+  static Worker* current(const Switchboard& board);
+
+  void add_source(WorkSource& source);
+  void start();
+  void stop();
+
+  // Thread-safe.
+  void adopt(ConnectionPtr connection, FileDescriptor socket);
+  void flush_soon(ConnectionPtr connection);
+  void wake();
+  // If it has a core of its own, it acts as if it had just had work.
+  void wake_if_work_is_due_sooner();
+  Poller& poller() { return poller_; }
+
+  // For its own thread. leave() also does the errands.
+  Nanos enter() { return board_.lock(options_.is_urgent); }
+  void leave();
+
+ private:
+  void run();
+  void poll_sources(Nanos& now);
+  void send_due(Nanos now);
+  void poll(Nanos now);
+  void note_idle();
+  void flush_idly(bool is_idle, Nanos now);
+  void take_adopted();
+  void take_flushes();
+  void handle(std::span<const epoll_event> events);
+  void receive(Connection& connection, bool more_follow);
+  void release_held(Nanos now);
+  void deliver(Connection& connection, std::size_t frames, bool more_follow);
+  // With a bypass, it does not wait for a holder that has lost its core.
+  std::optional<Nanos> try_enter();
+  void take_messages(Connection& connection, std::size_t& frames);
+  void bypass_lock(Connection& connection);
+  [[nodiscard]] bool should_give_way() const;
+  void advance_and_leave();
+  void do_errands();
+  void end(Connection& connection);
+  void end(Connection& connection, const std::exception& error);
+  void forget_ended();
+
+  [[nodiscard]] Nanos machine_due() const;
+  [[nodiscard]] bool should_poll(Nanos now) const;
+  [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
+  std::span<const epoll_event> sleep(Nanos now);
+
+  const Options options_;
+  Switchboard& board_;
+  const std::function<void(Errands&)> wake_others_;
+  bool may_doze_;         // Whether it may leave its sockets alone: see DelayLine.
+  Nanos drained_at_ = 0;  // When they were last known to hold nothing more.
+  Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
+  LastLook last_look_;    // The same, once it has handled what it found.
+  Nanos idle_flushed_at_ = 0;
+  Nanos taking_since_ = kNever;  // Since when it has taken messages in and sent nothing.
+  Poller poller_;
+  DelayLine delay_line_;
+  std::vector<WorkSource*> sources_;
+  absl::flat_hash_map<Connection*, ConnectionPtr> connections_;
+  std::vector<ConnectionPtr> ended_;  // Kept while events or held frames may point at them.
+  std::vector<Message> messages_;
+  Errands errands_;
+  PollWindow window_;
+  // A write comes to a primary, a backup and the primary again, and would wake a napping thread
+  // each time.
+  PollWindow writes_window_;
+  Crowding crowding_;
+  // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
+  bool stands_ground_ = false;
+
+  static constexpr Nanos kAwake = 0;
+  alignas(64) std::atomic<Nanos> asleep_until_ = kAwake;
+  std::atomic<Nanos> locked_out_until_ = 0;  // It leaves the due work alone until then.
+  std::atomic<bool> woken_ = false;
+  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> has_adopted_ = false;
+  std::mutex adopted_mutex_;
+  std::vector<ConnectionPtr> adopted_;
+  std::thread thread_;
+
+  alignas(64) std::atomic<bool> has_flushes_ = false;
+  SpinMutex flushes_mutex_;
+  absl::InlinedVector<ConnectionPtr, 8> flushes_;  // Handed over by other threads.
+};
+
+}  // namespace ff::net

@@ -1,0 +1,1 @@
+fairfetch_module(server_daemon ff_daemon ff_server)
