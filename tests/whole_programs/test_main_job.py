@@ -82,7 +82,8 @@ def start():
 def test_two_runs_at_once_reach_every_store_through_their_own_links(start):
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[:8]))
     whole = start("--runs 1")
-    small = start("--runs 1 --programs graph --flooding-nodes 0", ["taskset", "-c", cores])
+    one_side = "--runs 1 --programs graph --flooding-nodes 0 --stores alternatives"
+    small = start(one_side, ["taskset", "-c", cores])
 
     cases = whole.finish()[1]["gbps"]["1.0"]
     assert list(cases) == [case.name for case in main_job.CASES]
@@ -95,6 +96,7 @@ def test_two_runs_at_once_reach_every_store_through_their_own_links(start):
 
     printed, figures = small.finish()
     assert "only bytes and answers are judged" in printed and "times over" not in printed
+    assert list(figures["gbps"]["1.0"]) == ["alternatives"]
     assert not figures["own_cores"] and figures["gbps"]["1.0"]["alternatives"][0]["flood_gbps"] == 0
 
 

@@ -28,8 +28,10 @@ REPORTING_SEED = 2027  # Nothing may be tuned on it.
 
 
 def check_main_job(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
-    if options.stores or options.delay_us or options.files:
-        parser.error("--main-job takes no --stores, --delay-us or --files")
+    if options.delay_us or options.files:
+        parser.error("--main-job takes no --delay-us or --files")
+    if set(options.stores or ()) - main_job.SIDES.keys():
+        parser.error(f"--stores: the main job has {', '.join(main_job.SIDES)}")
     if not all(0.1 <= gbps <= 100 for gbps in options.gbps):
         parser.error("--gbps must be from 0.1 to 100")
     if options.servers > 100 or not 0 <= options.flooding_nodes <= 100:
@@ -53,7 +55,8 @@ def parse_options() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("--programs", nargs="+", choices=PROGRAMS, default=list(PROGRAMS), help="which to run")
-    add("--stores", nargs="+", metavar="STORE", help="only these, as the table names them")
+    add("--stores", nargs="+", metavar="STORE",
+        help=f"only these, as the table names them. The main job has {', '.join(main_job.SIDES)}")
     add("--servers", type=int, default=4, help="of each store")
     add("--scale", type=float, default=argparse.SUPPRESS,
         help=f"multiplies data and work, up to 4 (default: 1, or {main_job.SCALE} for --main-job)")
@@ -113,7 +116,8 @@ def compare_at_once(options: argparse.Namespace) -> dict[str, Any]:
     if not has_own_cores:
         print(f"The hosts need {layout.cores_needed} cores and share {cores}.", flush=True)
     settings = Settings(options.scale, options.seed, options.local)
-    cases = (main_job.TOGETHER if options.together else main_job.CASES) * options.runs
+    cases = [main_job.SIDES[name] for name in dict.fromkeys(options.stores or ())]
+    cases = (cases or (main_job.TOGETHER if options.together else main_job.CASES)) * options.runs
     found = {}
     for gbps in options.gbps:
         job = main_job.MainJob(names, settings, layout, gbps)

@@ -51,6 +51,7 @@ SERVING_ALONE = [
     for store in (OURS, "valkey", "parameter-server")
 ]
 TOGETHER = [ON, OTHERS, OFF]
+SIDES = dict(zip(("fairfetch", "alternatives", "off"), TOGETHER))  # As --stores names them.
 CASES = [*TOGETHER, *SERVING_ALONE]
 
 

@@ -6,7 +6,7 @@ from typing import Any, Callable, Iterable
 
 import latency
 import summary
-from main_job import ALTERNATIVES, OFF, ON, OTHERS, SERVING_ALONE, Outcome, Outcomes
+from main_job import ALTERNATIVES, OFF, ON, OTHERS, SERVING_ALONE, TOGETHER, Outcome, Outcomes
 from shares import PROMISED_ERROR
 
 SHARED_CORES = "The hosts shared cores, so only bytes and answers are judged. No answer was wrong."
@@ -14,10 +14,16 @@ SHARED_CORES = "The hosts shared cores, so only bytes and answers are judged. No
 
 def describe(outcome: Outcome) -> str:
     parts = [f"{name} {run.seconds:.2f} s" for name, run in outcome.runs.items()]
+    if len(outcome.runs) == 1:
+        parts = [f"{name} {summary.describe(run)}" for name, run in outcome.runs.items()]
     parts += [f"flood {outcome.flood_gbps:.1f} Gb/s", f"links {outcome.links_full:.0%} full"]
     if outcome.probe_ms:
         parts.append(f"probe's p99 {outcome.probe_ms['p99']:.2f} ms")
     return ", ".join(parts)
+
+
+def _first(outcomes: Outcomes) -> Outcome:
+    return next(iter(outcomes.values()))[0]
 
 
 def _each(values: Iterable[float], form: str = ".2f") -> str:
@@ -30,8 +36,8 @@ def _ratios(above: list[Any], below: list[Any], figure: Callable[[Any], float]) 
 
 def _jobs(outcomes: Outcomes) -> str:
     rows = [["program", "on", "seconds", "CPU seconds", "MB in", "least", "out", "prefetched"]]
-    for name, least_bytes in outcomes[ON.name][0].least_bytes.items():
-        for case in ON, OTHERS, OFF:
+    for name, least_bytes in _first(outcomes).least_bytes.items():
+        for case in (case for case in TOGETHER if case.name in outcomes):
             found = outcomes[case.name]
             sent, received, _ = map(statistics.fmean, zip(*(each.traffic[name] for each in found)))
             prefetched = statistics.mean(each.usage[name].prefetched_bytes for each in found)
@@ -62,7 +68,7 @@ def _links(outcomes: Outcomes) -> str:
 
 
 def _cpu(outcomes: Outcomes) -> str:
-    roles = outcomes[ON.name][0].cpu_seconds_by_role
+    roles = _first(outcomes).cpu_seconds_by_role
     rows = [["CPU seconds", "all", *roles]]
     for name, found in outcomes.items():
         means = (statistics.mean(o.cpu_seconds_by_role[role] for o in found) for role in roles)
@@ -138,19 +144,27 @@ def _time_verdicts(outcomes: Outcomes) -> list[list[str]]:
         ratios = {name: run.seconds / theirs.runs[name].seconds for name, run in ours.runs.items()}
         return f"{max(ratios.values()):.2f} {max(ratios, key=ratios.__getitem__)}"
 
-    on, others, off = (outcomes[case.name] for case in (ON, OTHERS, OFF))
-    return [
+    on, others, off = (outcomes.get(case.name, []) for case in TOGETHER)
+    rows = [
         ["times over off", _each(_ratios(on, off, mean_seconds))],
         ["CPU over the alternatives", _each(_ratios(on, others, attrgetter("cpu_seconds")))],
         ["times over the alternatives", _each(_ratios(on, others, mean_seconds))],
         ["the worst program's", ", ".join(map(worst, on, others))],
     ]
+    return [row for row in rows if row[1]]
+
+
+def _verdicts(outcomes: Outcomes) -> str:
+    """Those for which the cases have run."""
+    if ON.name not in outcomes:
+        return ""
+    waits = _p99_verdicts(outcomes) if OFF.name in outcomes else []
+    return summary.aligned(waits + _share_verdicts(outcomes[ON.name]) + _time_verdicts(outcomes))
 
 
 def report(gbps: float, outcomes: Outcomes, has_own_cores: bool) -> str:
     title = f"At {gbps:g} Gb/s, by run. Ratios of times are geometric means over the programs."
     if not has_own_cores:
         return "\n\n".join([title, _jobs(outcomes), SHARED_CORES])
-    verdicts = _p99_verdicts(outcomes) + _share_verdicts(outcomes[ON.name])
-    tables = (table(outcomes) for table in (_waits, _cpu, _links, _jobs))
-    return "\n\n".join([title, *tables, summary.aligned(verdicts + _time_verdicts(outcomes))])
+    tables = (table(outcomes) for table in (_waits, _cpu, _links, _jobs, _verdicts))
+    return "\n\n".join([title, *filter(None, tables)])
