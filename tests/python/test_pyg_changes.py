@@ -85,10 +85,10 @@ def test_a_built_graph_has_edge_features_only_in_an_order_that_is_known(job, edg
         return Graph.open(job, "built"), np.concatenate(chunks)
 
     low, high = np.split(np.arange(100), 2)
-    check(*build(low, high))
-    for chunks in (high, low), (low[::-1], high):
+    causes = "reversed", *["from_edges has sorted the edges"] * 2
+    for chunks, cause in zip([(low, high), (high, low), (low[::-1], high)], causes):
         graph, pairs = build(*chunks)
-        with pytest.raises(ValueError, match="from_edges has sorted the edges"):
+        with pytest.raises(ValueError, match=cause):
             check(graph, pairs)
         check(Graph(graph.indptr, graph.indices), np.sort(pairs))
 
@@ -108,7 +108,7 @@ def test_a_pass_over_all_nodes_has_those_without_edges(job):
     store = FeatureStore({"x": np.arange(100), "y": np.arange(100)})
     loader = NeighborLoader(store, edges_of(ring, "coo"), [5], batch_size=32)
     assert [int(y) for batch in loader for y in batch.y[:batch.batch_size]] == list(range(100))
-    built = Graph.from_edges(job, "ring", [ring])
+    built = Graph.from_edges(job, "ring", [ring, ring[::-1]])
     with pytest.raises(ValueError, match="'x' has 100 rows, but the graph has 90 nodes"):
         NeighborLoader(FeatureStore({"x": np.arange(100)}), built, [5])
 
@@ -191,7 +191,7 @@ def test_removed_edges_do_not_end_a_pass_in_silence(job):
 
 
 def test_a_sampler_takes_no_weights_for_edges_that_were_moved(job):
-    graph = Graph.from_edges(job, "moved", [([0, 0], [2, 1])])
+    graph = Graph.from_edges(job, "moved", [([1, 0], [0, 1])])
     with pytest.raises(ValueError, match="from_edges has sorted the edges"):
         NeighborSampler(graph, [1], weights={None: np.array([1.0, 0.0])})
 

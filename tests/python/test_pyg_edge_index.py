@@ -1,7 +1,6 @@
 """A graph that is built from an `edge_index` gives the batches that PyG gives."""
 
 import pickle
-import warnings
 
 import numpy as np
 import pytest
@@ -38,7 +37,6 @@ def stored(job, local):
     return FeatureStore({"x": local.x, "edge_attr": edge_attr}), Graph.open(job, "random")
 
 
-@pytest.mark.filterwarnings("error:PyG gets")
 @pytest.mark.parametrize("seed", range(6))
 def test_batches_have_the_subgraphs_that_pyg_finds(job, seed):
     local, hops = random_data(seed), 1 + seed % 3
@@ -116,15 +114,17 @@ def test_a_walk_never_follows_an_edge_index_backwards(job):
     (([0, 1], [1, 0], [0.5, 2]), {}, True),
     (([0, 1], [1, 0]), {"edge_attr": np.arange(2)}, True),
 ])
-def test_a_graph_by_source_is_never_reversed_in_silence(job, columns, features, is_reversed):
+def test_a_graph_by_source_is_refused_if_pyg_would_reverse_it(job, columns, features, is_reversed):
     Graph.from_edges(job, "by source", [columns], replace=True)
     graph, store = Graph.open(job, "by source"), FeatureStore(features)
-    for given in graph, Graph(graph.indptr, graph.indices, graph.weights):
-        with warnings.catch_warnings(record=True) as found:
-            warnings.simplefilter("always")
-            list(NeighborLoader(store, given, [-1]))
-        says_so = any("'by source' reversed" in str(each.message) for each in found)
-        assert says_so == (is_reversed and given is graph)
+    list(NeighborLoader(store, Graph(graph.indptr, graph.indices, graph.weights), [-1]))
+    if not is_reversed:
+        (batch,) = NeighborLoader(store, graph, [-1], batch_size=2)
+        assert sorted(batch.n_id[batch.edge_index].T.tolist()) == [[0, 1], [1, 0]]
+        return
+    for make in NeighborLoader, LinkNeighborLoader:
+        with pytest.raises(ValueError, match="'by source' reversed.*from_edge_index"):
+            make(store, graph, [-1])
 
 
 @pytest.mark.parametrize("links", [None, torch.tensor([[0, 59, 4, 4, 8], [1, 2, 58, 58, 8]])])
@@ -216,9 +216,8 @@ def test_each_layout_of_an_edge_index_tells_its_edges_columns(job, is_stored):
         assert torch.equal(torch.stack([sources, destinations]), local.edge_index[:, order])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its columns may have been swapped")
-@pytest.mark.filterwarnings("ignore:PyG gets")
-def test_a_batch_has_the_edges_of_from_edges_in_their_direction(job):
+def test_pygs_own_loaders_get_no_directed_graph_of_from_edges(job):
     graph = Graph.from_edges(job, "by source", [([0, 1], [1, 2])], replace=True)
-    (batch,) = NeighborLoader(FeatureStore(), graph, [-1], batch_size=3)
-    assert batch.n_id[batch.edge_index].tolist() == [[0, 1], [1, 2]]
+    for make in lambda: GraphStore({RATES: graph}), lambda: NeighborSampler(graph, [-1]):
+        with pytest.raises(ValueError, match="from_edge_index"):
+            make()

@@ -3,8 +3,7 @@
 import contextvars
 import copy
 import functools
-import warnings
-from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Sequence, Union
+from typing import Any, Callable, Iterable, Mapping, NamedTuple, NoReturn, Optional, Sequence, Union
 
 import numpy as np
 import torch
@@ -36,10 +35,10 @@ def generator() -> np.random.Generator:
     return np.random.default_rng(int(torch.randint(1 << 62, ())))
 
 
-def _warn_of_direction(name: str) -> None:
-    """Nothing tells columns that were swapped for PyG, as they must be, from ones that weren't."""
-    warnings.warn(
-        f"PyG gets each edge of '{name}' reversed, from its target in Graph.from_edges to its "
+def _refuse_direction(name: str) -> NoReturn:
+    """Nothing tells columns that were swapped for PyG from ones that weren't, so the user must."""
+    raise ValueError(
+        f"PyG would get each edge of '{name}' reversed, from its target in Graph.from_edges to its "
         "source. Build the graph with Graph.from_edge_index. If you have swapped the columns for "
         "this, give PyG Graph(graph.indptr, graph.indices, graph.weights)"
     )
@@ -53,7 +52,7 @@ def require_given_order(graph: Graph, what: str) -> None:
             "Graph(graph.indptr, graph.indices, graph.weights)"
         )
     if graph._name_by_source is not None:  # An edge and its reverse may differ in that.
-        _warn_of_direction(graph._name_by_source)
+        _refuse_direction(graph._name_by_source)
 
 
 class _Relation(NamedTuple):
@@ -178,7 +177,7 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
             self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc")
             self._relations[edge_type] = _Relation(graph, edge_ids=graph._edge_ids)
             if graph._name_by_source is not None and not graph._is_undirected:
-                _warn_of_direction(graph._name_by_source)
+                _refuse_direction(graph._name_by_source)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         if "_summaries" not in state:  # As release 0.3.0 pickled it. Only weights aren't in _edges.
