@@ -47,6 +47,8 @@ class Backup {
   // False if it still lacks the version that they make.
   bool take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
                     Bytes debts, WriteLog::Record& record);
+  // Does nothing unless its own copy of the source is sound, and of the primary's version.
+  void take_share(Block& block, const BlockHead& head, FrameShare share, WriteLog::Record& record);
   void answer(LinkId link, Lane lane, Replicated reply);
   Filling* find(LinkId link, ShardId shard, Epoch epoch);
   // False if it was damaged on the way, or finds no room.

@@ -23,7 +23,8 @@ struct alignas(8) BlockState {
   std::uint32_t is_changing : 1 = 0;
   std::uint32_t is_suspect : 1 = 0;  // Only the machine can say whether it may be served.
   std::uint32_t has_sums : 1 = 0;    // SectorSums has those of its frame's present bytes.
-  std::uint32_t changes : 29 = 0;    // Of its bytes, its frame or its checksum.
+  std::uint32_t borrows : 1 = 0;     // Its frame, and so the place for its sums, was another's.
+  std::uint32_t changes : 28 = 0;    // Of its bytes, its frame or its checksum.
 };
 
 struct Block {
@@ -43,7 +44,7 @@ struct Block {
   CommitId commit = kNoCommit;  // The last that it is in.
   bool doubtful : 1 = false;
   bool is_awaited : 1 = false;       // Reads or writes wait for it to be settled.
-  mutable bool is_lent : 1 = false;  // The network may have its frame.
+  mutable bool is_lent : 1 = false;  // The network or another block may have its frame.
   bool is_damaged : 1 = false;       // It is known to fail its checksum.
   bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
   bool was_unseen : 1 = false;       // This backup has said so: see Replicated.

@@ -15,7 +15,7 @@ constexpr SectorSums::Sectors kAllSectors = ~SectorSums::Sectors{0};
 
 BlockStore::BlockStore(std::uint64_t capacity, std::size_t block_bytes,
                        std::function<void()> recall, Inherit inherit)
-    : frames_(capacity + 1, block_bytes, std::move(recall)),
+    : frames_(capacity + 1 + kMostHolds, block_bytes, std::move(recall)),
       sums_(frames_.capacity(), block_bytes),
       inherit_(std::move(inherit)),
       capacity_(capacity) {}
@@ -51,7 +51,7 @@ std::span<const ShardId> BlockStore::shards_of(RegionId region) const {
 // A writer touches only sums that the block has, and nobody else can give it any meanwhile.
 void BlockStore::offer_sums(BlockKey key, Block& block, BlockState seen, Bytes bytes) {
   const FramePool::Id frame = block.frame;
-  if (seen.has_sums != 0 || !sums_.claim(frame)) return;
+  if (seen.has_sums != 0 || seen.borrows != 0 || !sums_.claim(frame)) return;
   if (BlockState now = block.state; now.changes == seen.changes && now.has_sums == 0) {
     sums_.derive(frame, key, bytes);
     BlockState next = now;
@@ -110,13 +110,19 @@ std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const
 
 template <typename Write>
 bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
-                        std::optional<SectorSums::Sectors> touched, const Write& write) {
+                        std::optional<SectorSums::Sectors> touched, const Write& write,
+                        std::optional<FramePool::Id> borrowed) {
   if (!block.written() && room() == 0) {
     if (!is_sweeping()) short_.insert(shard);
     return false;
   }
   const FramePool::Id old = block.frame;
-  const auto frame = block.written() && !block.is_lent ? old : frames_.take();
+  std::optional frame = borrowed;
+  if (borrowed) {
+    frames_.share(*borrowed);
+  } else {
+    frame = block.written() && !block.is_lent ? old : frames_.take();
+  }
   if (!frame) return false;
   if (!block.written()) {
     ++size_;
@@ -124,8 +130,8 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   }
   BlockState state = block.state;
   // A row that is updated is soon read again, which would otherwise check and sum its whole block.
-  const bool keeps_sums =
-      state.has_sums != 0 && frame == old && touched && match_sums(key, block, *touched);
+  const bool keeps_sums = state.has_sums != 0 && touched && match_sums(key, block, *touched) &&
+                          (frame == old || sums_.move(old, *frame));
   state.is_changing = 1;
   ++state.changes;
   block.state.store(state, std::memory_order_relaxed);
@@ -135,15 +141,16 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   const std::span<std::byte> after = frames_.resize(*frame, bytes);
   block.frame.store(*frame, std::memory_order_relaxed);
   block.crc.store(write(before, after), std::memory_order_relaxed);
-  if (keeps_sums) sums_.derive(old, key, after, *touched);
+  if (keeps_sums) sums_.derive(*frame, key, after, *touched);
 
   state.is_changing = 0;
   state.has_sums = keeps_sums ? 1 : 0;
+  state.borrows = borrowed ? 1 : 0;
   state.is_suspect = block.is_suspect() ? 1 : 0;
   state.unsettled |= touched.value_or(kAllSectors);
   block.state.store(state, std::memory_order_release);
-  block.is_lent = false;
-  if (frame != old) release_replaced(old);
+  block.is_lent = borrowed.has_value();
+  if (frame != old || borrowed) release_replaced(old);
   return true;
 }
 
@@ -156,10 +163,16 @@ void BlockStore::release_replaced(FramePool::Id frame) {
   grace_.retire([this, frame] { frames_.release(frame); });
 }
 
+void BlockStore::note_next_version(Block& block, const BlockHead& head, WriteLog::Record& record) {
+  FF_ASSERT(head.epoch >= block.epoch);
+  block.epoch = head.epoch;
+  ++block.sequence;
+  log_.note(record, head.shard, head.block);
+}
+
 bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
                        WriteLog::Record& record) {
   const BlockHead& head = patches.head;
-  FF_ASSERT(head.epoch >= block.epoch);
   const BlockKey key{record.region, head.block};
   const std::size_t size = frames_.at(block.frame).size();
   const bool is_whole = patches.replaces_block(op, size);
@@ -174,7 +187,7 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
     std::uint32_t crc = block.crc;
     if (bytes.data() != old.data() && !is_whole) {
       if (block.written()) {
-        std::ranges::copy(old, bytes.begin());
+        std::memcpy(bytes.data(), old.data(), old.size());
       } else {
         std::ranges::fill(bytes, std::byte{});
         crc = checksum(key, bytes);
@@ -187,15 +200,48 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
   if (!change(head.shard, key, block, size, is_whole ? std::nullopt : std::optional(touched),
               write))
     return false;
-  block.epoch = head.epoch;
-  ++block.sequence;
-  log_.note(record, head.shard, head.block);
+  note_next_version(block, head, record);
   return true;
+}
+
+BlockStore::FrameHold BlockStore::hold_frame(Block& block) {
+  if (holds_ == kMostHolds) return nullptr;
+  ++holds_;
+  block.is_lent = true;  // So its next write leaves the frame alone.
+  frames_.share(block.frame);
+  return {this, LetGo{block.frame}};
+}
+
+void BlockStore::LetGo::operator()(BlockStore* store) const {
+  --store->holds_;
+  store->frames_.release(frame);
+}
+
+bool BlockStore::borrow(Block& block, const BlockHead& head, const FrameShare& share,
+                        WriteLog::Record& record) {
+  const BlockKey key{record.region, head.block};
+  const auto write = [&](Bytes /*old*/, Bytes bytes) {
+    block.is_damaged = false;
+    return share.checksum_at(key, bytes.size());
+  };
+  marks_.before_change(head.shard, key, block, frames_.at(block.frame), kAllSectors, room());
+  const std::size_t size = frames_.at(share.frame).size();
+  if (!change(head.shard, key, block, size, std::nullopt, write, share.frame)) return false;
+  note_next_version(block, head, record);
+  return true;
+}
+
+void BlockStore::stop_borrowing(ShardId shard, BlockKey key, Block& block) {
+  const auto write = [&](Bytes old, std::span<std::byte> bytes) {
+    std::copy_n(old.data(), old.size(), bytes.data());
+    return block.crc.load();
+  };
+  change(shard, key, block, frames_.at(block.frame).size(), SectorSums::Sectors{}, write);
 }
 
 bool BlockStore::overwrite(ShardId shard, Block& block, const BlockCopy& copy) {
   const auto write = [&](Bytes /*old*/, std::span<std::byte> bytes) {
-    std::ranges::copy(copy.data, bytes.begin());
+    std::memcpy(bytes.data(), copy.data.data(), copy.data.size());
     block.is_damaged = false;
     return copy.crc;
   };

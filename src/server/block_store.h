@@ -7,6 +7,7 @@
 
 #include "server/debts.h"
 #include "server/extent_index.h"
+#include "server/frame_share.h"
 #include "server/region_marks.h"
 #include "server/write_log.h"
 
@@ -17,6 +18,15 @@ class BlockStore {
  public:
   // Given a new extent, and those who may have read it as zeros.
   using Inherit = std::function<void(Sharers, RegionId, Extent&)>;
+
+  struct LetGo {
+    FramePool::Id frame;
+    void operator()(BlockStore* store) const;
+  };
+  // Keeps a frame as it is.
+  using FrameHold = std::unique_ptr<BlockStore, LetGo>;
+  // There are so many frames to spare, so that no write fails for want of one that is held.
+  static constexpr std::size_t kMostHolds = 1024;
 
   // It never holds more than `capacity` blocks. `recall` is as in FramePool.
   BlockStore(std::uint64_t capacity, std::size_t block_bytes, std::function<void()> recall,
@@ -58,6 +68,14 @@ class BlockStore {
   bool match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) const;
   // Makes the block's next version from intact patches. False only if there is no room for it.
   bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
+  // Of a written block. Null if too many are held.
+  FrameHold hold_frame(Block& block);
+  // Makes the block's next version from a frame that is held, or whose block is lent. False only if
+  // there is no room for it: it counts as if it had a frame of its own, which it may come to need.
+  bool borrow(Block& block, const BlockHead& head, const FrameShare& share,
+              WriteLog::Record& record);
+  // Moves a block that borrows to a frame of its own, if there is one.
+  void stop_borrowing(ShardId shard, BlockKey key, Block& block);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
   // The same, whatever its version.
@@ -113,11 +131,13 @@ class BlockStore {
     return sharers_of_missing_[mix(start.bits()) % sharers_of_missing_.size()];
   }
   // The one place where a block's bytes change. `write` is given the old bytes and the place for
-  // the new, which may be the same, and returns their checksum. Without
-  // `touched`, all is replaced. False if there is no room.
+  // the new, which may be the same, and returns their checksum. It must leave a `borrowed` frame
+  // alone. Without `touched`, all is replaced. False if there is no room.
   template <typename Write>
   bool change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
-              std::optional<SectorSums::Sectors> touched, const Write& write);
+              std::optional<SectorSums::Sectors> touched, const Write& write,
+              std::optional<FramePool::Id> borrowed = {});
+  void note_next_version(Block& block, const BlockHead& head, WriteLog::Record& record);
   bool overwrite(ShardId shard, Block& block, const BlockCopy& copy);
   void release_replaced(FramePool::Id frame);
   // Unlinks the shard's first extent in this range of regions. Null if it has none.
@@ -132,6 +152,7 @@ class BlockStore {
   RegionMarks marks_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
+  std::size_t holds_ = 0;
   absl::btree_set<ShardId> short_;  // As in Holding.
   std::vector<Shard> shards_;       // By id.
   std::vector<Shard> dropped_;

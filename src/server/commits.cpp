@@ -173,12 +173,15 @@ void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,
     return;
   }
   buffer.assign(copy.data.begin(), copy.data.end());
+  std::uint32_t crc = copy.crc;
   for (const auto& [base, commit] : missing) {
     for (PatchReader reader(commit->patches); const auto patches = reader.next();) {
       if (patches->head.block != copy.key.block) continue;
-      copy.crc = apply_patches(copy.key, *patches, commit->op, buffer, copy.crc);
+      if (read_head<PatchHead>(patches->patches).offset == FrameShare::kOffset) return;
+      crc = apply_patches(copy.key, *patches, commit->op, buffer, crc);
     }
   }
+  copy.crc = crc;
   copy.data = buffer;
   copy.version = block.version();
 }

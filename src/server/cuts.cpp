@@ -109,7 +109,7 @@ bool Cuts::pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark) {
           image_of(copy.target.shard_of(block, replica_.map().shards.size()), key, mark);
       if (image == nullptr || offset + length > image->data.size()) return;
       image->crc ^= checksum(key, image->data);  // So a damaged image stays damaged.
-      std::ranges::copy(bytes, &image->data[offset]);
+      std::copy_n(bytes.data(), bytes.size(), &image->data[offset]);
       image->crc ^= checksum(key, image->data);
     };
     copy.target.layout().for_each_part(debt->head.offset, rest.size(), pay);

@@ -59,9 +59,13 @@ std::optional<FramePool::Id> FramePool::take() {
   return frame;
 }
 
+// The next write of a shared frame needs another, so a table that has a snapshot taken now and then
+// finds the frames of the one that was deleted before.
+std::size_t FramePool::kept_spare() const { return kKeptSpareFrames + shares_; }
+
 void FramePool::give_back(Nanos now) {
   if (now < next_due()) return;
-  if (unneeded_ <= kKeptSpareFrames) {
+  if (unneeded_ <= kept_spare()) {
     unneeded_ = spare();
     give_back_at_ = now + kKeptSpareNs;
     return;
@@ -78,7 +82,7 @@ void FramePool::give_back(Nanos now) {
 }
 
 Nanos FramePool::next_due() const {
-  return is_paged_ && spare() > kKeptSpareFrames ? give_back_at_ : kNever;
+  return is_paged_ && spare() > kept_spare() ? give_back_at_ : kNever;
 }
 
 // A batch at a time, so that neighbours share one system call.
@@ -106,7 +110,12 @@ void FramePool::set_short(Id frame, std::size_t bytes) {
 }
 
 void FramePool::release(Id frame) {
-  if (frame != kZeros) released_.push_back(frame);
+  if (shares_ != 0 && shares_of(frame) != 0) {
+    --shares_of(frame);
+    --shares_;
+  } else if (frame != kZeros) {
+    released_.push_back(frame);
+  }
 }
 
 }  // namespace ff

@@ -25,6 +25,11 @@ class FramePool {
   [[nodiscard]] Bytes zeros() const;
   // Its bytes may be anything. Empty if no frame is left.
   std::optional<Id> take();
+  // It then stays in use for one more release.
+  void share(Id frame) {
+    ++shares_of(frame);
+    ++shares_;
+  }
   void release(Id frame);
   // For Outlet::send_frozen: the frame gets fresh pages before it is used again.
   // False, and nothing is done, unless frames are whole pages. It needs no lock.
@@ -52,7 +57,10 @@ class FramePool {
   }
   // Every id is below this.
   [[nodiscard]] std::uint64_t capacity() const { return frames_; }
-  [[nodiscard]] std::uint64_t used() const { return next_ - 1 - spare() - given_back_.size(); }
+  // A shared frame counts for each of its users.
+  [[nodiscard]] std::uint64_t used() const {
+    return next_ - 1 - spare() - given_back_.size() + shares_;
+  }
 
   // Returns to the system a few of the frames that have not been needed for seconds.
   void give_back(Nanos now);
@@ -62,6 +70,10 @@ class FramePool {
   [[nodiscard]] std::atomic_ref<bool> frozen(Id frame) const {
     return std::atomic_ref(reinterpret_cast<bool*>(frozen_.data())[frame]);
   }
+  std::uint32_t& shares_of(Id frame) {
+    return reinterpret_cast<std::uint32_t*>(shares_by_frame_.data())[frame];
+  }
+  [[nodiscard]] std::size_t kept_spare() const;
   [[nodiscard]] std::size_t spare() const { return free_.size() + released_.size(); }
   // Returns how many.
   std::size_t discard_last_free();
@@ -79,6 +91,8 @@ class FramePool {
   std::vector<Id> free_;
   std::vector<Id> released_;
   std::vector<Id> given_back_;
+  MemoryMap shares_by_frame_{frames_ * sizeof(std::uint32_t)};  // Users after the first.
+  std::uint64_t shares_ = 0;                                    // The sum of those.
   std::size_t unneeded_ = 0;  // So many have been spare ever since the last count.
   Nanos give_back_at_ = 0;
   std::size_t short_bytes_ = 0;

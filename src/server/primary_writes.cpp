@@ -105,7 +105,7 @@ bool PrimaryWrites::can_commit(ShardId shard, Epoch epoch, Nanos now) const {
 void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
   const auto staged = staged_.find(transfer.task);
   // A snapshot's copies use memory up, and the writers of its sources must not wait for that.
-  if (holds_batches_ && staged != staged_.end() && staged->second.lane == Lane::kBulk &&
+  if (replica_.awaits_pages && staged != staged_.end() && staged->second.lane == Lane::kBulk &&
       !replica_.store.marks().has(staged->second.write.region)) {
     return held_.push_back(transfer);
   }
@@ -122,7 +122,7 @@ void PrimaryWrites::go_on(Nanos now) {
 
 // They take another turn, so that no long step follows the wait.
 void PrimaryWrites::hold_batches(bool held, Nanos now) {
-  holds_batches_ = held;
+  replica_.awaits_pages = held;
   if (held) return;
   for (const Transfer& transfer : std::exchange(held_, {})) {
     if (!replica_.scheduler->push(TrafficClass::kBatch, transfer, now)) serve(transfer, now);
@@ -292,6 +292,8 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   PatchOp op = staged.write.op;
   const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
   if (is_repeat) return confirm_again(staged.write, block, head);
+  const auto share = staged.link == kOwnLink ? FrameShare::in(key.region, patches) : std::nullopt;
+  if (share) return make_version(staged.lane, record, block, {.patches = patches, .share = share});
   if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
   const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
   BlockPatches effective = patches;
@@ -314,6 +316,15 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       effective = as_whole_block(key, patches, block_bytes, buffer_);
     }
   }
+  return make_version(staged.lane, record, block, {effective, op, debts, owed});
+}
+
+std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& record, Block& block,
+                                                  const Change& change) {
+  const auto& [patches, op, debts, owed, share] = change;
+  BlockStore& store = replica_.store;
+  const BlockHead& head = patches.head;
+  const BlockKey key{record.region, head.block};
   if (!salvaging_.clears_write(head.shard, key.region)) return Reason::kRetry;
   if (!block.written()) {
     if (const auto refusal = replica_.refusal_of_new_block(head.shard)) return refusal;
@@ -321,7 +332,11 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   FF_ASSERT(block.version() < (Version{head.epoch, block.version().sequence + 1}));
   const Version base = block.version();
   const bool is_unseeded = block.is_damaged && block.epoch != head.epoch;
-  if (!replica_.patch(block, effective, op, record)) return Reason::kFull;
+  if (!(share ? store.borrow(block, head, *share, record)
+              : replica_.patch(block, patches, op, record))) {
+    // A written block has its room. It can lack a frame only until some readers have finished.
+    return block.written() ? Reason::kRetry : Reason::kFull;
+  }
   if (is_unseeded) {
     const Version provisional = mender_.provisional_version(base);
     block.epoch = provisional.epoch;
@@ -332,7 +347,7 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   } else {
     store.debts().add(head.shard, key, debts);
     unpaid_.withhold(owed);
-    commits_.add_patched(block, effective, base, staged.lane, debts);
+    commits_.add_patched(block, patches, base, lane, debts);
   }
   return std::nullopt;
 }

@@ -94,6 +94,14 @@ class PrimaryWrites {
     std::unique_ptr<Payment> payment;          // If it is one.
     std::optional<LateWrites::Writer> writer;  // If it is a program's.
   };
+  // What is done to one block, and passed on to its backup.
+  struct Change {
+    BlockPatches patches;
+    PatchOp op = PatchOp::kSet;
+    Bytes debts;
+    std::span<const OwedBlock> owed;
+    std::optional<FrameShare> share;  // If the patches are one.
+  };
   struct Waiter {
     Transfer transfer;
     bool is_old = false;  // It has waited since before the last review.
@@ -118,7 +126,10 @@ class PrimaryWrites {
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     const BlockPatches& patches);
-  // The same, for a retry that the block has already.
+  // Its second half.
+  std::optional<Reason> make_version(Lane lane, WriteLog::Record& record, Block& block,
+                                     const Change& change);
+  // In its place, for a retry that the block has already.
   std::optional<Reason> confirm_again(Write& write, Block& block, const BlockHead& head);
   // Why the bytes that the block has can't be built on.
   std::optional<Reason> objection_to(BlockKey key, const BlockHead& head, Block& block,
@@ -174,7 +185,6 @@ class PrimaryWrites {
   std::deque<std::uint64_t> unfinished_;
   std::vector<Transfer> held_;
   std::vector<Written> own_answers_;
-  bool holds_batches_ = false;
   bool is_concluding_ = false;
   std::uint64_t next_task_ = 1;
   Nanos concluded_at_ = 0;

@@ -10,6 +10,23 @@ constexpr std::size_t kFlightsPerCut = 8;
 // Most of them are other servers', and cost only a hash.
 constexpr std::size_t kBlocksPerStep = 2048;
 constexpr std::size_t kPackedBlockBytes = sizeof(BlockHead) + sizeof(PatchHead) + kBlockBytes;
+// Each is checked at both ends, under the lock.
+constexpr std::size_t kSharesPerBatch = 64;
+
+void append_block(std::vector<std::byte>& patches, BlockHead head, std::size_t offset, Bytes bytes,
+                  std::uint32_t crc) {
+  const std::size_t start = patches.size();
+  append_patch(patches, head.block, offset, bytes, crc);
+  head.bytes = static_cast<std::uint16_t>(sizeof(PatchHead) + bytes.size());
+  std::memcpy(&patches[start], &head, sizeof head);
+}
+
+// Sharing leaves the copying to the block's next write, which is unfair to those who are writing
+// now. A backup that is filling may lack the source, and would be sent the block outside its turn.
+bool should_share(const ShardConfig& shard, const RegionMarks::Mark* mark) {
+  const bool is_being_written = mark != nullptr && !mark->memory.empty();
+  return !is_being_written && !shard.filling;
+}
 
 }  // namespace
 
@@ -94,11 +111,12 @@ RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
   const bool frees_images = mark != nullptr && task.last_copies.at(source) == task.copy;
   const std::uint64_t blocks = target.blocks();
   const std::uint64_t end = std::min(blocks, std::uint64_t{task.block} + kBlocksPerStep);
-  for (; task.block < end && batch.patches.size() + kPackedBlockBytes <= kMaxWriteBytes;
+  for (; task.block < end && batch.patches.size() + kPackedBlockBytes <= kMaxWriteBytes &&
+         batch.holds.size() < kSharesPerBatch;
        ++task.block, ++task.passed_blocks) {
     const ShardId shard = target.shard_of(task.block, task.is_own.size());
     if (shard >= task.is_own.size() || !task.is_own[shard]) continue;
-    if (const auto refusal = pack_block(task, shard, mark, batch.patches, now)) {
+    if (const auto refusal = pack_block(task, shard, mark, batch, now)) {
       note_refusal(task, *refusal, now);
       break;
     }
@@ -115,8 +133,7 @@ RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
 }
 
 std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
-                                               RegionMarks::Mark* mark,
-                                               std::vector<std::byte>& patches, Nanos now) {
+                                               RegionMarks::Mark* mark, Batch& batch, Nanos now) {
   const RegionCopy& copy = task.order.copies[task.copy];
   const BlockKey from{copy.source, task.block};
   const ShardConfig& config = replica_.map().shards[shard];
@@ -127,11 +144,12 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
   const RegionMarks::Image* image =
       mark != nullptr && mark->images.contains(from.block) ? &mark->images[from.block] : nullptr;
   const bool is_sealed = mark == nullptr;
-  if (is_sealed && (block == nullptr || !block->written())) {
+  const bool is_unwritten = block == nullptr || !block->written();
+  if (is_sealed && is_unwritten) {
     const Reason reason = replica_.why_missing(shard, from, is_sealed, now);
     return reason == Reason::kUnwritten ? std::nullopt : std::optional(reason);
   }
-  if (image != nullptr ? image->data.empty() : block == nullptr || !block->written()) {
+  if (image != nullptr ? image->data.empty() : is_unwritten) {
     return replica_.map().is_lost(shard, from) ? std::optional(Reason::kLost) : std::nullopt;
   }
   if (image == nullptr) {
@@ -145,18 +163,36 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     writes_.settle(from, shard, *block, now);
     return Reason::kRetry;
   }
-  const Bytes data = image != nullptr ? image->data : replica_.store.frames().at(block->frame);
-  // The writer's checksum moves to the new key, so that no damage on the way can get a sound one.
-  const std::uint32_t seeds = checksum_seed(from) ^ checksum_seed({copy.target.id, from.block});
-  const std::uint32_t crc =
-      (image != nullptr ? image->crc : block->crc.load()) ^ shift_checksum(seeds, data.size());
-  const auto length = static_cast<std::uint16_t>(data.size());
-  patches.reserve(kMaxWriteBytes);
-  append_head(patches, BlockHead{from.block, config.epoch, shard,
-                                 static_cast<std::uint16_t>(sizeof(PatchHead) + length)});
-  append_head(patches, PatchHead{0, length, crc});
-  patches.insert(patches.end(), data.begin(), data.end());
+  const BlockHead head{from.block, config.epoch, shard};
+  if (image != nullptr) {
+    pack_copy(from.region, head, image->data, image->crc, batch);
+  } else if (!should_share(config, mark) || !pack_share(from.region, head, *block, batch)) {
+    pack_copy(from.region, head, replica_.store.frames().at(block->frame), block->crc, batch);
+  }
   return std::nullopt;
+}
+
+void RegionCopier::pack_copy(RegionId source, const BlockHead& head, Bytes data, std::uint32_t crc,
+                             Batch& batch) {
+  const FrameShare original{.crc = crc, .source = source};
+  batch.patches.reserve(kMaxWriteBytes);
+  append_block(batch.patches, head, 0, data,
+               original.checksum_at({batch.target, head.block}, data.size()));
+}
+
+bool RegionCopier::pack_share(RegionId source, const BlockHead& head, Block& block, Batch& batch) {
+  BlockStore& store = replica_.store;
+  const std::size_t size = store.frames().at(block.frame).size();
+  if (size != replica_.options.block_bytes_of(batch.target)) return false;
+  BlockStore::FrameHold hold = store.hold_frame(block);
+  if (!hold) return false;
+  batch.holds.push_back(std::move(hold));
+  const FrameShare share{block.sequence, block.epoch, block.crc, source, block.frame};
+  const Bytes bytes = std::as_bytes(std::span(&share, 1));
+  append_block(
+      batch.patches, head, FrameShare::kOffset, bytes,
+      patch_checksum({batch.target, head.block}, PatchOp::kSet, FrameShare::kOffset, bytes));
+  return true;
 }
 
 // It writes as a node whose id no agent has. A restart brings a new map, so its ids go on rising.

@@ -1,5 +1,6 @@
 // Copies the blocks that a primary has of some regions into others that are placed like them. The
 // copies are ordinary writes, which take their tenant's turns on the link and reach the backups.
+// A region that nobody has written since the cut shares its frames instead: see frame_share.h.
 #pragma once
 
 #include "server/primary_writes.h"
@@ -29,6 +30,7 @@ class RegionCopier {
   struct Batch {
     RegionId target = 0;
     std::vector<std::byte> patches;
+    std::vector<BlockStore::FrameHold> holds;  // Of the frames that they share.
   };
   struct Task {
     Cut order;
@@ -56,7 +58,11 @@ class RegionCopier {
   Batch pack(Task& task, Nanos now);
   // Empty if the block has been added, or needs no copy.
   std::optional<Reason> pack_block(const Task& task, ShardId shard, RegionMarks::Mark* mark,
-                                   std::vector<std::byte>& patches, Nanos now);
+                                   Batch& batch, Nanos now);
+  static void pack_copy(RegionId source, const BlockHead& head, Bytes data, std::uint32_t crc,
+                        Batch& batch);
+  // Of a sound and settled block. False if it must be copied.
+  bool pack_share(RegionId source, const BlockHead& head, Block& block, Batch& batch);
   void send(Task& task, Batch batch, Nanos now);
   void note_refusal(Task& task, Reason reason, Nanos now) const;
 

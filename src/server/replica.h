@@ -83,6 +83,7 @@ class Replica {
   std::unique_ptr<DemandReads> demand_reads;
   std::vector<LinkId> peers;  // By ServerId.
   absl::flat_hash_set<LinkId> nearly_full_peers;
+  bool awaits_pages = false;  // See Server::pause_fills.
 
   // ---- Kept by the Archive ----
 

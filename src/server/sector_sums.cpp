@@ -38,6 +38,13 @@ bool SectorSums::match(FramePool::Id frame, BlockKey key, Bytes block, Sectors s
   return true;
 }
 
+bool SectorSums::move(FramePool::Id from, FramePool::Id to) {
+  if (!claim(to)) return false;
+  std::copy_n(of(from), sectors_, of(to));
+  unclaim(to);
+  return true;
+}
+
 std::optional<std::uint32_t> SectorSums::sum(FramePool::Id frame, BlockKey key, Bytes block,
                                              Piece piece) const {
   const std::size_t end = std::size_t{piece.offset} + piece.length;

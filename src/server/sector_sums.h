@@ -33,6 +33,9 @@ class SectorSums {
     claims_[frame % claims_.size()].store(false, std::memory_order_release);
   }
 
+  // For a block that moves to a frame that it has just taken. False if they are lost.
+  [[nodiscard]] bool move(FramePool::Id from, FramePool::Id to);
+
   void expect(FramePool::Id frame, Piece piece) const {
     expect_read(of(frame) + piece.offset / kSectorBytes);
   }

@@ -36,10 +36,11 @@ void SumsAhead::advance(Nanos now) {
     from.block = key->block + 1;
     Block& block = store.at(shards[index], *key);
     if (block.has_sums()) continue;
+    if (block.state.load().borrows != 0) store.stop_borrowing(shards[index], *key, block);
     // Damage that came between the check and the sums would pass for sound bytes.
     std::array<std::byte, kBlockBytes> buffer;
-    const Bytes copy(buffer.data(),
-                     std::ranges::copy(store.frames().at(block.frame), buffer.data()).out);
+    const Bytes bytes = store.frames().at(block.frame);
+    const Bytes copy(buffer.data(), std::copy_n(bytes.data(), bytes.size(), buffer.data()));
     if (checksum(*key, copy) == block.crc) store.offer_sums(*key, block, block.state, copy);
   }
 }

@@ -1,5 +1,6 @@
 // Derives the sums of the regions whose rows are being read, in the background. Otherwise each
-// block's first reader pays for that, and a batch has hundreds of first readers.
+// block's first reader pays for that, and a batch has hundreds of first readers. A frame has
+// the sums of one block only, so a snapshot whose rows are read gets frames of its own here.
 #pragma once
 
 #include "server/replica.h"
@@ -13,7 +14,9 @@ class SumsAhead {
   // Takes up the regions that readers have named since the last call.
   void look_for_work();
   void advance(Nanos now);
-  [[nodiscard]] Nanos next_due() const { return cursors_.empty() ? kNever : next_step_; }
+  [[nodiscard]] Nanos next_due() const {
+    return cursors_.empty() || replica_.awaits_pages ? kNever : next_step_;
+  }
 
  private:
   struct Cursor {

@@ -45,6 +45,65 @@ TEST_F(Cutting, CopiesABlockAsItWasAtTheLastMark) {
   EXPECT_EQ(copied(1)[0], std::byte{0});
 }
 
+class Sharing : public Cutting {
+ protected:
+  Sharing() {
+    write({kCutState, 0}, 1);
+    read_row(kCutState);
+    order(CutStep::kMark);
+    order(CutStep::kCopy);
+  }
+  const Block& block_of(RegionId region) { return *server.store().find(0, {region, 0}); }
+  void read_row(RegionId region) {
+    const Answer& answer = read(gather_of(region, std::array{piece_at(0, 0, 256)}, /*session=*/0));
+    EXPECT_TRUE(answer.has(0) && answer.are_sums_right);
+  }
+};
+
+TEST_F(Sharing, EndsWithAWriteOfTheSourceWhichKeepsItsSums) {
+  EXPECT_EQ(block_of(kCopy).frame, block_of(kCutState).frame);
+  write({kCutState, 0}, 2, 128, 8);
+  EXPECT_EQ(copied(0)[128], std::byte{1});
+  EXPECT_TRUE(block_of(kCutState).has_sums());
+  read_row(kCutState);
+  EXPECT_EQ(server.store().frames().used(), server.store().size());
+}
+
+TEST_F(Sharing, EndsWithAWriteOfTheCopy) {
+  write({kCopy, 0}, 2, 0, 8);
+  EXPECT_EQ(copied(0)[8], std::byte{1});
+  EXPECT_EQ(server.store().frames().at(block_of(kCutState).frame)[0], std::byte{1});
+}
+
+TEST_F(Sharing, EndsOnceRowsOfTheCopyAreRead) {
+  read_row(kCopy);
+  read_row(kCutState);
+  run_for(100 * kMillisecond);
+  EXPECT_NE(block_of(kCopy).frame, block_of(kCutState).frame);
+  EXPECT_TRUE(block_of(kCopy).has_sums());
+  read_row(kCopy);
+}
+
+TEST_F(Sharing, OutlastsTheSource) {
+  tell(kWriter, Deletions{.runs = {kCutState, kCutState + 1}});
+  run_for();
+  ASSERT_EQ(server.store().find(0, {kCutState, 0}), nullptr);
+  for (int round = 0; round < 600; ++round) {  // Each takes a frame, so all that are free are used.
+    write({kCutTable, 0}, 2);
+    block_of(kCutTable).is_lent = true;
+  }
+  EXPECT_EQ(copied(0)[0], std::byte{1});
+}
+
+TEST_F(Sharing, IsRefusedToAProgram) {
+  const FrameShare share{.source = kCutState, .frame = block_of(kCutState).frame};
+  std::vector<std::byte> buffer;
+  tell(kWriter, write_of(9, {kCutTable, 0}, FrameShare::kOffset,
+                         std::as_bytes(std::span(&share, 1)), 1, buffer));
+  run_for();
+  EXPECT_FALSE(block_of(kCutTable).written());
+}
+
 TEST_F(Cutting, GivesTheCopyOfAStateWhatAFailedStepOwedIt) {
   write({kCutState, 0}, 1);
   DebtHead head{.sequence = 1, .state = kCutState, .length = 4, .offset = kBlockBytes - 2};

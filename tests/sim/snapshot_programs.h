@@ -185,6 +185,7 @@ class Photographer final : public SourceUser {
   using SourceUser::SourceUser;
 
   std::vector<Picture> pictures;
+  bool keeps_copies = false;
 
  private:
   void on_agent_lost(Nanos /*now*/) override { clear_away(); }
@@ -237,7 +238,9 @@ class Photographer final : public SourceUser {
   }
 
   void clear_away() {
-    for (const RegionCopy& copy : copies_) stage_.cluster.delete_region(copy.target.id);
+    for (const RegionCopy& copy : copies_) {
+      if (!keeps_copies) stage_.cluster.delete_region(copy.target.id);
+    }
     copies_.clear();
     cut_ = 0;
     unread_ = 0;

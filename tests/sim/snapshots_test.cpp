@@ -3,6 +3,7 @@
 
 #include "sim/faults/faults.h"
 #include "sim/scripted_cluster.h"
+#include "sim/scripted_job.h"
 #include "sim/snapshot_programs.h"
 
 namespace ff::sim {
@@ -183,6 +184,12 @@ TEST(Snapshots, ShowOneMomentThoughLinksKeepStalling) {
   }
 }
 
+// In these, one turn without claims would divide a step. Only one seed in hundreds shows that.
+TEST(Snapshots, ShowOneMomentWhereOneTurnWouldNot) {
+  Marks marks;
+  for (const std::uint64_t seed : {250, 288, 394, 876}) run_snapshot_trial(seed, marks);
+}
+
 TEST(Snapshots, FailNoWriteAndHoldNoneForLong) {
   Studio studio({.world = {.delay_ns = 200 * kMicrosecond}, .nodes = 3, .shards = 8});
   studio.add_team({0, 1}, 2, 20 * kMillisecond);
@@ -207,6 +214,71 @@ TEST(Snapshots, WaitForNoNodeThatHadClosedItsRegionsBeforeItDied) {
   studio.wait(kMillisecond);
   studio.stage.cluster.nodes[0].stop(false);
   EXPECT_TRUE(studio.await_picture(studio.add_photographer(1), kSecond));
+}
+
+// The sources have had one step, and rest until a test adds another team.
+class SharedFrames : public testing::Test {
+ protected:
+  using Copies = std::map<BlockKey, std::vector<std::vector<std::byte>>>;
+
+  SharedFrames() { take_a_step(); }
+
+  void take_a_step() {
+    studio_.add_team({0}, 1, kMillisecond);
+    EXPECT_TRUE(cluster_.run_until([&] { return studio_.teams.back().steps[1].ended == 1; },
+                                   kMillisecond, kSecond));
+  }
+  void take_a_picture() {
+    Photographer& photographer = studio_.add_photographer(1);
+    photographer.keeps_copies = true;
+    EXPECT_TRUE(studio_.await_picture(photographer));
+  }
+  // Those that pass their checksums. It lends every block, so it must come last.
+  Copies sound_copies() {
+    Copies copies;
+    for (ServerHost& host : cluster_.servers) {
+      for (ShardId shard = 0; shard < kShards; ++shard) {
+        host.server()->for_each_block(shard, [&](const BlockCopy& block) {
+          auto& found = copies[block.key];
+          if (checksum(block.key, block.data) != block.crc) return;
+          found.emplace_back(block.data.begin(), block.data.end());
+        });
+      }
+    }
+    return copies;
+  }
+  std::uint64_t total(std::uint64_t ServerCounters::*counter) {
+    std::uint64_t sum = 0;
+    for (ServerHost& host : cluster_.servers) sum += host.server()->counters().*counter;
+    return sum;
+  }
+
+  static constexpr ShardId kShards = 8;
+  Studio studio_{{.shards = kShards}, 100 * kSecond};
+  Cluster& cluster_ = studio_.stage.cluster;
+};
+
+TEST_F(SharedFrames, StayAsTheyWereAtBothCopiesWhenTheSourceIsWritten) {
+  const std::uint64_t wholes = total(&ServerCounters::whole_blocks_replicated);
+  take_a_picture();
+  EXPECT_EQ(total(&ServerCounters::whole_blocks_replicated), wholes);
+  take_a_step();
+  const Copies all = sound_copies();
+  for (const auto& [key, copies] : all) {
+    EXPECT_EQ(copies.size(), 2);
+    if (key.region <= studio_.sources[1].id) continue;
+    EXPECT_NE(copies, all.at({key.region - 2, key.block}));
+  }
+  EXPECT_EQ(total(&ServerCounters::corrupt_blocks), 0);
+}
+
+TEST_F(SharedFrames, AreNotTakenFromABackupsDamagedSource) {
+  const RegionInfo& source = studio_.sources[0];
+  const BlockKey damaged = studio_.stage.key(source, 0);
+  const ShardId shard = source.shard_of(damaged.block, kShards);
+  flip_a_bit(cluster_.servers[cluster_.map().shards[shard].backup], shard, damaged, 0);
+  take_a_picture();
+  EXPECT_EQ(sound_copies().at({studio_.sources[1].id + 1, damaged.block}).size(), 2);
 }
 
 // The first team's step stays half done, since one of its ranks never comes.

@@ -76,7 +76,8 @@ void Finder::on_bytes(LinkId link, const SegmentBytes& message, Nanos now) {
   if (attempt.arrived + message.bytes.size() > attempt.arriving.size()) {
     return end(message.id, Finding::kUnsure);
   }
-  std::ranges::copy(message.bytes, attempt.arriving.span().subspan(attempt.arrived).begin());
+  std::copy_n(message.bytes.data(), message.bytes.size(),
+              attempt.arriving.span().data() + attempt.arrived);
   attempt.arrived += message.bytes.size();
   if (attempt.arrived < attempt.arriving.size()) return;
   attempt.link = kNoLink;

@@ -146,7 +146,7 @@ std::optional<SegmentFile> SegmentFile::rebuild(std::span<const SegmentFile> cop
 void SegmentFile::put(std::size_t place, const BlockCopy& block) {
   const Entry entry{block.key.block, block.crc, block.version.epoch, block.version.sequence};
   std::memcpy(&bytes_.span()[entry_offset(place)], &entry, sizeof entry);
-  std::ranges::copy(block.data, &bytes_.span()[offset_of(place)]);
+  std::memcpy(&bytes_.span()[offset_of(place)], block.data.data(), block.data.size());
 }
 
 bool SegmentFile::mend(std::size_t place, const SegmentFile& other) {
