@@ -23,7 +23,7 @@ from testbed import Testbed
 from timing import time_run
 
 PROGRAMS = "training", "serving", "graph", "columnar"
-MAIN_JOB_OPTIONS = "gbps", "flooding_nodes", "together"
+MAIN_JOB_OPTIONS = "gbps", "flooding_nodes", "together", "timeline"
 REPORTING_SEED = 2027  # Nothing may be tuned on it.
 
 
@@ -42,7 +42,7 @@ def check_main_job(parser: argparse.ArgumentParser, options: argparse.Namespace)
 
 def check_in_turn(parser: argparse.ArgumentParser, options: argparse.Namespace) -> None:
     if any(vars(options)[key] != parser.get_default(key) for key in MAIN_JOB_OPTIONS):
-        parser.error("--gbps, --flooding-nodes and --together need --main-job")
+        parser.error("--gbps, --flooding-nodes, --together and --timeline need --main-job")
     stores = {each.name for name in options.programs for each in program_named(name).variants()}
     if unknown := set(options.stores or ()) - stores:
         parser.error(f"--stores: {min(unknown)!r} is not one of {', '.join(sorted(stores))}")
@@ -71,6 +71,7 @@ def parse_options() -> argparse.Namespace:
     add("--gbps", type=float, nargs="+", default=[main_job.GBPS], help="of each link, each way")
     add("--flooding-nodes", type=int, default=4, metavar="N", help="of the flooder, or 0 for none")
     add("--together", action="store_true", help="leave out the cases in which serving runs alone")
+    add("--timeline", action="store_true", help="meter every host, and show where the time went")
     options = parser.parse_args()
     vars(options).setdefault("scale", main_job.SCALE if options.main_job else 1)
     (check_main_job if options.main_job else check_in_turn)(parser, options)
@@ -117,12 +118,15 @@ def compare_at_once(options: argparse.Namespace) -> dict[str, Any]:
         print(f"The hosts need {layout.cores_needed} cores and share {cores}.", flush=True)
     settings = Settings(options.scale, options.seed, options.local)
     cases = [main_job.SIDES[name] for name in dict.fromkeys(options.stores or ())]
-    cases = (cases or (main_job.TOGETHER if options.together else main_job.CASES)) * options.runs
+    usual = main_job.TOGETHER if options.together else main_job.CASES
+    cases = (cases or (main_job.TIMELINE if options.timeline else usual)) * options.runs
     found = {}
     for gbps in options.gbps:
-        job = main_job.MainJob(names, settings, layout, gbps)
+        job = main_job.MainJob(names, settings, layout, gbps, options.timeline)
         found[gbps] = job.run(cases, main_job_summary.describe)
         print(f"\n{main_job_summary.report(gbps, found[gbps], has_own_cores)}\n", flush=True)
+        if options.timeline and has_own_cores:
+            print(main_job_summary.where_time_went(gbps, found[gbps]), flush=True)
     hosts = {"flooding_nodes": layout.flooding_nodes, "own_cores": has_own_cores}
     return hosts | {"rounds": job.rounds, "gbps": found}
 

@@ -12,6 +12,7 @@ import time
 from pathlib import Path
 from typing import Callable, NamedTuple, Optional
 
+import meters
 import numpy as np
 import psutil
 import shares
@@ -46,12 +47,16 @@ class Case(NamedTuple):
 ON = Case("fairfetch", dict.fromkeys(ALTERNATIVES, OURS))
 OFF = Case("prefetching off", ON.stores, prefetches=False)
 OTHERS = Case("alternatives", ALTERNATIVES)
+LOCAL = Case(
+    "local memory", dict.fromkeys(ALTERNATIVES, "local-best") | {"columnar": "local"}, False
+)
 SERVING_ALONE = [
     Case(f"only serving, on {store}", {"serving": store})
     for store in (OURS, "valkey", "parameter-server")
 ]
 TOGETHER = [ON, OTHERS, OFF]
-SIDES = dict(zip(("fairfetch", "alternatives", "off"), TOGETHER))  # As --stores names them.
+SIDES = {"fairfetch": ON, "alternatives": OTHERS, "off": OFF, "local": LOCAL}  # For --stores.
+TIMELINE = [ON, OTHERS, LOCAL]
 CASES = [*TOGETHER, *SERVING_ALONE]
 
 
@@ -73,6 +78,7 @@ class Outcome(NamedTuple):
     probe_ms: Optional[dict[str, float]]
     bare_probe_ms: Optional[dict[str, float]]
     shares: Optional[shares.Shares]
+    hosts: list[meters.Record]  # If the job is metered.
 
 
 Outcomes = dict[str, list[Outcome]]  # By case, in the order in which they ran.
@@ -113,14 +119,19 @@ class _Stage:
             **dict.fromkeys(cluster.servers, "servers"),
             **dict(zip(cluster.nodes, [*job.names, "probe"])),
             **dict.fromkeys(cluster.nodes[probe + 1:], "flooder"),
+            cluster.control: "control",
         }
+        self._watched = [
+            meters.Watched(role, host.address, host.cores, host.namespace)
+            for host, role in self._roles.items() if job.is_metered
+        ]
         self._drivers = Drivers(self._tenants, job.settings, job.rounds)
         self._neighbors = Neighbors(cluster, probe)
 
     def _cpu_seconds(self, on_fairfetch: bool) -> dict[str, float]:
         """A cluster with the alternatives would not have fairfetch's idle daemons."""
         idle = set() if on_fairfetch else {daemon.pid for daemon in self._cluster.daemons}
-        found = dict.fromkeys([*self._roles.values(), "control"], 0.0)
+        found = dict.fromkeys(self._roles.values(), 0.0)
         for pid in set(psutil.pids()) - idle:
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):  # It has ended.
                 role = next((role for host, role in self._roles.items() if host.has(pid)), None)
@@ -151,10 +162,13 @@ class _Stage:
         self._cluster.call("sync")  # Or the servers would be saving what was loaded during the run.
         os.sync()
         stop_neighbors = self._neighbors.start(on_fairfetch=is_ours, is_flooded=case.prefetches)
+        start_meters, stop_meters = meters.prepare(self._watched)
         old = self._read(list(stores), is_ours, is_last=False)
+        start_meters()
         self._drivers.work(lambda: limits.extend(self._path_limits_gbps() if is_ours else []))
-        new, logs = self._read(list(stores), is_ours, is_last=True), stop_neighbors()
-        return self._outcome(self._drivers.check(), logs, limits, old, new)
+        new = self._read(list(stores), is_ours, is_last=True)
+        hosts, logs = stop_meters(), stop_neighbors()
+        return self._outcome(self._drivers.check(), logs, limits, old, new)._replace(hosts=hosts)
 
     def _outcome(
         self, runs: dict[str, Run], logs: Logs, limits: list[float], old: _Reading, new: _Reading
@@ -181,6 +195,7 @@ class _Stage:
             probe_ms=percentiles_ms(_waits(logs.probe, began, ended)),
             bare_probe_ms=percentiles_ms(_waits(logs.bare_probe, began, ended)),
             shares=shares.judge(logs.floods, FLOODER_WEIGHTS, began, ended) if has_shares else None,
+            hosts=[],
         )
 
 
@@ -190,6 +205,7 @@ class MainJob:
     settings: Settings
     layout: Layout
     gbps: float
+    is_metered: bool = False
 
     @property
     def rounds(self) -> dict[str, int]:

@@ -6,6 +6,7 @@ from typing import Any, Callable, Iterable
 
 import latency
 import summary
+import timeline
 from main_job import ALTERNATIVES, OFF, ON, OTHERS, SERVING_ALONE, TOGETHER, Outcome, Outcomes
 from shares import PROMISED_ERROR
 
@@ -168,3 +169,17 @@ def report(gbps: float, outcomes: Outcomes, has_own_cores: bool) -> str:
         return "\n\n".join([title, _jobs(outcomes), SHARED_CORES])
     tables = (table(outcomes) for table in (_waits, _cpu, _links, _jobs, _verdicts))
     return "\n\n".join([title, *filter(None, tables)])
+
+
+def where_time_went(gbps: float, outcomes: Outcomes) -> str:
+    """Of each case's last run."""
+
+    def of_run(outcome: Outcome) -> timeline.Timeline:
+        nodes = {host.role: host for host in outcome.hosts}
+        jobs = [
+            timeline.Job(nodes[name], run, outcome.least_bytes[name])
+            for name, run in outcome.runs.items()
+        ]
+        return timeline.Timeline(jobs, outcome.hosts, gbps)
+
+    return timeline.report({case: of_run(runs[-1]) for case, runs in outcomes.items()})

@@ -84,12 +84,12 @@ def _set_up(device: str, number: int, numbers: range) -> list[str]:
 class Host:
     def __init__(self, number: int, numbers: range, cores: Sequence[int], folder: Path) -> None:
         self.address, self.cores = _address(number), cores
-        self._namespace, self._port = folder / f"host-{number}", f"port{number}"
-        self._namespace.touch()
-        subprocess.run(["unshare", f"--net={self._namespace}", "true"], check=True)
-        self._inside = ["nsenter", f"--net={self._namespace}"]
+        self.namespace, self._port = folder / f"host-{number}", f"port{number}"
+        self.namespace.touch()
+        subprocess.run(["unshare", f"--net={self.namespace}", "true"], check=True)
+        self._inside = ["nsenter", f"--net={self.namespace}"]
         self.launcher = [*self._inside, "taskset", "-c", ",".join(map(str, cores))]
-        peer = f"peer name wire netns {self._namespace}"
+        peer = f"peer name wire netns {self.namespace}"
         _ip([f"link add {self._port} up master switch type veth {peer}"])
         _ip(_set_up("wire", number, numbers), self._inside)
 
@@ -112,11 +112,11 @@ class Host:
 
     def enter(self) -> None:
         """Moves the calling thread here, with those that it starts later."""
-        enter_network(self._namespace)
+        enter_network(self.namespace)
         os.sched_setaffinity(0, self.cores)
 
     def has(self, pid: int) -> bool:
-        return self._namespace.samefile(f"/proc/{pid}/ns/net")
+        return self.namespace.samefile(f"/proc/{pid}/ns/net")
 
 
 def make_hosts(cores: list[Sequence[int]], gbps: float, folder: Path) -> list[Host]:

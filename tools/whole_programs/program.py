@@ -39,14 +39,22 @@ class Report:
     """What one process of a program leaves."""
 
     result: Any = None
-    phase_seconds: dict[str, float] = dataclasses.field(default_factory=dict)
+    cpu_seconds: float = 0
+    spans: list[tuple[str, float, float]] = dataclasses.field(default_factory=list)  # Of phases.
     request_seconds: list[float] = dataclasses.field(default_factory=list)
 
     @contextlib.contextmanager
     def phase(self, name: str) -> Iterator[None]:
         began = time.perf_counter()
         yield
-        self.phase_seconds[name] = self.phase_seconds.get(name, 0) + time.perf_counter() - began
+        self.spans.append((name, began, time.perf_counter()))
+
+    @property
+    def phase_seconds(self) -> dict[str, float]:
+        found: dict[str, float] = {}
+        for name, began, ended in self.spans:
+            found[name] = found.get(name, 0) + ended - began
+        return found
 
 
 Work = Callable[[Report], None]
