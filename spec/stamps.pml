@@ -72,13 +72,14 @@ end:
 
 active proctype fetcher() {
   byte asked, value;
-  bool server;
+  bool server, caches;
+  if :: caches = true :: skip fi;       /* A trainer's read makes no sharer. */
   asked = count;
 end_route:
   d_step { leased(term) && right -> server = term }
 end_answer:
   if
-  :: d_step { server == primary && !writing -> value = acknowledged; sharer = true }
+  :: d_step { server == primary && !writing -> value = acknowledged; sharer = sharer || caches }
   :: d_step { server != primary -> value = left_behind }
   fi;
 #ifdef WITHOUT_NOTING_BEFORE_ASKING
@@ -86,6 +87,10 @@ end_answer:
 #endif
 end_check:
   leased(server) && server == term;
+#ifndef WITHOUT_KEEPING_UNSHARED_ANSWERS_OUT
+end_unshared:
+  caches;
+#endif
   d_step { row = value; row_asked = asked }
 }
 

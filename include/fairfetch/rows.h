@@ -25,6 +25,10 @@ typedef struct ff_rows {
  * 128 KiB of misses. A repeated id moves once. The regions must be open in one ff_job.
  * A row past its region's end gives FF_OUT_OF_RANGE. After an error the data is undefined. */
 FF_API ff_status ff_read_rows(const ff_rows* parts, size_t count);
+/* The same, with a flag for each part whose rows the program is about to change, as a trainer does.
+ * Those are as fresh as any, but are not cached, so the change has no copy on this node to end. */
+FF_API ff_status ff_read_rows_to_change(const ff_rows* parts, size_t count,
+                                        const uint8_t* will_change);
 /* Says that they will be read soon, as ff_hint_ranges does. `data` is not used. */
 FF_API ff_status ff_hint_rows(const ff_rows* parts, size_t count);
 /* The `demand_reads` of ff_stats, with no call to the agent. A hint costs time too, so a program

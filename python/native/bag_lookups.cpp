@@ -24,6 +24,7 @@ struct Part {
   BagsGiven given;
   const Rows* table = nullptr;  // Null for a local array.
   PyObject* job = nullptr;      // The same for the tables of one job.
+  bool learns = false;
   Matrix rows;
   Matrix out;
   std::unique_ptr<Bags> bags;
@@ -41,6 +42,7 @@ struct Workspace {
   IdCells cells;
   Buffer<Line> rows;
   std::vector<ff_rows> reads;
+  std::vector<std::uint8_t> will_change;  // For each of those.
   std::size_t needed_bytes = 0;
 };
 
@@ -110,7 +112,8 @@ class Lookup {
 
   PyObject* pool();
   PyObject* hint() {
-    return run([&] { return ask(ff_hint_rows); }) ? PyList_New(0) : nullptr;
+    const auto hint_rows = [&] { return ff_hint_rows(space_->reads.data(), space_->reads.size()); };
+    return run([&] { return ask(hint_rows); }) ? PyList_New(0) : nullptr;
   }
 
  private:
@@ -122,7 +125,7 @@ class Lookup {
   bool run(const std::function<ff_status()>& rest);
   void fill_bags();
   void make_room_for_rows();
-  ff_status ask(decltype(ff_read_rows) call);
+  ff_status ask(const std::function<ff_status()>& call);
 
   std::unique_ptr<Workspace> space_;
   std::span<Part> parts_;
@@ -171,6 +174,7 @@ PyObject* Lookup::read_source(PyObject* source, Part& part, PyObject* handles) {
   part.given.element = static_cast<ff_element>(number(2));
   part.given.width = number(3);
   part.given.row_bytes = number(4);
+  part.learns = keeps_bags_ != 0 && PyTuple_GetItem(source, 6) == Py_True;
   if (const Numpy::Array* array = numpy_.as_array(table)) {
     part.table = nullptr;
     part.rows = matrix_of(array, part.given.width, part.given.row_bytes);
@@ -268,15 +272,17 @@ void Lookup::make_room_for_rows() {
 }
 
 // One call for each job, at its first table.
-ff_status Lookup::ask(decltype(ff_read_rows) call) {
+ff_status Lookup::ask(const std::function<ff_status()>& call) {
   std::vector<ff_rows>& reads = space_->reads;
   for (const Part& first : parts_) {
     PyObject* const job = first.job;
     if (first.table == nullptr || job == nullptr) continue;
     reads.clear();
+    space_->will_change.clear();
     for (Part& part : parts_) {
       if (part.job != job) continue;
       part.job = nullptr;
+      space_->will_change.push_back(part.learns ? 1 : 0);
       reads.push_back({.region = part.table->address,
                        .first_byte = static_cast<std::uint64_t>(part.table->offset),
                        .row_bytes = part.given.row_bytes,
@@ -284,7 +290,7 @@ ff_status Lookup::ask(decltype(ff_read_rows) call) {
                        .count = part.bags->distinct().size(),
                        .data = part.rows.data});
     }
-    if (const ff_status status = call(reads.data(), reads.size()); status != FF_OK) return status;
+    if (const ff_status status = call(); status != FF_OK) return status;
   }
   return FF_OK;
 }
@@ -322,9 +328,13 @@ bool Lookup::keep_bags(PyObject* results) {
 }
 
 PyObject* Lookup::pool() {
+  const auto read_rows = [&] {
+    return ff_read_rows_to_change(space_->reads.data(), space_->reads.size(),
+                                  space_->will_change.data());
+  };
   const auto read_and_pool = [&] {
     make_room_for_rows();
-    if (const ff_status status = ask(ff_read_rows); status != FF_OK) return status;
+    if (const ff_status status = ask(read_rows); status != FF_OK) return status;
     for (const Part& part : parts_) {
       if (part.table == nullptr) part.bags->copy(part.given);
       part.bags->pool(part.rows, part.out);

@@ -55,7 +55,8 @@ ff::Cursor& begin_call(const ff_region* region) {
 
 // Checks the parts, and gives them to the thread's cursor. Null if there are none. A hint has no
 // output, and so no `spared`.
-ff::Cursor* take_parts(std::span<const ff_rows> parts, ff::SparedIds* spared) {
+ff::Cursor* take_parts(std::span<const ff_rows> parts, ff::SparedIds* spared,
+                       const std::uint8_t* will_change = nullptr) {
   if (parts.empty()) return nullptr;
   require(parts.data());
   ff::Cursor& cursor = begin_call(parts.front().region);
@@ -68,6 +69,8 @@ ff::Cursor* take_parts(std::span<const ff_rows> parts, ff::SparedIds* spared) {
   for (std::size_t at = 0; at < parts.size(); ++at) {
     ff::RowPart& part = checked[at];
     if (part.ids.empty()) continue;
+    part.is_uncached =
+        will_change != nullptr && will_change[at] != 0 && part.region->sealed_epoch == 0;
     if (spared != nullptr) {
       part.ids = spared->spare(part.ids);
       if (part.stops != nullptr) part.stops = spared->spare({part.stops, part.ids.size()}).data();
@@ -135,9 +138,13 @@ ff_status ff_hint_ranges(ff_region* region, const uint64_t* offsets, size_t coun
 }
 
 ff_status ff_read_rows(const ff_rows* parts, size_t count) {
+  return ff_read_rows_to_change(parts, count, nullptr);
+}
+
+ff_status ff_read_rows_to_change(const ff_rows* parts, size_t count, const uint8_t* will_change) {
   return guarded([&] {
     ff::SparedIds spared;
-    if (ff::Cursor* cursor = take_parts({parts, count}, &spared)) read_ranges(*cursor);
+    if (ff::Cursor* cursor = take_parts({parts, count}, &spared, will_change)) read_ranges(*cursor);
   });
 }
 

@@ -22,7 +22,9 @@ const AgentView& RowReads::agent() {
 
 void RowReads::read(Fetching fetching) {
   fetching_ = fetching;
-  is_observed_ = parts_.ranges <= kMostObservedRanges || cursor_.is_tracing();
+  const bool is_predictable = parts_.ranges <= kMostObservedRanges &&
+                              std::ranges::none_of(parts_.parts, &RowPart::is_uncached);
+  is_observed_ = is_predictable || cursor_.is_tracing();
   from_blocks_.clear();
   for (const auto* region : parts_.regions) {
     if (!(*region)->has_pieces.load(std::memory_order_relaxed)) (*region)->has_pieces = true;

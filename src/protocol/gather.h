@@ -52,6 +52,7 @@ struct GatherPart {
   Epoch sealed_epoch = 0;    // 0 if the region is writable.
   std::uint32_t blocks = 0;  // The region's size.
   std::uint32_t pieces = 0;
+  bool is_uncached = false;  // The answer reaches no cache, so the asker becomes no sharer.
 };
 
 struct Gather {

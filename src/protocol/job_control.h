@@ -15,7 +15,7 @@
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 7;
+inline constexpr std::uint32_t kJobProtocolVersion = 8;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;

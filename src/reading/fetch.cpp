@@ -17,6 +17,7 @@ void Fetch::reset(HeldDesk& desk, Urgency urgency, Need need) {
   bytes_ = unasked_bytes_ = retried_pieces_ = servers_ = 0;
   failure_ = {};
   regions_.clear();
+  are_uncached_.clear();
   entries_.clear();
   spans_.clear();
 }

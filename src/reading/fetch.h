@@ -4,6 +4,7 @@
 // It keeps no deadline: whoever drives it gives up by releasing the desk, or by `cancel`.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "protocol/region.h"
@@ -46,9 +47,13 @@ class Fetch {
 
   // It must be done, or its desk must have been released.
   void reset(HeldDesk& desk, Urgency urgency, Need need = Need::kRequired);
-  // Before the first `advance`. The region must last until it is done.
-  void add(const RegionInfo& region, Piece piece, std::uint32_t tag) {
-    if (regions_.empty() || regions_.back() != &region) regions_.push_back(&region);
+  // Before the first `advance`. The region must last until it is done. No server tells the node
+  // when an uncached piece changes, and its delivery says that it must not be cached.
+  void add(const RegionInfo& region, Piece piece, std::uint32_t tag, bool is_uncached = false) {
+    if (regions_.empty() || regions_.back() != &region || are_uncached_.back() != is_uncached) {
+      regions_.push_back(&region);
+      are_uncached_.push_back(is_uncached);
+    }
     // In place, since a copy would read these narrow stores back as one wide load, which is slow.
     Entry& entry = entries_.emplace_back();
     entry.piece = piece;
@@ -164,6 +169,7 @@ class Fetch {
   std::size_t servers_ = 0;
   ReadFailure failure_;
   std::vector<const RegionInfo*> regions_;
+  absl::InlinedVector<bool, 32> are_uncached_;  // For each of those.
   std::vector<Entry> entries_;
   std::vector<Entry> sorted_;
   std::vector<Span> spans_;

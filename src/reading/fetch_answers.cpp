@@ -155,7 +155,7 @@ void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
                {tags, count},
                bytes,
                static_cast<std::size_t>(room(answer_at) - bytes),
-               asked,
+               are_uncached_[region] ? std::nullopt : asked,
                was_prefetched,
                [&](std::size_t piece) { return entries[piece].lessors; }});
     entries = entries.subspan(count);

@@ -198,7 +198,9 @@ Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
   const std::uint32_t parts_at = (gaps_at + count + 3) / 4 * 4;
   for (std::uint32_t part = 0; part < parts; ++part) {
     reinterpret_cast<ParcelPart*>(room(parts_at))[part] = {
-        regions_[starts[part].region]->id, starts[part + 1].piece - starts[part].piece};
+        regions_[starts[part].region]->id,
+        static_cast<std::uint16_t>(starts[part + 1].piece - starts[part].piece),
+        are_uncached_[starts[part].region]};
   }
   const bool is_one_of_many = urgency_ == Urgency::kSingle && desk_->parcel_count_ > kFewParcels;
   desk_->desk_->parcels[parcel].head = {.server = entries.front().server,

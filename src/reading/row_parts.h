@@ -17,6 +17,8 @@ struct RowPart {
   std::span<const std::uint64_t> ids;
   const std::uint64_t* stops = nullptr;  // The id after each range's last row. Null: one row each.
   std::uint64_t at = 0;                  // Where they go, back to back, as the sink counts places.
+  // The program is about to change these rows, which would end any copy of them.
+  bool is_uncached = false;
 
   [[nodiscard]] std::uint64_t offset(std::size_t index) const {
     return first_byte + ids[index] * stride;

@@ -185,7 +185,7 @@ void RowReading::add_misses(const Run& run, std::size_t count, RowSink& sink) {
   for (const std::uint16_t index : std::span(missed_).first(count)) {
     Piece piece = pieces_[run.begin + index];
     Excerpt excerpt = excerpts_[run.begin + index];
-    if (run.lookup.is_pinned(piece.block)) {
+    if (run.lookup.is_pinned(piece.block) && !parts_[run.part].is_uncached) {
       excerpt.skip += piece.offset;
       piece = desk_->agent().whole_block(piece.block);
     }
@@ -256,7 +256,8 @@ void RowReading::send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all)
     leg.first_miss = sent_;
     leg.fetch.reset(*desk_, urgency());
     for (; leg.fetch.bytes() < bytes && leg.fetch.size() < Fetch::kMostPieces; ++sent_) {
-      leg.fetch.add(*parts_[misses_[sent_].part].region, misses_[sent_].piece, sent_);
+      const RowPart& part = parts_[misses_[sent_].part];
+      leg.fetch.add(*part.region, misses_[sent_].piece, sent_, part.is_uncached);
     }
     unsent_bytes_ -= leg.fetch.bytes();
     flying_bytes_ += leg.fetch.bytes();

@@ -91,13 +91,13 @@ class PartReader {
     if (block == nullptr) [[unlikely]] {
       const ExtentIndex* index = index_for(piece);
       if (index == nullptr) return {Kind::kRefused, objection()};
-      if (is_leased()) access_.store.add_sharer_of_missing(extent_of(key_of(piece)), slot_);
+      if (is_shared()) access_.store.add_sharer_of_missing(extent_of(key_of(piece)), slot_);
       block = find(*index, piece);
       if (index->is_closed()) return {Kind::kRefused};
       if (block == nullptr) return read_unwritten(piece, out, page, sum);
     }
     for (int tries = 0; tries < kMostTries; ++tries) {
-      if (is_leased()) add_sharer(block->sharers, slot_);
+      if (is_shared()) add_sharer(block->sharers, slot_);
       const BlockState state = block->state;
       if (state.is_changing != 0) continue;
       const Outcome outcome = read_in_state(piece, *block, state, out, page, sum);
@@ -108,6 +108,7 @@ class PartReader {
 
  private:
   [[nodiscard]] bool is_leased() const { return part_.sealed_epoch == 0; }
+  [[nodiscard]] bool is_shared() const { return is_leased() && !part_.is_uncached; }
   [[nodiscard]] BlockKey key_of(RoutedPiece piece) const { return {part_.region, piece.block}; }
   [[nodiscard]] Block* find(const ExtentIndex& index, RoutedPiece piece) const {
     Extent* extent = index.find(extent_of(key_of(piece)));

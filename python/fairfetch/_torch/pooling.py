@@ -118,12 +118,13 @@ class _Learned(torch.autograd.Function):  # type: ignore[misc]
         return lookup.learn.no_gradient(), None, None
 
 
-def _source(table: Rows, sums: bool) -> tuple[Any, ...]:
-    """The table, its job, its element, its rows' width and bytes, and the result's dtype."""
+def _source(table: Rows, learns: bool, sums: bool) -> tuple[Any, ...]:
+    """The table, its job, its element, its rows' width and bytes, the result's dtype, `learns`."""
     job = table.region._handle.owner if isinstance(table, Table) else None
     element, width = _ELEMENTS.get(dtype_of(table), _ELEMENTS[torch.float32]), table.shape[1]
     wide = np.dtype(np.float64 if dtype_of(table) == torch.float64 else np.float32)
-    return table, job, element, width, width * table.dtype.itemsize, wide if sums else table.dtype
+    row_bytes = width * table.dtype.itemsize
+    return table, job, element, width, row_bytes, wide if sums else table.dtype, learns
 
 
 class Pooler:
@@ -142,8 +143,9 @@ class Pooler:
         # Pickles up to release 0.4 name none, and their optimizers left out all that can't learn.
         self.frozen = frozenset(self.sealed_places() if frozen is None else frozen)
         self.dtypes = [dtype_of(table) for table in self.tables]
-        self._to_copy = tuple(_source(table, sums=False) for table in self.tables)
-        self._to_sum = tuple(_source(table, sums=True) for table in self.tables)
+        pairs = [(table, self.can_learn(place)) for place, table in enumerate(self.tables)]
+        self._to_copy = tuple(_source(*each, sums=False) for each in pairs)
+        self._to_sum = tuple(_source(*each, sums=True) for each in pairs)
         are_native = all(table.dtype.isnative for table in self.tables)
         self._can_sum = are_native and set(self.dtypes) <= set(_ELEMENTS)
         self._can_join = len(set(self.dtypes)) == 1

@@ -118,7 +118,8 @@ void RowProgram::read_pieces(Thread& thread) {
     read.parts.push_back({.region = &region,
                           .row_bytes = kHalf,
                           .ids = {&offsets[at], 1},
-                          .at = CopyRows::place_of(&thread.bytes[at * kHalf])});
+                          .at = CopyRows::place_of(&thread.bytes[at * kHalf]),
+                          .is_uncached = one_in(random_, 4)});
   }
   if (one_in(random_, stage_.habits.hint_odds)) {
     for (const RowPart& part : read.parts) job.library.hint(part);
