@@ -83,7 +83,10 @@ def main() -> None:
 
     with fairfetch.Job() as job:
         starts = {name: 0.01 * torch.randn(items, WIDTH) for name in NAMES}
-        tables = [job.store(*each, writable=True, replace=True) for each in starts.items()]
+        tables = [
+            job.store(*each, writable=True, replace=True, optimizer=fairfetch.torch.RowWiseAdagrad)
+            for each in starts.items()
+        ]
         spawn = multiprocessing.get_context("spawn")
         is_serving, has_trained = spawn.Event(), spawn.Event()
         requests = [user[-HISTORY - 1:] for user in users]

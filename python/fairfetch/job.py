@@ -11,11 +11,12 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from fairfetch._core import abi as _abi
 from fairfetch._core.abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from fairfetch._core.elements import as_dtype
-from fairfetch._core.layout import Shape, as_shape
+from fairfetch._core.layout import Layout, Shape, as_shape
 from fairfetch._core.membership import Membership
 from fairfetch._core.weak import WeakSet
 from fairfetch._tables import snapshots as _snapshots
 from fairfetch._tables import storing as _storing
+from fairfetch._tables.step_abi import create_for_steps, method_of
 from fairfetch.ragged import RaggedTable, store_rows
 from fairfetch.region import Kind, Region, create, region_options
 from fairfetch.table import Lookups, Table, Updates, gather, gather_async, update
@@ -219,6 +220,7 @@ class Job:
         writable: bool = False,
         torn_rows: bool = False,
         min_servers: int = 0,
+        optimizer: Optional[type] = None,
         progress: _storing.Progress = False,
     ) -> Table:
         """Copies an array, or an iterator's chunks of rows, into a new region, as a .npy file.
@@ -227,9 +229,14 @@ class Job:
         that the array means. The name changes hands last. `torn_rows` is as in Table, and
         `min_servers` as in `create`. With `progress=True` it shows its progress on standard error.
         A function is called as `progress(rows done, rows in all or None)`.
+
+        `optimizer` is the class that will train a writable table, such as fairfetch.torch.Adam.
+        Each block then has room for its rows' states, which makes steps about twice as fast.
         """
+        if optimizer is not None and not writable:
+            raise ValueError("only a table with writable=True can have an optimizer")
         kind: Kind = "shared" if writable else "sealed"
-        with self._new_region(name, kind, replace, min_servers) as new:
+        with self._new_region(name, kind, replace, min_servers, optimizer) as new:
             with _storing.reporting(name, progress) as report:
                 region = _storing.store(new, array, writable, report)
             return Table(region, torn_rows=torn_rows)
@@ -243,27 +250,32 @@ class Job:
         replace: bool = False,
         torn_rows: bool = False,
         min_servers: int = 0,
+        optimizer: Optional[type] = None,
     ) -> Table:
         """A writable table of zeros, which any node may fill. The keywords are as in `store`."""
         values = as_dtype(dtype)
         sizes = tuple(_abi.unsigned("a size", size, 63) for size in as_shape(shape))
-        with self._new_region(name, "shared", replace, min_servers) as new:
+        with self._new_region(name, "shared", replace, min_servers, optimizer) as new:
             region = _storing.store_zeros(new, values.base, sizes + values.shape, is_padded=True)
             return Table(region, torn_rows=torn_rows)
 
     @contextlib.contextmanager
     def _new_region(
-        self, name: str, kind: Kind, replace: bool, min_servers: int
+        self, name: str, kind: Kind, replace: bool, servers: int, optimizer: Optional[type] = None
     ) -> Iterator[_storing.Create]:
         """Gives a function that makes a hidden region, which takes the name if the block ends well.
 
         Otherwise its room is free at once, though the exception refers to it.
         """
+        method = None if optimizer is None else method_of(optimizer)
         made: list[Region] = []
 
-        def new(size_bytes: int, row_bytes: int) -> Region:
+        def new(layout: Layout, row_bytes: int) -> Region:
             job = self._handle
-            made.append(create(job, name, size_bytes, kind, replace, row_bytes, min_servers))
+            if method is None:
+                made.append(create(job, name, layout.size_bytes, kind, replace, row_bytes, servers))
+            else:
+                made.append(create_for_steps(job, name, layout, method, replace, servers))
             closings.enter_context(_closing_on_error(made[0]))
             return self._adopt(made[0])
 

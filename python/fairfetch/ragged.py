@@ -132,7 +132,7 @@ class RaggedTable:
 
 def store_rows(create: Create, source: Any, report: Report) -> Region:
     """The rows' lengths wait in $TMPDIR, since their places lie after all the values."""
-    region = create(BLOCK_SIZE, 0)
+    region = create(Layout(np.dtype(np.uint8), (0,), BLOCK_SIZE), 0)
     stream, rows, count, is_large = Stream(region), 0, 0, False
     kind: Optional[RowKind] = None
     name = ""  # Of the values' dtype.

@@ -25,7 +25,8 @@ std::vector<Stepping> stepping_of(Job& job, const SectionHead& head) {
   if (head.op != PatchOp::kStep) return {};
   if (head.state == 0) return {{head.terms}};
   const OpenRegion& state = *job.region_of({static_cast<RegionId>(head.state), 0});
-  return {{head.terms, state.info.id, shape_of(state), state.info.extents}};
+  return {
+      {head.terms, state.info.id, shape_of(state), state.info.extents, state.info.inline_states}};
 }
 
 // A debt could undo a write: see server/debts.h. But no step finds a state that has no name yet,

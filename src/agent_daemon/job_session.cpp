@@ -280,7 +280,7 @@ class JobSession {
         fail(FF_INVALID, "regions that are made together start hidden");
       specs.push_back({call.name, call.size_bytes, call.kind, call.replace, call.pinned_server,
                        call.hidden, call.block_bytes, Owner{}, call.first_block_bytes,
-                       call.min_servers, call.like,
+                       call.min_servers, call.like, call.inline_states,
                        static_cast<RegionId>(call.predecessor.value_or(0))});
     }
     return specs;

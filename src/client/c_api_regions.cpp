@@ -8,6 +8,7 @@
 #include "client/forks.h"
 
 using ff::add_region;
+using ff::creation;
 using ff::fail;
 using ff::guarded;
 using ff::JobVerb;
@@ -36,29 +37,6 @@ ff_region* enlist(std::list<ff_region>& spares, std::shared_ptr<ff::RegionHandle
   }
   region->job->regions.splice(region->job->regions.end(), spares, spares.begin());
   return region;
-}
-
-ff::JobCall creation(const char* name, const ff_region_options* options, bool hidden,
-                     std::size_t row_bytes) {
-  require(name, options);
-  if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
-  if (options->kind == FF_REGION_SEALED && row_bytes != 0) {
-    fail(FF_INVALID, "a region that is to be sealed takes no size of rows");
-  }
-  const bool pinned = options->pinned != 0;
-  if (pinned && options->server >= ff::kMaxServers) {
-    fail(FF_INVALID, "there is no server {}", options->server);
-  }
-  const auto layout = ff::ByteLayout::for_rows(row_bytes, options->size_bytes);
-  return {.verb = JobVerb::kCreate,
-          .name = name,
-          .size_bytes = options->size_bytes,
-          .kind = static_cast<RegionKind>(options->kind),
-          .replace = options->replace != 0,
-          .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
-          .hidden = hidden,
-          .block_bytes = static_cast<std::uint32_t>(layout.block_bytes()),
-          .first_block_bytes = static_cast<std::uint32_t>(layout.first_block_bytes())};
 }
 
 ff_status create(ff_job* job, const char* name, const ff_region_options* options, bool hidden,
@@ -231,6 +209,29 @@ void close_by(ff_region* region, ff::Nanos deadline) {
 }
 
 }  // namespace
+
+ff::JobCall ff::creation(const char* name, const ff_region_options* options, bool hidden,
+                         std::size_t row_bytes) {
+  require(name, options);
+  if (options->kind > FF_REGION_PRIVATE) fail(FF_INVALID, "unknown kind of region");
+  if (options->kind == FF_REGION_SEALED && row_bytes != 0) {
+    fail(FF_INVALID, "a region that is to be sealed takes no size of rows");
+  }
+  const bool pinned = options->pinned != 0;
+  if (pinned && options->server >= ff::kMaxServers) {
+    fail(FF_INVALID, "there is no server {}", options->server);
+  }
+  const auto layout = ff::ByteLayout::for_rows(row_bytes, options->size_bytes);
+  return {.verb = JobVerb::kCreate,
+          .name = name,
+          .size_bytes = options->size_bytes,
+          .kind = static_cast<RegionKind>(options->kind),
+          .replace = options->replace != 0,
+          .pinned_server = pinned ? static_cast<ff::ServerId>(options->server) : ff::kNoServer,
+          .hidden = hidden,
+          .block_bytes = static_cast<std::uint32_t>(layout.block_bytes()),
+          .first_block_bytes = static_cast<std::uint32_t>(layout.first_block_bytes())};
+}
 
 ff_region* ff::add_region(ff_job* job, const JobCall& call) {
   std::list<ff_region> spare{{job}};

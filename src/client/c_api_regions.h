@@ -6,6 +6,10 @@
 
 namespace ff {
 
+// The call for ff_create, or with `hidden` for ff_create_hidden.
+JobCall creation(const char* name, const ff_region_options* options, bool hidden,
+                 std::size_t row_bytes);
+
 // As ff_open_many, with any calls of one verb that open regions.
 ff_status open_each(ff_job* job, std::size_t count, ff_region** regions,
                     const ManyCalls::Make& make);

@@ -246,7 +246,8 @@ class Snapshot {
             .hidden = true,
             .block_bytes = model.block_bytes,
             .first_block_bytes = model.first_block_bytes,
-            .like = like};
+            .like = like,
+            .inline_states = model.inline_states};
   }
 
   OwnedRegions open_all(std::size_t count, const ManyCalls::Make& make) {

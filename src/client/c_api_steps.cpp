@@ -1,5 +1,7 @@
 // The C ABI's optimizers.
+#include "client/c_api_regions.h"
 #include "client/c_api_rows.h"
+#include "client/inline_states.h"
 #include "client/scatter.h"
 #include "client/state_names.h"
 #include "client/step_terms_of.h"
@@ -15,15 +17,21 @@ namespace {
 
 constexpr std::array kRuleNames{"sgd", "adagrad", "row-wise-adagrad", "adam"};
 
+using OwnedRegion = std::unique_ptr<ff_region, decltype(&ff_close)>;
+
+ff::StepTerms known_terms(const ff_step& step, std::string_view table) {
+  if (step.rule < FF_SGD || step.rule > FF_ADAM) fail(FF_INVALID, "unknown rule {}", step.rule);
+  if (step.element < FF_FLOAT16 || step.element > FF_FLOAT64) {
+    fail(FF_INVALID, "region '{}' can take a step only as a table of floats", table);
+  }
+  return ff::terms_of(step);
+}
+
 ff::StepTerms checked_terms(const ff_step& step) {
   require(step.rows.region);
-  if (step.rule < FF_SGD || step.rule > FF_ADAM) fail(FF_INVALID, "unknown rule {}", step.rule);
   const ff::RegionHandle& table = *step.rows.region->handle;
   table.check_writable();
-  if (step.element < FF_FLOAT16 || step.element > FF_FLOAT64) {
-    fail(FF_INVALID, "region '{}' can take a step only as a table of floats", table.name);
-  }
-  const ff::StepTerms terms = ff::terms_of(step);
+  const ff::StepTerms terms = known_terms(step, table.name);
   if (!terms.is_sound() || terms.row_bytes() != step.rows.row_bytes ||
       rows_span_blocks(table.info(), step.rows.first_byte, terms.row_bytes())) {
     fail(FF_INVALID,
@@ -46,6 +54,16 @@ ff::StateLayout layout_of(const ff_step& step, const ff::StepTerms& terms) {
   return *layout;
 }
 
+// It has only its first block, and no layout.
+ff::JobCall state_creation(const ff_region& table, int rule) {
+  const ff::FullRegionId id = table.handle->full_id;
+  return {.verb = JobVerb::kCreate,
+          .name = '/' + ff::state_prefix(table) + kRuleNames[rule],
+          .size_bytes = ff::kBlockBytes,
+          .kind = table.handle->kind,
+          .like = {id, id}};
+}
+
 // Others may be making it at the same time.
 ff_region* open_or_create(ff_job* job, const ff::JobCall& creation) {
   const auto unless = [&](ff_status status, const ff::JobCall& call) -> ff_region* {
@@ -63,6 +81,13 @@ ff_region* open_or_create(ff_job* job, const ff::JobCall& creation) {
   return region != nullptr ? region : ff::add_region(job, opening);
 }
 
+bool are_inline_for(const ff::InlineStates& states, const ff_step& step,
+                    const ff::StepTerms& terms) {
+  return states == step.rows.region->handle->info().inline_states &&
+         states.row_bytes == terms.row_bytes() && states.state_bytes == terms.state_bytes() &&
+         step.rows.first_byte == ff::kBlockBytes;
+}
+
 // Checks that it is this table's, and makes it grow with the table if the ids need that, or
 // there are none. The table's spare room must not stop a step, so it settles for what they need.
 void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region* state,
@@ -71,11 +96,14 @@ void fit_state(const ff_step& step, const ff::StepTerms& terms, const ff_region*
   const ff::StateLayout layout = layout_of(step, terms);
   const ff_region& table = *step.rows.region;
   ff::RegionHandle& handle = *state->handle;
-  if (state->job != table.job || handle.info().state_of != table.handle->info().id ||
-      !layout.describes(handle.info())) {
+  const ff::RegionInfo& info = handle.info();
+  if (state->job != table.job || info.state_of != table.handle->info().id ||
+      !(info.inline_states ? are_inline_for(info.inline_states, step, terms)
+                           : layout.describes(info))) {
     fail(FF_INVALID, "region '{}' is not this job's state for that rule and those rows of '{}'",
          handle.name, table.handle->name);
   }
+  if (info.inline_states) return;
   const auto grow = [&](std::uint64_t size_bytes) {
     if (handle.size_bytes >= size_bytes) return;
     table.job->client.link().resize(
@@ -156,25 +184,82 @@ ff_status send(const ff_step* steps, std::size_t count, bool sets_state) {
   });
 }
 
-}  // namespace
-
-ff_status ff_open_state(const ff_step* step, ff_rows* state) {
+ff_status open_state(const ff_step* step, ff_rows* state, bool may_create) {
   return guarded([&] {
     require(step, state);
     const ff::StepTerms terms = checked_terms(*step);
     const ff::StateLayout layout = layout_of(*step, terms);
-    const ff::RegionHandle& table = *step->rows.region->handle;
-    const ff::JobCall creation{
-        .verb = JobVerb::kCreate,
-        .name = '/' + ff::state_prefix(*step->rows.region) + kRuleNames[step->rule],
-        .size_bytes = layout.size_bytes(),
-        .kind = table.kind,
-        .block_bytes = static_cast<std::uint32_t>(layout.bytes().block_bytes()),
-        .like = {table.full_id, table.full_id, layout.extents()}};
-    std::unique_ptr<ff_region, void (*)(ff_region*)> region(
-        open_or_create(step->rows.region->job, creation), ff_close);
+    const ff_region& table = *step->rows.region;
+    ff::JobCall call = state_creation(table, step->rule);
+    call.size_bytes = layout.size_bytes();
+    call.block_bytes = static_cast<std::uint32_t>(layout.bytes().block_bytes());
+    call.like.extents = layout.extents();
+    OwnedRegion region(may_create
+                           ? open_or_create(table.job, call)
+                           : ff::add_region(table.job, {.verb = JobVerb::kOpen, .name = call.name}),
+                       ff_close);
     fit_state(*step, terms, region.get());
-    *state = {region.release(), layout.first_byte(), state_stride(terms)};
+    const std::uint64_t first_byte = region->handle->info().inline_states ? 0 : layout.first_byte();
+    *state = {region.release(), first_byte, state_stride(terms)};
+  });
+}
+
+}  // namespace
+
+// Only a state that is as new as its table can count on the padding to hold zeros.
+ff_status ff_create_for_steps(ff_job* job, const char* name, const ff_region_options* options,
+                              const ff_step* step, uint32_t min_servers, ff_region** region) {
+  return guarded([&] {
+    require(job, name, options, step, region);
+    const ff::StepTerms terms = known_terms(*step, name);
+    const std::uint64_t row_bytes = step->rows.row_bytes;
+    if (options->kind != FF_REGION_SHARED || options->size_bytes < ff::kBlockBytes ||
+        (row_bytes != 0 && (options->size_bytes - ff::kBlockBytes) % row_bytes != 0)) {
+      fail(FF_INVALID, "a table for steps is a shared region, with whole rows after one block");
+    }
+    ff::JobCall call = ff::creation(name, options, /*hidden=*/true, row_bytes);
+    call.min_servers = min_servers;
+    if (terms.is_sound() && terms.row_bytes() == row_bytes)
+      call.inline_states = inline_states_for(terms);
+    if (call.inline_states) call.block_bytes = table_layout_for(call.inline_states).block_bytes();
+    OwnedRegion table(ff::add_region(job, call), ff_close);
+    if (call.inline_states) {
+      ff::JobCall state = state_creation(*table, step->rule);
+      state.inline_states = call.inline_states;
+      ff_close(ff::add_region(job, state));
+    }
+    *region = table.release();
+  });
+}
+
+ff_status ff_open_state(const ff_step* step, ff_rows* state) {
+  return open_state(step, state, /*may_create=*/true);
+}
+
+ff_status ff_find_state(const ff_step* step, ff_rows* state) {
+  return open_state(step, state, /*may_create=*/false);
+}
+
+ff_status ff_get_states(const ff_step* step) {
+  return guarded([&] {
+    require(step);
+    const ff::StepTerms terms = checked_terms(*step);
+    if (step->rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
+    const ff::Numbers ids = ff::checked_part(step->rows, step->rows, /*needs_data=*/true).ids;
+    fit_state(*step, terms, step->state, ids);
+    const std::uint64_t bytes = state_stride(terms);
+    if (!step->state->handle->info().inline_states) {
+      ff_rows rows = step->rows;
+      rows.region = step->state;
+      rows.first_byte = layout_of(*step, terms).first_byte();
+      rows.row_bytes = bytes;
+      return ff_read_rows(&rows, 1);
+    }
+    std::vector<ff::Span> spans;
+    spans.reserve(ids.size());
+    for (const std::uint64_t id : ids) spans.push_back({id * bytes, (id + 1) * bytes});
+    read_inline_states(*step->rows.region, spans, static_cast<std::byte*>(step->rows.data));
+    return FF_OK;
   });
 }
 

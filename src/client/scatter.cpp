@@ -108,7 +108,7 @@ class Scatter {
             if (write.op == PatchOp::kStep) length = input_bytes;
             pile_for(*ranges.region, block).add(source, {data, block, offset, length});
             if (write.op == PatchOp::kSet && offset == 0 && length == layout.block_bytes() &&
-                block != 0) {
+                block != 0 && !ranges.region->inline_states) {
               add_padding(source, block, length);
             }
             data += length + skipped_bytes;
@@ -211,6 +211,11 @@ void scatter(Cursor& cursor, std::span<const RowWrite> writes) {
     if (element_bytes(op) != 1) check_elements(region->layout, ranges, element_bytes(op));
   }
   Scatter(cursor, writes, Unit::kBytes).run();
+}
+
+void scatter_with_padding(Cursor& cursor, const RowWrite& write) {
+  write.region->check_writable();
+  Scatter(cursor, {&write, 1}, Unit::kBlocks).run();
 }
 
 void scatter_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,

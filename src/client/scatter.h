@@ -20,6 +20,8 @@ struct RowWrite {
 // Arguments are checked before anything is written. Where ranges overlap, they take effect in
 // order.
 void scatter(Cursor& cursor, std::span<const RowWrite> writes);
+// The same for ranges that are counted in whole blocks, and so may reach their padding.
+void scatter_with_padding(Cursor& cursor, const RowWrite& write);
 // Sets whole blocks in the same way. Needs a free slot.
 void scatter_blocks(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                     const std::byte* data);

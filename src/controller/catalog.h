@@ -95,12 +95,13 @@ struct NewRegion {
   std::uint32_t first_block_bytes = kBlockBytes;
   std::uint32_t min_servers = 0;
   Likeness like;
+  InlineStates inline_states;
   // A hidden region of the job, which this one deletes and whose room it takes. It is not stored.
   RegionId in_place_of = 0;
   std::uint64_t machine = 0;  // The owner's. The catalog takes it from the node's FolderHistory.
 
   FF_FIELDS(name, size_bytes, kind, replace, pinned_server, hidden, block_bytes, owner,
-            first_block_bytes, min_servers, like, machine)
+            first_block_bytes, min_servers, like, machine, inline_states)
 };
 
 // A hidden region that is to get its name.

@@ -8,6 +8,13 @@ namespace {
 
 std::string format_blocks(std::uint64_t blocks) { return format_size(blocks * kBlockBytes); }
 
+bool has_room_for_states(const NewRegion& table) {
+  const InlineStates& states = table.inline_states;
+  return table.first_block_bytes == kBlockBytes && table.block_bytes % states.row_bytes == 0 &&
+         states.state_bytes != 0 &&
+         table.block_bytes + states.bytes_per_block(table.block_bytes) <= kBlockBytes;
+}
+
 void check_size(const ByteLayout& layout, std::uint64_t size_bytes) {
   if (const std::uint64_t most = layout.start_of(kMaxRegionBlocks); size_bytes > most) {
     fail(FF_LIMIT, "a region holds {} at most", format_size(most));
@@ -96,12 +103,16 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   if (spec.kind > RegionKind::kPrivate) fail(FF_INVALID, "there is no such kind of region");
   if (spec.kind != RegionKind::kPrivate || !spec.name.empty())
     spec.name = new_name(draft.tenant, spec.name);
-  const std::size_t least_bytes = spec.like.region != 0 ? 1 : kBlockBytes / 2 + 1;
+  const std::size_t least_bytes =
+      spec.like.region != 0 || spec.inline_states ? 1 : kBlockBytes / 2 + 1;
   if (spec.block_bytes < least_bytes || spec.block_bytes > kBlockBytes) {
     fail(FF_INVALID, "a block holds from {} to {} of a region's bytes", least_bytes, kBlockBytes);
   }
   if (spec.first_block_bytes == 0 || spec.first_block_bytes > kBlockBytes) {
     fail(FF_INVALID, "the first block holds from 1 to {} of a region's bytes", kBlockBytes);
+  }
+  if (spec.inline_states && spec.like.state_of == 0 && !has_room_for_states(spec)) {
+    fail(FF_INVALID, "the blocks have no room for the states of their rows");
   }
   check_size({spec.block_bytes, spec.first_block_bytes}, spec.size_bytes);
   if (spec.kind != RegionKind::kPrivate) require_free_name(draft);
@@ -113,6 +124,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   draft.info.key = key_of(draft);
   draft.info.block_bytes = spec.block_bytes;
   draft.info.first_block_bytes = spec.first_block_bytes;
+  draft.info.inline_states = spec.inline_states;
   take_room(draft, map, edit);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);

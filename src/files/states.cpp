@@ -10,6 +10,7 @@
 #include "client/c_api_regions.h"
 #include "client/c_api_rows.h"
 #include "client/c_api_versions.h"
+#include "client/inline_states.h"
 #include "client/state_names.h"
 
 namespace ff {
@@ -25,8 +26,10 @@ struct Shape {
   std::uint32_t block_bytes = 0;
   std::uint32_t first_block_bytes = 0;
   Extents extents;
+  // Such a state's bytes are its region's one block, and then all that its table's blocks keep.
+  InlineStates inline_states;
 
-  FF_FIELDS(rule, size_bytes, block_bytes, first_block_bytes, extents)
+  FF_FIELDS(rule, size_bytes, block_bytes, first_block_bytes, extents, inline_states)
 };
 
 // It follows the states' bytes, and its own length ends the file.
@@ -43,7 +46,8 @@ using FooterLength = std::uint32_t;
 
 Shape shape_of(const fairfetch::Region& region, std::string rule, std::uint64_t size_bytes) {
   const RegionInfo& info = region.get()->handle->info();
-  return {std::move(rule), size_bytes, info.block_bytes, info.first_block_bytes, info.extents};
+  return {std::move(rule),        size_bytes,   info.block_bytes,
+          info.first_block_bytes, info.extents, info.inline_states};
 }
 
 std::string rule_of(const Entry& state, const fairfetch::Region& table) {
@@ -70,6 +74,54 @@ ByteSource bytes_of(const fairfetch::Region& region) {
   };
 }
 
+const InlineStates& inline_states_of(const fairfetch::Region& region) {
+  return region.get()->handle->info().inline_states;
+}
+
+// These two are of a state as the file has it.
+std::uint64_t inline_size(const fairfetch::Region& table, std::uint64_t table_bytes) {
+  return kBlockBytes + inline_state_bytes(table.get()->handle->info(), table_bytes);
+}
+
+ByteSource bytes_of(const fairfetch::Region& state, const fairfetch::Region& table) {
+  if (!inline_states_of(state)) return bytes_of(state);
+  return [&](std::uint64_t offset, std::span<std::byte> out) {
+    const std::size_t head = std::min(out.size(), kBlockBytes - std::min(kBlockBytes, offset));
+    bytes_of(state)(offset, out.first(head));
+    if (head == out.size()) return;
+    const Span span{offset + head - kBlockBytes, offset + out.size() - kBlockBytes};
+    read_inline_states(*table.get(), {&span, 1}, out.subspan(head).data());
+  };
+}
+
+void read_in_parts(const ByteSource& source, Span span,
+                   const std::function<void(std::uint64_t offset, Bytes)>& use) {
+  std::vector<std::byte> buffer(1 << 20);
+  for (std::uint64_t offset = span.begin; offset < span.end; offset += buffer.size()) {
+    throw_if_interrupted();
+    const auto part = std::span(buffer).first(std::min(buffer.size(), span.end - offset));
+    source(offset, part);
+    use(offset, part);
+  }
+}
+
+// Returns how many bytes that were.
+std::uint64_t unload_state(const fairfetch::Region& state, const fairfetch::Region& table,
+                           const std::function<void(Bytes)>& append) {
+  if (!inline_states_of(state)) return unload_region(state, append);
+  if (table.info().kind != FF_REGION_SEALED) table.refresh_to(UINT64_MAX);
+  const std::uint64_t size_bytes = inline_size(table, table.info().size_bytes);
+  read_in_parts(bytes_of(state, table), {0, size_bytes},
+                [&](std::uint64_t /*offset*/, Bytes part) { append(part); });
+  return size_bytes;
+}
+
+bool fits_in_table(const Shape& state, const Shape& table) {
+  return state.inline_states == table.inline_states && state.size_bytes >= kBlockBytes &&
+         state.size_bytes - kBlockBytes <=
+             inline_state_bytes({.inline_states = table.inline_states}, table.size_bytes);
+}
+
 std::optional<Footer> read_footer(const ByteSource& file, std::uint64_t size_bytes) {
   constexpr FooterLength kMostBytes = 1 << 20;
   FooterLength length = 0;
@@ -83,6 +135,7 @@ std::optional<Footer> read_footer(const ByteSource& file, std::uint64_t size_byt
     const auto footer = unpack<Footer>(packed);
     for (const Shape& state : footer.states) {
       if (state.size_bytes > rest) return std::nullopt;
+      if (state.inline_states && !fits_in_table(state, footer.table)) return std::nullopt;
       rest -= state.size_bytes;
     }
     return rest == 0 && footer.format == kFormat ? std::optional(footer) : std::nullopt;
@@ -92,14 +145,9 @@ std::optional<Footer> read_footer(const ByteSource& file, std::uint64_t size_byt
 }
 
 std::uint32_t checksum_of(const ByteSource& file, std::uint64_t size_bytes) {
-  std::vector<std::byte> buffer(1 << 20);
   std::uint32_t sum = 0;
-  for (std::uint64_t offset = 0; offset < size_bytes; offset += buffer.size()) {
-    throw_if_interrupted();
-    const auto part = std::span(buffer).first(std::min(buffer.size(), size_bytes - offset));
-    file(offset, part);
-    sum = extend_checksum(sum, part);
-  }
+  read_in_parts(file, {0, size_bytes},
+                [&](std::uint64_t /*offset*/, Bytes part) { sum = extend_checksum(sum, part); });
   return sum;
 }
 
@@ -124,11 +172,12 @@ fairfetch::Region create_hidden(const fairfetch::Job& job, std::string name, ff_
                      .hidden = true,
                      .block_bytes = shape.block_bytes,
                      .first_block_bytes = shape.first_block_bytes,
-                     .like = like};
+                     .like = like,
+                     .inline_states = shape.inline_states};
   return {nullptr, add_region(job.get(), call)};
 }
 
-// They are hidden.
+// They are hidden. If one is inline, so must the table be.
 std::vector<fairfetch::Region> load_states(const fairfetch::Job& job,
                                            const fairfetch::Region& table, const Footer& footer,
                                            const ByteSource& file) {
@@ -136,10 +185,15 @@ std::vector<fairfetch::Region> load_states(const fairfetch::Job& job,
   const std::uint64_t id = table.id();
   std::uint64_t start = 0;
   for (const Shape& state : footer.states) {
+    const auto own = [&](std::uint64_t at, std::span<std::byte> out) { file(start + at, out); };
+    Shape region = state;
+    if (state.inline_states) region.size_bytes = kBlockBytes;
     states.push_back(create_hidden(job, '/' + state_prefix(id) + state.rule, table.info().kind,
-                                   state, {id, id, state.extents}));
-    load_region(states.back(),
-                [&](std::uint64_t offset, std::span<std::byte> out) { file(start + offset, out); });
+                                   region, {id, id, state.extents}));
+    load_region(states.back(), own);
+    read_in_parts(own, {region.size_bytes, state.size_bytes}, [&](std::uint64_t at, Bytes part) {
+      load_inline_states(*table.get(), at - kBlockBytes, part);
+    });
     start += state.size_bytes;
   }
   return states;
@@ -168,7 +222,7 @@ void get_with_states(const fairfetch::Job& job, const fairfetch::Region& table,
   Footer footer{std::string(kFormat)};
   for (const Entry& entry : states) {
     const fairfetch::Region state = job.open('/' + entry.path);
-    const auto size_bytes = unload_region(state, std::bind_front(&Output::append, &output));
+    const auto size_bytes = unload_state(state, table, std::bind_front(&Output::append, &output));
     footer.states.push_back(shape_of(state, rule_of(entry, table), size_bytes));
   }
   const auto table_bytes = unload_region(table, [&](Bytes bytes) {
@@ -212,7 +266,11 @@ bool adopt_states(const fairfetch::Job& job, const std::string& name,
       footer->table_checksum != checksum_of(bytes_of(table), footer->table.size_bytes)) {
     return false;
   }
-  if (footer->table.block_bytes == table.block_bytes() &&
+  const bool has_inline = std::ranges::any_of(
+      footer->states, [](const Shape& state) { return static_cast<bool>(state.inline_states); });
+  if (has_inline && table.info().kind != FF_REGION_SEALED)
+    fail(FF_INVALID, "only a new table can take states that lie in its blocks: use put");
+  if (!has_inline && footer->table.block_bytes == table.block_bytes() &&
       footer->table.first_block_bytes == table.first_block_bytes()) {
     publish_together(load_states(job, table, *footer, file));
     return true;
@@ -242,7 +300,8 @@ StatesFile::StatesFile(const fairfetch::Job& job, std::shared_ptr<const fairfetc
   Footer footer{std::string(kFormat), shape_of(*table_, "", size_of(*table_))};
   for (const Entry& entry : states) {
     fairfetch::Region state = job.open('/' + entry.path);
-    const std::uint64_t size_bytes = size_of(state);
+    std::uint64_t size_bytes = size_of(state);
+    if (inline_states_of(state)) size_bytes = inline_size(*table_, footer.table.size_bytes);
     footer.states.push_back(shape_of(state, rule_of(entry, *table_), size_bytes));
     states_.emplace_back(std::move(state), size_bytes);
     size_bytes_ += size_bytes;
@@ -259,7 +318,7 @@ std::size_t StatesFile::read(std::uint64_t offset, std::span<std::byte> out) con
     rest = rest.subspan(length);
     offset -= std::min(part_bytes, offset);
   };
-  for (const auto& [state, size_bytes] : states_) read_part(size_bytes, bytes_of(state));
+  for (const auto& [state, size_bytes] : states_) read_part(size_bytes, bytes_of(state, *table_));
   read_part(tail_.size(), [&](std::uint64_t start, std::span<std::byte> piece) {
     auto footer = unpack<Footer>(tail_.substr(0, tail_.size() - sizeof(FooterLength)));
     footer.table_checksum = checksum_of(bytes_of(*table_), footer.table.size_bytes);

@@ -153,6 +153,7 @@ struct JobCall {
   // For a renaming that the program may repeat: see ChangeId.
   std::uint64_t change = 0;
   std::uint64_t since = 0;
+  InlineStates inline_states;
 
   [[nodiscard]] bool makes_hidden() const {
     return verb == JobVerb::kCreate && (kind != RegionKind::kShared || replace || hidden);
@@ -160,7 +161,7 @@ struct JobCall {
   FF_FIELDS(verb, name, handle, size_bytes, kind, replace, pinned_server, target, id_bytes,
             row_bytes, region, writable, hidden, restorations, block_bytes, deadline,
             first_block_bytes, lifetime, query, new_name, parts, min_servers, unlinks, like,
-            snapshot, sync_up_to, predecessor, change, since)
+            snapshot, sync_up_to, predecessor, change, since, inline_states)
 };
 
 // The part of ff_job_stats that the agent counts.

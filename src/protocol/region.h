@@ -9,6 +9,7 @@
 #include "base/types.h"
 #include "protocol/bands.h"
 #include "protocol/extents.h"
+#include "protocol/inline_states.h"
 
 namespace ff {
 
@@ -66,6 +67,7 @@ struct RegionInfo {
   // The first of the versions that it has replaced in turn, or 0. Renamings leave it as it is.
   FullRegionId first_version = 0;
   Nanos published_at = 0;  // By a controller's wall clock. 0 if an earlier release published it.
+  InlineStates inline_states;
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
@@ -107,7 +109,7 @@ struct RegionInfo {
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
             first_block_bytes, grant, stretches, hashed_shards, min_servers, hashed_as, state_of,
-            extents, first_version, published_at)
+            extents, first_version, published_at, inline_states)
 };
 
 // What a hidden region is once it has got its name, under a map of that epoch.

@@ -13,6 +13,19 @@ std::size_t state_stride(const StepTerms& terms) {
   return bytes + bytes / terms.columns;
 }
 
+InlineStates inline_states_for(const StepTerms& terms) {
+  const std::size_t row_bytes = terms.row_bytes();
+  const std::size_t state_bytes = terms.state_bytes();
+  const std::size_t rows = kBlockBytes / (row_bytes + state_bytes);
+  const std::size_t bytes_apart = kBlockBytes / (kBlockBytes / row_bytes) + state_bytes;
+  if (state_bytes == 0 || 3 * kBlockBytes > 4 * rows * bytes_apart) return {};
+  return {static_cast<std::uint16_t>(row_bytes), static_cast<std::uint16_t>(state_bytes)};
+}
+
+ByteLayout table_layout_for(const InlineStates& states) {
+  return {kBlockBytes / (states.row_bytes + states.state_bytes) * states.row_bytes, kBlockBytes};
+}
+
 // Ends are evenly spaced, so the first two tell.
 bool rows_span_blocks(const RegionInfo& table, std::uint64_t first_byte, std::size_t row_bytes) {
   const ByteLayout layout = table.layout();

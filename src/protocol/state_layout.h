@@ -36,6 +36,12 @@ class StateLayout {
   std::uint64_t size_bytes_ = 0;
 };
 
+// How a new table for this rule keeps its states. It is false if the rule has none, or if that
+// would take over a third more memory than a table and a state that lie apart.
+InlineStates inline_states_for(const StepTerms& terms);
+// The first block is the header's.
+ByteLayout table_layout_for(const InlineStates& states);
+
 // Whether a block ends inside one of the region's rows, which begin at `first_byte`.
 bool rows_span_blocks(const RegionInfo& table, std::uint64_t first_byte, std::size_t row_bytes);
 

@@ -7,6 +7,7 @@
 #include "base/byte_layout.h"
 #include "base/fields.h"
 #include "protocol/extents.h"
+#include "protocol/inline_states.h"
 #include "protocol/reason.h"
 #include "protocol/step_terms.h"
 
@@ -60,6 +61,7 @@ struct Stepping {
   RegionId state = 0;  // 0 if the rule has none.
   RegionShape state_shape;
   Extents state_extents;
+  InlineStates inline_states;  // The state's, as the catalog has it.
 };
 
 // Some of a write's blocks. Any of them may come again in a later part.
@@ -81,6 +83,11 @@ struct Write {
   // the program's memory, where it could change them after the agent has looked.
   std::vector<BlockHead> heads;
   Payload patches;
+
+  // See server/debts.h.
+  [[nodiscard]] bool makes_debts() const {
+    return !stepping.empty() && stepping.front().state != 0 && !stepping.front().inline_states;
+  }
 };
 
 // Demand lane: the node waits for none of these writes any more.

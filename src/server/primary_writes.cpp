@@ -180,7 +180,7 @@ bool PrimaryWrites::must_wait(const Block& block, const BlockPatches& patches,
   return block.commit != kNoCommit &&
          (block.is_awaited || block.epoch != patches.head.epoch ||
           patches.replaces_block(write.op, replica_.options.block_bytes_of(write.region)) ||
-          (write.op == PatchOp::kStep && stepper_.owes_much({write.region, patches.head.block})));
+          (write.makes_debts() && stepper_.owes_much({write.region, patches.head.block})));
 }
 
 bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
@@ -277,7 +277,7 @@ std::optional<Reason> PrimaryWrites::confirm_again(Write& write, Block& block,
   ++replica_.counters.retries_recognised;
   write.wants_cache = false;
   // The answer must mean two copies here too, of the state as well.
-  const bool owes = write.op == PatchOp::kStep && !replica_.store.debts().of(key).empty();
+  const bool owes = write.makes_debts() && !replica_.store.debts().of(key).empty();
   if (!block.doubtful && block.epoch == head.epoch && !owes) return std::nullopt;
   const auto objection = objection_to(key, head, block, false);
   if (!objection) commits_.add_unchanged(block, head);

@@ -6,7 +6,7 @@ namespace ff {
 
 void PrimaryWrites::stage_payment(const Commits::Commit& commit) {
   Staged& step = staged_.at(commit.task);
-  if (step.write.stepping.empty() || step.write.stepping.front().state == 0) return;
+  if (!step.write.makes_debts()) return;
   const Stepping& stepping = step.write.stepping.front();
   Payment payment{commit.task, {commit.region, stepping.state}, commit.serial};
   payment.paid.blocks.reserve(commit.entries.size());

@@ -36,14 +36,18 @@ bool are_laid_out_alike(Bytes debts, const Stepping& stepping, const BlockStates
 bool has_sound_stepping(const Write& write, const ServerOptions& options) {
   if (write.op != PatchOp::kStep) return write.stepping.empty();
   if (write.stepping.size() != 1 || write.wants_cache || write.wants_receipts) return false;
-  const auto& [terms, state, shape, extents] = write.stepping.front();
+  const auto& [terms, state, shape, extents, inline_states] = write.stepping.front();
   if (!terms.is_sound() || terms.input_bytes() == 0 ||
       !fits(write.shape, options.block_bytes_of(write.region))) {
     return false;
   }
-  if (terms.state_bytes() == 0) return state == 0;
-  return state != 0 && state != write.region && extents.is_sound() &&
-         fits(shape, options.block_bytes_of(state)) &&
+  if (terms.state_bytes() == 0) return state == 0 && !inline_states;
+  if (state == 0 || state == write.region) return false;
+  if (inline_states) {
+    return inline_states.row_bytes == terms.row_bytes() &&
+           inline_states.state_bytes == terms.state_bytes();
+  }
+  return extents.is_sound() && fits(shape, options.block_bytes_of(state)) &&
          shape.first_block_bytes == options.block_bytes_of(state);
 }
 
@@ -51,13 +55,15 @@ std::size_t state_bytes_for(const Write& write, std::size_t patch_bytes) {
   if (write.stepping.empty() || write.stepping.front().state == 0) return 0;
   const StepTerms& terms = write.stepping.front().terms;
   const std::size_t rows = patch_bytes / (sizeof(PatchHead) + terms.input_bytes());
-  return rows * (sizeof(DebtHead) + sizeof(PatchHead) + 2 * terms.state_bytes());
+  const std::size_t debt_bytes = write.makes_debts() ? sizeof(DebtHead) + terms.state_bytes() : 0;
+  return rows * (sizeof(PatchHead) + terms.state_bytes() + debt_bytes);
 }
 
 void Stepper::expect(const Write& write, Bytes gradients) {
-  patches_.reserve(gradients.size());
   const Stepping& stepping = write.stepping.front();
-  if (stepping.state == 0 || replica_.map().is_deleted(stepping.state)) return;
+  patches_.reserve(gradients.size() +
+                   (stepping.inline_states ? state_bytes_for(write, gradients.size()) : 0));
+  if (!write.makes_debts() || replica_.map().is_deleted(stepping.state)) return;
   const ByteLayout layout = stepping.state_shape.layout();
   for (PatchReader reader(gradients); const auto each = reader.next();) {
     replica_.store.debts().expect(BlockKey{write.region, each->head.block});
@@ -133,7 +139,6 @@ std::optional<Reason> Stepper::read_owed(RegionId state, BlockKey key) {
 // A state's block may be doubtful. It is right even so for each row that is not owed to it.
 std::optional<Reason> Stepper::read_states(const Write& write, const BlockPatches& gradients) {
   const Stepping& stepping = write.stepping.front();
-  if (replica_.map().is_deleted(stepping.state)) return Reason::kDeleted;
   const BlockStates states(write.shape, stepping, gradients.head.block);
   states_begin_ = states.begin();
   states_.resize(states.end() - states_begin_);
@@ -160,6 +165,43 @@ void Stepper::owe(DebtHead head) {
   std::memcpy(&debts_[start], &head.crc, sizeof head.crc);
 }
 
+// Short states share a patch with their neighbours, since each patch has a price of its own.
+std::optional<Reason> Stepper::find_inline_states(const Write& write, const BlockPatches& gradients,
+                                                  SectorSums::Sectors& sectors) {
+  const InlineStates& states = write.stepping.front().inline_states;
+  const std::uint32_t rows_end =
+      gradients.head.block == 0 ? write.shape.first_block_bytes : write.shape.block_bytes;
+  const std::size_t block_bytes = replica_.options.block_bytes_of(write.region);
+  bool fits = true;
+  offsets_.clear();
+  gradients.for_each([&](const PatchHead& patch, Bytes /*gradient*/) {
+    const std::uint32_t offset = states.offset_for(patch.offset, rows_end);
+    const std::size_t end = offset + states.state_bytes;
+    fits = fits && patch.offset + states.row_bytes <= rows_end && end <= block_bytes;
+    if (!fits) return;
+    offsets_.push_back(offset);
+    if (inline_runs_.empty() ||
+        offset > inline_runs_.back().offset + inline_runs_.back().length + kCacheLine) {
+      inline_runs_.push_back({.offset = static_cast<std::uint16_t>(offset)});
+    }
+    Piece& run = inline_runs_.back();
+    run.length = static_cast<std::uint16_t>(end - run.offset);
+    sectors |= SectorSums::covering(run.offset, run.length);
+  });
+  states_begin_ = 0;
+  states_.resize(block_bytes);
+  return fits ? std::nullopt : std::optional(Reason::kInvalid);
+}
+
+void Stepper::add_patch(BlockKey key, std::size_t offset, Bytes old, const auto& change) {
+  append_head(patches_, PatchHead{});
+  std::byte* bytes = &*patches_.insert(patches_.end(), old.begin(), old.end());
+  change(bytes);
+  const PatchHead made{static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(old.size()),
+                       patch_checksum(key, PatchOp::kSet, offset, {bytes, old.size()})};
+  std::memcpy(bytes - sizeof made, &made, sizeof made);
+}
+
 Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatches& gradients) {
   const Stepping& stepping = write.stepping.front();
   const StepTerms& terms = stepping.terms;
@@ -175,41 +217,46 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
     if (end <= block_bytes) sectors |= SectorSums::covering(patch.offset, length);
   });
   if (end > block_bytes) return {Reason::kInvalid};
-  if (block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block))
-    return {Reason::kFull};
+  if (stepping.state != 0 && replica_.map().is_deleted(stepping.state)) return {Reason::kDeleted};
   owed_.clear();
-  auto objection = stepping.state != 0 ? read_states(write, gradients) : std::nullopt;
+  inline_runs_.clear();
+  std::optional<Reason> objection;
+  if (stepping.inline_states) {
+    objection = find_inline_states(write, gradients, sectors);
+  } else if (stepping.state != 0) {
+    const bool is_full = block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block);
+    objection = is_full ? Reason::kFull : read_states(write, gradients);
+  }
   if (!objection) objection = objection_to(gradients.head.shard, key, block, sectors);
   if (objection) return {objection};
 
   const Bytes rows = replica_.store.frames().at(block.frame);
-  const std::size_t count = gradients.patches.size() / (sizeof(PatchHead) + terms.input_bytes());
-  BlockHead head = gradients.head;
-  head.bytes = static_cast<std::uint16_t>(count * (sizeof(PatchHead) + length));
+  for (const Piece run : inline_runs_)
+    std::memcpy(state_at(run.offset), &rows[run.offset], run.length);
+  const std::size_t start = patches_.size();
   // A row is read back as soon as it is copied, which would wait for memory that is not cached.
-  for (std::size_t at = 0; at < sizeof head + head.bytes; at += kCacheLine) {
-    expect_write(patches_.data() +
-                 std::min(patches_.size() + kClaimedAheadBytes + at, patches_.capacity()));
-  }
+  for (std::size_t at = 0; at < sizeof(BlockHead) + gradients.head.bytes; at += kCacheLine)
+    expect_write(patches_.data() + std::min(start + kClaimedAheadBytes + at, patches_.capacity()));
+  BlockHead head = gradients.head;
   append_head(patches_, head);
   debts_.clear();
   auto offset = offsets_.begin();
   gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
-    append_head(patches_, patch);
-    const Bytes old = rows.subspan(patch.offset, length);
-    std::byte* row = &*patches_.insert(patches_.end(), old.begin(), old.end());
-    step_row(terms, gradient.data(), row, stepping.state != 0 ? state_at(*offset) : nullptr);
-    const PatchHead made{patch.offset, static_cast<std::uint16_t>(length),
-                         patch_checksum(key, PatchOp::kSet, patch.offset, {row, length})};
-    std::memcpy(row - sizeof made, &made, sizeof made);
-    if (stepping.state == 0) return;
+    const std::int64_t state = stepping.state != 0 ? *offset++ : states_begin_;
+    add_patch(key, patch.offset, rows.subspan(patch.offset, length),
+              [&](std::byte* row) { step_row(terms, gradient.data(), row, state_at(state)); });
+    if (!write.makes_debts()) return;
     owe({.block = key.block,
          .sequence = block.sequence + 1,
          .state = stepping.state,
          .length = static_cast<std::uint16_t>(terms.state_bytes()),
          .state_block_bytes = static_cast<std::uint16_t>(stepping.state_shape.block_bytes),
-         .offset = *offset++});
+         .offset = state});
   });
+  for (const Piece run : inline_runs_)
+    add_patch(key, run.offset, {state_at(run.offset), run.length}, [](std::byte* /*bytes*/) {});
+  head.bytes = static_cast<std::uint16_t>(patches_.size() - start - sizeof head);
+  std::memcpy(&patches_[start], &head, sizeof head);
   return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_, owed_};
 }
 

@@ -1,6 +1,6 @@
 // Works out what a write's steps make of its rows and of their state. It changes neither: the rows
-// become patches that set them, and the states become debts. So a backup takes the resulting bytes,
-// and need not compute alike.
+// become patches that set them, and so do inline states. Other states become debts. So a backup
+// takes the resulting bytes, and need not compute alike.
 #pragma once
 
 #include "server/mender.h"
@@ -40,12 +40,17 @@ class Stepper {
   std::optional<Reason> objection_to(ShardId shard, BlockKey key, Block& block,
                                      SectorSums::Sectors sectors);
   std::optional<Reason> read_states(const Write& write, const BlockPatches& gradients);
+  // Adds their sectors to `sectors`, and reads none before they have been checked.
+  std::optional<Reason> find_inline_states(const Write& write, const BlockPatches& gradients,
+                                           SectorSums::Sectors& sectors);
   std::optional<Reason> read_stored(const Stepping& stepping, const BlockHead& rows,
                                     std::int64_t offset);
   std::optional<Reason> read_owed(RegionId state, BlockKey key);
   // False if the block still owes too much to take a step.
   bool trim_debts(BlockKey key, const Block& block);
   void owe(DebtHead head);
+  // Appends a patch that sets these bytes, once `change` has had them.
+  void add_patch(BlockKey key, std::size_t offset, Bytes old, const auto& change);
   std::byte* state_at(std::int64_t offset) { return states_.data() + (offset - states_begin_); }
 
   Replica& replica_;
@@ -58,6 +63,7 @@ class Stepper {
   std::vector<std::byte> states_;  // Of all its rows. Only those with a gradient are filled in.
   std::int64_t states_begin_ = 0;
   std::vector<std::int64_t> offsets_;  // Of each gradient's state.
+  std::vector<Piece> inline_runs_;     // Each has one or more of those, if they are inline.
 };
 
 }  // namespace ff

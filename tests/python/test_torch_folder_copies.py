@@ -12,14 +12,15 @@ ROWS, WIDTH = 3000, 24  # Three extents, with padding.
 KINDS = far.Adam, far.RowWiseAdagrad
 
 
-@pytest.fixture
-def job(tmp_path, monkeypatch):
+@pytest.fixture(params=[None, far.RowWiseAdagrad], ids=["apart", "inline"])
+def job(tmp_path, monkeypatch, request):
     """A new tenant's, which has a trained table "model/items"."""
     torch.set_num_threads(1)
     credential = output(FAIRFETCH, "tenant", "add", tmp_path.name).split()[-1]
     monkeypatch.setenv("FAIRFETCH_CREDENTIAL", credential)
     with fairfetch.Job() as job:
-        train(job.store("model/items", np.ones((ROWS, WIDTH), np.float32), writable=True))
+        rows = np.ones((ROWS, WIDTH), np.float32)
+        train(job.store("model/items", rows, writable=True, optimizer=request.param))
         yield job
 
 

@@ -47,3 +47,14 @@ def test_so_they_do_if_an_append_covers_the_lost_blocks_whole(job):  # noqa: F81
     module(torch.tensor(table.append(torch.zeros(2, 1024)))).sum().backward()
     optimizer.step()
     assert table[-2:] == pytest.approx(-1)
+
+
+def test_a_checkpoint_replaces_lost_blocks_and_the_states_in_them(job):  # noqa: F811
+    pair = Pair(job, far.RowWiseAdagrad, (999, 64), made_for=far.RowWiseAdagrad)
+    pair.train(2)
+    owners = pair.far, pair.optimizer
+    saved = [copy.deepcopy(each.state_dict()) for each in owners]
+    lose_all_but((pair.far.table.region, 4096))
+    for owner, state in zip(owners, saved):
+        owner.load_state_dict(state)
+    pair.train(2)

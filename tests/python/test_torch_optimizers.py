@@ -51,19 +51,20 @@ def job():
         yield job
 
 
-def store(job, weights):
-    return job.store(next(names), as_array(weights), writable=True)
+def store(job, weights, optimizer=None):
+    return job.store(next(names), as_array(weights), writable=True, optimizer=optimizer)
 
 
 class Pair:
     """One embedding and its optimizer, in PyTorch and in a table."""
 
-    def __init__(self, job, kind, shape=(ROWS, WIDTH), dtype=torch.float32, **options):
+    def __init__(self, job, kind, shape=(ROWS, WIDTH), dtype=torch.float32, made_for=None,
+                 **options):
         torch.manual_seed(1)
         weights = torch.randn(shape).to(dtype)
         wide = weights.to(torch.promote_types(dtype, torch.float32), copy=True)
         self.near = torch.nn.Embedding.from_pretrained(wide, freeze=False, sparse=True)
-        self.far = far.Embedding(store(job, weights))
+        self.far = far.Embedding(store(job, weights, made_for))
         self.reference = REFERENCES[kind](list(self.near.parameters()), lr=0.1, **options)
         self.optimizer = kind([self.far], lr=0.1, **options)
 

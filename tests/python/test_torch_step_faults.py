@@ -26,7 +26,7 @@ FAULTS = ("server", signal.SIGSTOP), ("server", signal.SIGKILL), ("agent", signa
 NO_ANSWER = {fairfetch.Status[each] for each in ("TIMEOUT", "UNAVAILABLE", "WRITE_UNKNOWN")}
 
 
-@pytest.fixture(scope="session", autouse=True)
+@pytest.fixture(autouse=True)
 def cluster():
     with local_cluster(servers=3, slowdown=2):
         yield
@@ -107,11 +107,13 @@ def cause_faults(processes, record):
     await_progress()
 
 
-def test_each_row_and_its_state_take_the_same_steps_in_one_order():
+@pytest.mark.parametrize("is_inline", [False, True])
+def test_each_row_and_its_state_take_the_same_steps_in_one_order(is_inline):
     torch.set_num_threads(1)
     jobs = [fairfetch.Job(node=node, timeout_ms=60_000) for node in range(2)]
-    for name in KINDS:
-        jobs[0].store(name, np.zeros((ROWS, WIDTH), np.float32), writable=True)
+    for name, kind in KINDS.items():
+        options = {"optimizer": kind} if is_inline else {}
+        jobs[0].store(name, np.zeros((ROWS, WIDTH), np.float32), writable=True, **options)
     trainers = [Trainer(job) for job in jobs]
     record, stop = shared_zeros(TRAINERS, 2, len(KINDS), ROWS), shared_zeros(1)
     fork = multiprocessing.get_context("fork")

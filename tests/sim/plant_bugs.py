@@ -38,6 +38,7 @@ class Bug(NamedTuple):
     in_answers: bool = False
     in_disks: bool = False
     in_swaps: bool = False
+    first_seed: int = 1
 
 
 def with_option(words: list[str], option: str, value: Path) -> list[str]:
@@ -83,7 +84,8 @@ def link(program: str, objects: list[str], folder: Path) -> Path:
 
 def simulator_catches(bug: Bug, objects: list[str], folder: Path) -> bool:
     program = link("sim_seeds", objects, folder)
-    run = subprocess.run([program, "1", str(SEEDS), "1"], capture_output=True, text=True)
+    command = [program, str(bug.first_seed), str(SEEDS), "1"]
+    run = subprocess.run(command, capture_output=True, text=True)
     caught = run.returncode == 1 and run.stdout.startswith("seed ")
     verdict = ": ".join(run.stdout.split("\n")[0].split(": ")[:2]) if caught else "NOT CAUGHT"
     print(f"{bug.name}: {verdict}", flush=True)

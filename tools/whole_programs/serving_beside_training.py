@@ -68,7 +68,10 @@ def compare(program: Serving, runs: int, lifetime: contextlib.ExitStack) -> None
     program.testbed.start_fairfetch(nodes=2)
     jobs = [lifetime.enter_context(program.testbed.job(program.local_bytes, n)) for n in (0, 1)]
     arrays = enumerate(program.tables(program.rows))
-    trained = [jobs[0].store(f"table-{at}", rows, writable=True) for at, rows in arrays]
+    trained = [
+        jobs[0].store(f"table-{at}", rows, writable=True, optimizer=fairfetch.torch.RowWiseAdagrad)
+        for at, rows in arrays
+    ]
     served = [jobs[1].table(table.region.name) for table in trained]
     may_train, steps, pipes = FORK.Event(), shared_zeros(TRAINERS, np.int64), []
     for index in range(TRAINERS):

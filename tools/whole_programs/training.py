@@ -255,12 +255,12 @@ class _OnFairfetch(_Trains):
         super().begin_run(run)
         self._job = run.enter_context(self.program.testbed.job(self.program.local_bytes))
 
-    def _stored(self, arrays: list[Array]) -> list[fairfetch.Table]:
+    def _stored(self, arrays: list[Array], **options: Any) -> list[fairfetch.Table]:
         """Another job stores them, so that this one's cache starts empty."""
         named = _named("trained", arrays)
         with self.program.testbed.job() as loader:
             for name, rows in named.items():
-                loader.store(name, rows, replace=True, writable=True)
+                loader.store(name, rows, replace=True, writable=True, **options)
         return list(map(self._job.table, named))
 
 
@@ -318,7 +318,8 @@ class AtItsBest(_OnFairfetch):
 
     def begin_run(self, run: contextlib.ExitStack) -> None:
         super().begin_run(run)
-        self._tables = self._stored(self.program.tables(self.program.rows))
+        tables = self.program.tables(self.program.rows)
+        self._tables = self._stored(tables, optimizer=fairfetch.torch.RowWiseAdagrad)
 
     def bags(self) -> _Collection:
         return _Collection(self._tables)

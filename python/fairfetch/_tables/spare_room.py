@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any, Callable, Iterable, Iterator, TypeVar
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fairfetch._core.abi import Error, Handle, Status, check, lib, text
+from fairfetch._core.abi import Error, Status
 from fairfetch._core.elements import as_rows
 from fairfetch._tables.appends import Write
 from fairfetch._tables.lost_blocks import lost_spans, next_block_start
@@ -67,15 +67,14 @@ def _unless(*statuses: Status) -> Iterator[None]:
 
 
 def _states_of(table: "Table") -> Iterator[tuple[Region, int, int]]:
-    """Each with the offset of its first row, and a row's size."""
-    job = table.region._job
+    """Those that lie apart from it, each with the offset of its first row, and a row's size."""
+    if table.ndim != 2 or table._element is None:
+        return
     for method in list(Method)[1:]:
-        name = f"/.state/{table.region._id}.{method.name.lower().replace('_', '-')}"
         with _unless(Status.NOT_FOUND, Status.INVALID):
-            handle = Handle(lib.ff_close, job)
-            check(lib.ff_open(job, text(name), handle.out()))
-            region, rows = open_state(table, method)
-            yield region, rows.first_byte, rows.row_bytes
+            region, rows = open_state(table, method, creates=False)
+            if rows.first_byte != 0:
+                yield region, rows.first_byte, rows.row_bytes
 
 
 def _mend(table: "Table") -> None:

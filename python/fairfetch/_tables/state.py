@@ -86,13 +86,9 @@ def gathered(
     return np.ndarray(shape, dtype, mapping)
 
 
-def saved_rows(table: Rows, columns: Optional[int] = None) -> NDArray[Any]:
-    """A copy, perhaps only of so many columns."""
+def saved_rows(table: Rows) -> NDArray[Any]:
     shape = present_shape(table)
-    pieces = (table[part] for part in parts(table, slice(shape[0])))
-    if columns is None:
-        return gathered(pieces, table.dtype, shape)
-    return gathered((each[:, :columns] for each in pieces), table.dtype, (shape[0], columns))
+    return gathered((table[part] for part in parts(table, slice(shape[0]))), table.dtype, shape)
 
 
 def restore_rows(table: Rows, length: int, rows_of: RowsOf) -> None:

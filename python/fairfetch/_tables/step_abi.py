@@ -2,16 +2,17 @@
 
 import ctypes
 import enum
-from ctypes import c_double, c_int, c_size_t, c_uint64, c_void_p
+from ctypes import c_char_p, c_double, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from typing import TYPE_CHECKING, Any, NamedTuple, Optional
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fairfetch._core.abi import Handle, check, lib
+from fairfetch._core.abi import Handle, check, lib, text, unsigned
 from fairfetch._core.elements import element_of
+from fairfetch._core.layout import Layout
 from fairfetch._tables.kernels import LIBRARY, Ids, Rows
-from fairfetch.region import Region
+from fairfetch.region import Region, region_options
 
 if TYPE_CHECKING:
     from fairfetch.table import Table
@@ -26,6 +27,13 @@ class Method(enum.IntEnum):
     ADAGRAD = 1
     ROW_WISE_ADAGRAD = 2
     ADAM = 3
+
+
+def method_of(optimizer: object) -> Method:
+    method = getattr(optimizer, "_method", None) if isinstance(optimizer, type) else None
+    if not isinstance(method, Method):
+        raise TypeError(f"optimizer must be a class like fairfetch.torch.Adam, not {optimizer!r}")
+    return method
 
 
 class Terms(NamedTuple):
@@ -90,12 +98,26 @@ class CStep(ctypes.Structure):
         return self
 
 
-def open_state(table: "Table", method: Method) -> tuple[Region, CRows]:
-    """It is made if there is none."""
+def create_for_steps(
+    job: Any, name: str, layout: Layout, method: Method, replace: bool, min_servers: int
+) -> Region:
+    """A hidden region, whose blocks have room for that method's states."""
+    if len(layout.shape) != 2:
+        raise ValueError(f"an optimizer trains tables of two dimensions, not {len(layout.shape)}")
+    step = ctypes.byref(CStep(np.empty((0, layout.shape[1]), layout.dtype), Terms(method)))
+    options = ctypes.byref(region_options(layout.size_bytes, "shared", replace))
+    handle, servers = Handle(lib.ff_close, job), unsigned("min_servers", min_servers, 32)
+    check(lib.ff_create_for_steps(job, text(name), options, step, servers, handle.out()))
+    return Region(name, handle)
+
+
+def open_state(table: "Table", method: Method, creates: bool = True) -> tuple[Region, CRows]:
+    """Its `first_byte` is 0 if its rows lie in the table's blocks."""
     job, found = table.region._job, CRows()
     handle = Handle(lib.ff_close, job)
     try:
-        check(lib.ff_open_state(ctypes.byref(CStep(table, Terms(method))), ctypes.byref(found)))
+        call = lib.ff_open_state if creates else lib.ff_find_state
+        check(call(ctypes.byref(CStep(table, Terms(method))), ctypes.byref(found)))
     finally:
         ctypes.cast(handle.out(), ctypes.POINTER(c_void_p))[0] = found.region
     region = Region(f"state of {table.region.name}", handle)
@@ -110,7 +132,10 @@ def real_of(table: Rows) -> "np.dtype[Any]":
 
 kernels = ctypes.CDLL(LIBRARY)
 for _call, _result, _arguments in (
+    (lib.ff_create_for_steps, c_int, [c_void_p, c_char_p, c_void_p, c_void_p, c_uint32, c_void_p]),
     (lib.ff_open_state, c_int, [c_void_p, c_void_p]),
+    (lib.ff_find_state, c_int, [c_void_p, c_void_p]),
+    (lib.ff_get_states, c_int, [c_void_p]),
     (lib.ff_step_rows, c_int, [c_void_p, c_size_t]),
     (lib.ff_set_states, c_int, [c_void_p, c_size_t]),
     (kernels.step_in_memory, None, [c_void_p, c_void_p, ctypes.c_ssize_t, c_void_p]),

@@ -18,7 +18,7 @@ from fairfetch.region import STEP_BYTES, Region
 
 Report = Callable[[int, Optional[int]], None]  # Rows that are done, and in all if that is known.
 Progress = Union[bool, Report]
-Create = Callable[[int, int], Region]  # Is given its size, and that of a row.
+Create = Callable[[Layout, int], Region]  # Is also given the row size to pad for, or 0.
 
 _MOST_ROWS = (1 << 63) - 1
 
@@ -75,7 +75,7 @@ def store_zeros(
 ) -> Region:
     dtype = np.empty(0, dtype).dtype  # NumPy gives a string of no length one character.
     header, row_bytes = _header(dtype, shape, is_padded)
-    region = create(Layout(dtype, shape, len(header)).size_bytes, row_bytes)
+    region = create(Layout(dtype, shape, len(header)), row_bytes)
     _write_header(region, header)
     return region
 
@@ -98,7 +98,7 @@ def _store_chunks(
         raise ValueError("there are no chunks, so the rows' dtype and shape are unknown")
     dtype, row_shape, axes, rows = chunk.dtype, chunk.shape[1:], chunk.ndim, 0
     header, row_bytes = _header(dtype, (_MOST_ROWS, *row_shape)[:axes], is_padded)
-    region = create(len(header), row_bytes)
+    region = create(Layout(dtype, (0, *row_shape), len(header)), row_bytes)
     stream = Stream(region)
     for number, chunk in enumerate(itertools.chain(iter([chunk]), arrays)):
         if (chunk.dtype, chunk.shape[1:], chunk.ndim) != (dtype, row_shape, axes):

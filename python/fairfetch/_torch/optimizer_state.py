@@ -2,6 +2,7 @@
 
 import copy
 import ctypes
+import functools
 import mmap
 from typing import Any, SupportsIndex
 
@@ -14,7 +15,7 @@ from fairfetch._core.layout import Layout
 from fairfetch._interop.tensors import as_array, as_tensor
 from fairfetch._tables.kernels import Rows
 from fairfetch._tables.lost_blocks import lost_spans
-from fairfetch._tables.state import parts, saved_rows
+from fairfetch._tables.state import gathered, parts
 from fairfetch._tables.step_abi import CStep, Method, Terms, open_state, real_of
 from fairfetch._torch.state_tensors import Source, is_state_of, state_tensor
 from fairfetch.table import Table, stand_ins
@@ -74,6 +75,20 @@ class State:
         step = CStep(self.table, self._terms, self.rows).of(ids, self._padded(rows))
         check(lib.ff_set_states(ctypes.byref(step), 1))
 
+    @property
+    def _is_inline(self) -> bool:
+        """Whether the table's blocks have the states, so that `rows` has only their shape."""
+        return isinstance(self.rows, Table) and self.rows._offset == 0
+
+    def _read(self, stored: Table, part: slice) -> NDArray[Any]:
+        if not self._is_inline:
+            rows: NDArray[Any] = stored[part]
+            return rows
+        ids = np.arange(part.start, part.stop)
+        rows = np.empty((len(ids), stored.shape[1]), stored.dtype)
+        check(lib.ff_get_states(ctypes.byref(CStep(self.table, self._terms, stored).of(ids, rows))))
+        return rows
+
     def _caught_up(self, rows: Table) -> Table:
         """With a row for each of the table's, which may have grown."""
         shape = len(self.table), rows.shape[1]
@@ -82,7 +97,7 @@ class State:
 
     def make_room(self, rows: int) -> None:
         """A step would do that too, but its FULL doesn't tell whether any row has changed."""
-        if not isinstance(self.rows, Table):
+        if not isinstance(self.rows, Table) or self._is_inline:
             return
         region, size_bytes = self.rows.region, self.rows._offset + rows * self.rows._row_bytes
         if not region.holds(size_bytes):
@@ -94,14 +109,17 @@ class State:
         """Copies of the count and the rows."""
         if not isinstance(self.rows, Table):
             return int(self.count[0]), self.rows.copy()
-        return int(self.count[0]), saved_rows(self._caught_up(self.rows), self.shape[1])
+        count, stored, columns = int(self.count[0]), self._caught_up(self.rows), self.shape[1]
+        pieces = (self._read(stored, part)[:, :columns] for part in parts(stored))
+        return count, gathered(pieces, stored.dtype, (len(stored), columns))
 
     def _sources(self, rows: Table) -> dict[str, Source]:
         assert isinstance(self.table, Table)
         stored, regions = self._caught_up(rows), (rows.region, self.table.region)
         count = Table._laid_out(rows.region, _COUNT._replace(shape=(1, 1)))
         shape = stored.shape[0], self.shape[1]
-        return {"step": Source.of(count), "rows": Source(stored, shape, self._set, regions)}
+        read = functools.partial(self._read, stored)
+        return {"step": Source.of(count), "rows": Source(stored, shape, read, self._set, regions)}
 
     def views(self) -> dict[str, torch.Tensor]:
         """The count and the rows, for a state_dict."""

@@ -32,13 +32,14 @@ class Source(NamedTuple):
 
     table: Table
     shape: tuple[int, int]  # It may leave out the table's last columns.
+    read: Callable[[slice], NDArray[Any]]  # It may give more columns.
     store: Callable[[Ids, NDArray[Any]], None]
     regions: tuple[Region, ...]  # All that must be open for that.
 
     @classmethod
     def of(cls, table: Table) -> "Source":
         rows, columns = present_shape(table)
-        return cls(table, (rows, columns), table.__setitem__, (table.region,))
+        return cls(table, (rows, columns), table.__getitem__, table.__setitem__, (table.region,))
 
     @property
     def key(self) -> Hashable:
@@ -119,11 +120,11 @@ class _View(Keeper):
     def _read(self, span: slice) -> None:
         if self._is_final:
             return
-        table, rows = self._sources[-1].table, self._memory.rows
+        source, rows = self._sources[-1], self._memory.rows
         for part in parts(rows, span):
             # This raises if a restore from a backup has left the table with fewer rows.
-            self._memory.fill(part, table[part][:, :rows.shape[1]].reshape(rows[part].shape))
-        self._is_final = table.region._is_frozen and span == slice(0, len(rows))
+            self._memory.fill(part, source.read(part)[:, :rows.shape[1]].reshape(rows[part].shape))
+        self._is_final = source.table.region._is_frozen and span == slice(0, len(rows))
 
     def refresh(self, view: torch.Tensor) -> None:
         with _lock:

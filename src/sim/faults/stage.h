@@ -28,6 +28,7 @@ struct Habits {
   Nanos timeout_ns = kSecond;
   bool packs_writes = false;  // Half of the writes are then batches of blocks.
   bool takes_steps = false;
+  bool keeps_states_inline = false;
   bool kills_writers = false;  // Each thread is then a process of its own.
 };
 

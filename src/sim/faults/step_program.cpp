@@ -9,24 +9,48 @@ constexpr std::uint32_t kBlockRows = kShortBlockBytes / sizeof(StepLedger::Row);
 constexpr std::uint32_t kExtentRows = kExtentBlocks * kBlockRows;
 constexpr std::uint32_t kStateBlocks = kExtentRows * sizeof(float) / kShortBlockBytes;
 
-// Half of them are in each of two extents, where two blocks of rows share one of states.
-std::uint32_t id_of(std::uint32_t row) {
-  return row / (kRows / 2) * kExtentRows + row % (kRows / 2);
+constexpr InlineStates kInline{sizeof(StepLedger::Row), sizeof(float)};
+
+struct Place {
+  BlockKey key;
+  std::uint16_t offset = 0;
+};
+
+// Half of them are in each of two extents. Two blocks of rows share one of states, or else each
+// block has one row and its state.
+std::uint32_t id_of(std::uint32_t row, std::uint32_t extent_rows = kExtentRows) {
+  return row / (kRows / 2) * extent_rows + row % (kRows / 2);
 }
-std::uint32_t row_offset(std::uint32_t row) { return id_of(row) * sizeof(StepLedger::Row); }
+Place place_at(const RegionInfo& region, std::uint32_t offset) {
+  return {{region.id, offset / region.block_bytes},
+          static_cast<std::uint16_t>(offset % region.block_bytes)};
+}
+std::uint32_t row_offset(const RegionInfo& table, std::uint32_t row) {
+  return id_of(row, kExtentBlocks * table.block_bytes / kInline.row_bytes) * kInline.row_bytes;
+}
 std::uint32_t state_offset(std::uint32_t row) {
   return kShortBlockBytes + id_of(row) * sizeof(float);
 }
+Place row_place(const StepLedger& ledger, std::uint32_t row) {
+  return place_at(ledger.table, row_offset(ledger.table, row));
+}
+Place state_place(const StepLedger& ledger, std::uint32_t row) {
+  if (!ledger.state.inline_states) return place_at(ledger.state, state_offset(row));
+  const auto [key, offset] = row_place(ledger, row);
+  return {key, static_cast<std::uint16_t>(kInline.offset_for(offset, ledger.table.block_bytes))};
+}
 
 StepLedger create_ledger(Stage& stage) {
+  const bool is_inline = stage.habits.keeps_states_inline;
   RegionInfo table = stage.create_region(RegionKind::kShared, 2 * kExtentBlocks);
-  table.block_bytes = table.first_block_bytes = kShortBlockBytes;
-  table.size_bytes = row_offset(kRows);
+  table.block_bytes = table.first_block_bytes = is_inline ? kInline.row_bytes : kShortBlockBytes;
+  table.size_bytes = row_offset(table, kRows);
+  if (is_inline) table.inline_states = kInline;
   RegionInfo state = table;
   state.id = stage.cluster.create_region();
-  state.size_bytes = state_offset(kRows);
+  state.size_bytes = is_inline ? table.first_block_bytes : state_offset(kRows);
   state.hashed_as = state.state_of = table.id;
-  state.extents = {kStateBlocks, 1 + kStateBlocks};
+  if (!is_inline) state.extents = {kStateBlocks, 1 + kStateBlocks};
   return {table, state};
 }
 
@@ -92,21 +116,21 @@ void StepProgram::begin(const Task& task) {
   const StepLedger& ledger = *stage_.steps;
   least_steps_ = std::max(ledger.acknowledged[task.rows], ledger.seen[task.rows]);
   const bool is_row = task.kind == Task::Kind::kReadRow;
-  const std::uint32_t block = (is_row ? row_offset : state_offset)(task.rows) / kShortBlockBytes;
-  job_->read(0, {is_row ? ledger.table.id : ledger.state.id, block}, timeout_ns);
+  job_->read(0, (is_row ? row_place : state_place)(ledger, task.rows).key, timeout_ns);
 }
 
 void StepProgram::step(std::uint32_t rows, Nanos timeout_ns) {
   StepLedger& ledger = *stage_.steps;
   const Bytes gradient = std::as_bytes(std::span(StepLedger::kGradient));
   std::vector<std::byte> patches;
-  for (std::uint32_t first = 0; first < kRows; first += kBlockRows) {
-    const BlockKey key{ledger.table.id, id_of(first) / kBlockRows};
+  const std::uint32_t block_rows = ledger.table.block_bytes / sizeof(StepLedger::Row);
+  for (std::uint32_t first = 0; first < kRows; first += block_rows) {
+    const BlockKey key = row_place(ledger, first).key;
     std::vector<std::byte> own;
-    for (std::uint32_t row = first; row < first + kBlockRows; ++row) {
+    for (std::uint32_t row = first; row < first + block_rows; ++row) {
       if ((rows >> row & 1) == 0) continue;
       ++ledger.begun[row];
-      const std::uint16_t offset = row_offset(row) % kShortBlockBytes;
+      const std::uint16_t offset = row_place(ledger, row).offset;
       append_head(own, PatchHead{offset, sizeof(StepLedger::Row),
                                  patch_checksum(key, PatchOp::kStep, offset, gradient)});
       own.insert(own.end(), gradient.begin(), gradient.end());
@@ -129,11 +153,11 @@ void StepProgram::check(const Task& task, Bytes block) {
   std::optional<std::uint32_t> steps;
   if (task.kind == Task::Kind::kReadRow) {
     const auto weight =
-        read_head<StepLedger::Row>(block.subspan(row_offset(row) % kShortBlockBytes));
+        read_head<StepLedger::Row>(block.subspan(row_place(*stage_.steps, row).offset));
     steps = StepLedger::steps_to(weight, most);
     if (task.is_audit) audited_steps_ = steps;
   } else {
-    steps = read_head<float>(block.subspan(state_offset(row) % kShortBlockBytes));
+    steps = read_head<float>(block.subspan(state_place(*stage_.steps, row).offset));
     if (audited_steps_) least_steps_ = most = *audited_steps_;
   }
   if (!steps) fail(FF_INTERNAL, "no serial order of steps gives the weight of row {}", row);

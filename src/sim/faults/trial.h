@@ -25,6 +25,10 @@ inline constexpr std::uint64_t kFirstDamagingSeed = 1'000'000'000;
 // block must then be readable once the faults have ended.
 inline constexpr std::uint64_t kFirstMendableSeed = 2'000'000'000;
 
+// In each of those four kinds, so many seeds after as many others take steps on a table that keeps
+// its states inline.
+inline constexpr std::uint64_t kInlineSeeds = 100'000'000;
+
 // The same seed gives the same result. `log`, if set, gets each fault, map and operation.
 TrialResult run_trial(std::uint64_t seed, std::ostream* log = nullptr);
 
