@@ -96,6 +96,8 @@ Nanos RateControl::tolerance_ns() const {
                 round_trip_ns_ / 8, kWireBlockBytes / limit_}));
 }
 
+Nanos RateControl::long_lag_ns() const { return std::max(2 * tolerance_ns(), kLeastNewQueueNs); }
+
 // If a path drops to a third, three times this stands in its queue. So much noise earns little
 // more.
 Nanos RateControl::slack_ns() const {
@@ -189,7 +191,7 @@ std::size_t RateControl::least_late_samples() const {
 
 bool RateControl::is_queue() {
   if (late_.size() < least_late_samples()) return false;
-  const Nanos long_ns = std::max(2 * tolerance_ns(), kLeastNewQueueNs);
+  const Nanos long_ns = long_lag_ns();
   const auto is_short = [&](const PathSample& each) { return own_part(each.lag_ns) <= long_ns; };
   const std::span long_run(std::find_if(late_.rbegin(), late_.rend(), is_short).base(),
                            late_.end());

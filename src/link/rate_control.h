@@ -43,6 +43,8 @@ class RateControl {
   [[nodiscard]] Nanos paused_until() const { return paused_until_; }
   // Lag up to this is the path's own noise.
   [[nodiscard]] Nanos tolerance_ns() const;
+  // A queue at a new rate must be longer than this.
+  [[nodiscard]] Nanos long_lag_ns() const;
   [[nodiscard]] Nanos round_trip_ns() const { return static_cast<Nanos>(round_trip_ns_); }
   // How much longer than usual an answer may take on a path with no queue.
   [[nodiscard]] Nanos slack_ns() const;

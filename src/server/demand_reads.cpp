@@ -11,7 +11,7 @@ DemandReads::DemandReads(ReadAccess& access, Network& network, SharedWire& wire,
       wire_(wire),
       scheduler_(make_link_scheduler(access.options.link,
                                      {&wire, SharedWire::Side::kDemandReads,
-                                      [this](LinkId /*link*/) { return last_single_; }})),
+                                      [this](LinkId /*link*/) { return wire_.bystander.line(); }})),
       queue_(access, network, *scheduler_, counts),
       is_apart_(is_apart) {}
 
@@ -30,7 +30,11 @@ void DemandReads::on_gather(Asker asker, const Gather& gather, Nanos now) {
     return network_.send(asker.link, asker.lane,
                          Gap{gather.id, whole_range(gather), 0, Reason::kInvalid});
   }
-  if (asker.lane == Lane::kDemand) last_single_ = asker.link;
+  if (asker.lane == Lane::kDemand) {
+    wire_.bystander.note_single(gather.session, asker.link, now);
+  } else {
+    wire_.bystander.note_batch(gather.session, now);
+  }
   follow_weights();
   queue_.take(asker, gather, /*is_machines=*/false, now);
 }
@@ -52,7 +56,7 @@ void DemandReads::follow_weights() {
 
 void DemandReads::on_closed(LinkId link, Nanos /*now*/) {
   scheduler_->closed(link);
-  if (last_single_ == link) last_single_ = kNoLink;
+  wire_.bystander.closed(link);
 }
 
 void DemandReads::advance(Lane lane, Nanos now) {

@@ -45,7 +45,6 @@ class DemandReads final : public Machine {
   std::vector<Transfer> picked_;
   Epoch seen_epoch_ = 0;
   std::vector<TenantWeight> weights_;  // That the scheduler has.
-  LinkId last_single_ = kNoLink;       // Where a single read last came from.
   const bool is_apart_;
 };
 

@@ -4,6 +4,20 @@
 #include "protocol/codec.h"
 
 namespace ff {
+namespace {
+
+// A node paces its prefetches to its own link, so it will do where there is no bystander. Nobody
+// does that for a server that takes writes from many sides.
+LinkId witness_for(const Replica* replica, LinkId link) {
+  const Sessions& sessions = replica->sessions;
+  if (const SessionCard* card = sessions.cards().find(replica->wire.bystander.node())) {
+    return card->link;
+  }
+  const LinkId agent = replica->lines.link_of(link);
+  return sessions.find(agent) != nullptr ? agent : kNoLink;
+}
+
+}  // namespace
 
 Replica::Replica(ServerOptions server_options, Network& server_network)
     : options(std::move(server_options)),
@@ -17,8 +31,8 @@ Replica::Replica(ServerOptions server_options, Network& server_network)
           options.entry.capacity_blocks, options.block_bytes, [this] { network.recall(); },
           std::bind_front(&Sessions::add_sharers, &sessions)),
       sessions(network, maps, options.entry.incarnation),
-      scheduler(make_link_scheduler(options.link, {&wire, SharedWire::Side::kRest,
-                                                   std::bind_front(&Lines::link_of, &lines)})),
+      scheduler(make_link_scheduler(
+          options.link, {&wire, SharedWire::Side::kRest, std::bind_front(witness_for, this)})),
       demand_reads(std::make_unique<DemandReads>(reads, network, wire, counters.tenants, false)) {}
 
 bool Replica::is_member() const {

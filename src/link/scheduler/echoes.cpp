@@ -15,6 +15,7 @@ constexpr double kClearWitnessBytes = 8 * kClearPathBytes;
 constexpr Nanos kLongPathNs = kMillisecond;
 constexpr Nanos kPromptLifeNs = 100 * kMillisecond;  // A peer that was prompt before may be dead.
 constexpr Nanos kSmoothing = 8;
+constexpr std::uint64_t kWitnessesToConvince = 2;  // One may be late by chance.
 
 }  // namespace
 
@@ -76,8 +77,10 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   const Nanos lag_ns = std::min(both_ways_ns, way_out_ns);
   peer->second.way_out.raise_to(out_ns - lag_ns);
   rank(sent, lag_ns, control, now);
-  if (sent.lane == Lane::kDemand) return control.witness(lag_ns);
-  control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns}, pacer.all_bytes(), now);
+  if (sent.lane == Lane::kDemand) return hear_witness(sent, lag_ns, control);
+  control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns,
+               is_peers_own(sent, lag_ns, control)},
+              pacer.all_bytes(), now);
   if (sent.bulk_bytes < acknowledged_bytes_) return;
   acknowledged_bytes_ = sent.bulk_bytes;
   unqueued_ns_ += (round_trip_ns - control.own_part(lag_ns) - unqueued_ns_) / kSmoothing;
@@ -92,6 +95,24 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
                  lag_ns > last_lag_ns_ - tolerance_ns / 2;
   last_lag_ns_ = lag_ns;
   set_window(pacer);
+}
+
+void Echoes::hear_witness(const Sent& sent, Nanos lag_ns, RateControl& control) {
+  control.witness(lag_ns);
+  if (lag_ns > control.tolerance_ns()) {
+    ++late_witnesses_;
+  } else if (2 * lag_ns <= control.tolerance_ns()) {
+    clear_at_ = sent.at;
+  }
+}
+
+// Nothing passes another in a queue on the server's path. So an echo that was still waiting long
+// after a later witness had gone through waited elsewhere, and its peer's next ones will too.
+bool Echoes::is_peers_own(const Sent& sent, Nanos lag_ns, const RateControl& control) {
+  Peer& peer = peers_[sent.link];
+  if (sent.at <= clear_at_ && sent.at + lag_ns - clear_at_ > control.long_lag_ns())
+    peer.alone_until = late_witnesses_ + kWitnessesToConvince;
+  return late_witnesses_ < peer.alone_until || witness_for_(sent.link) == kNoLink;
 }
 
 // A witness may go on another connection than the bulk traffic, so it can't vouch for one.

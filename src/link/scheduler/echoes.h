@@ -39,8 +39,13 @@ class Echoes {
     IdlePath way_out;
     IdlePath round_trip;
     Nanos prompt_at = 0;  // When it last answered with no lag.
+    // Its lag is taken for its own until so many witnesses in all have been late.
+    std::uint64_t alone_until = 0;
   };
 
+  void hear_witness(const Sent& sent, Nanos lag_ns, RateControl& control);
+  // Whether the lag says nothing of the server's path.
+  bool is_peers_own(const Sent& sent, Nanos lag_ns, const RateControl& control);
   void rank(const Sent& sent, Nanos lag_ns, const RateControl& control, Nanos now);
   // By how much sending time the unacknowledged bytes exceed what a clear path holds.
   [[nodiscard]] Nanos overdue_ns(const Pacer& pacer) const;
@@ -55,6 +60,8 @@ class Echoes {
   double marked_bytes_ = 0;  // Those of them ahead of the last echo,
   double acknowledged_bytes_ = 0;
   double witnessed_bytes_ = 0;  // Those ahead of the last echo on the demand lane.
+  Nanos clear_at_ = 0;          // When the last witness that had no lag was sent.
+  std::uint64_t late_witnesses_ = 0;
   Nanos last_lag_ns_ = 0;
   bool is_draining_ = false;        // The window stays shut.
   Nanos unqueued_ns_ = 0;           // The recent round trip, less its lag on the way out.

@@ -82,7 +82,8 @@ class LinkScheduler {
 struct WireSharing {
   SharedWire* wire = nullptr;
   SharedWire::Side side = SharedWire::Side::kRest;
-  // A line has one lane. This gives a link whose demand lane has the same path, or kNoLink.
+  // Gives a link whose demand lane can show that a queue on the way to this one delays reads. With
+  // kNoLink, that queue sets no limit.
   std::function<LinkId(LinkId)> witness_for = std::identity();
 };
 

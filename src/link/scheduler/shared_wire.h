@@ -7,6 +7,7 @@
 #include <atomic>
 
 #include "link/link.h"
+#include "link/scheduler/bystander.h"
 
 namespace ff {
 
@@ -50,6 +51,7 @@ class SharedWire {
   // By how many bytes for each weight reads are ahead of the other side's demand, on each lane.
   std::array<std::atomic<double>, 2> reads_leads{};
   std::atomic<std::uint64_t> picked_bytes = 0;
+  alignas(64) Bystander bystander;  // The side of reads chooses it.
 
  private:
   std::atomic<double> idle_at_ = 0;
