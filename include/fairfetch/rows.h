@@ -69,6 +69,22 @@ FF_API ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms);
  * may be under way. */
 FF_API void ff_reading_free(ff_reading* reading);
 
+/* As ff_pin, for the region's first bytes. It never shortens a pin. */
+FF_API ff_status ff_pin_up_to(ff_region* region, uint64_t end_byte);
+
+/* A part of local_bytes, for copies of rows that the process keeps in its own memory. It is empty
+ * at first, and must be freed before its job is detached. */
+typedef struct ff_reservation ff_reservation;
+
+FF_API ff_status ff_reservation_new(ff_job* job, ff_reservation** reservation);
+/* The cache frees up to `size_bytes` of its memory. `granted` gets how much, and `most` how much it
+ * could be: what pins, tables that are kept whole and other reservations leave of 15/16 of
+ * local_bytes. The first two may take bytes back, as a restart of the agent does, so repeat the
+ * call now and then. A process may have 1,024 that aren't empty. */
+FF_API ff_status ff_reservation_resize(ff_reservation* reservation, uint64_t size_bytes,
+                                       uint64_t* granted, uint64_t* most);
+FF_API void ff_reservation_free(ff_reservation* reservation);
+
 #ifdef __cplusplus
 }
 #endif

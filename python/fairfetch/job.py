@@ -356,7 +356,10 @@ class Job:
 
     def close(self) -> None:
         """Closes the job's regions too, and deletes its private and unpublished ones."""
-        self._open_handle = None
+        handle, self._open_handle = self._open_handle, None
+        if handle is not None:
+            handle.give_back_idle()
+        del handle
         for region in self._regions:
             region.close()
 

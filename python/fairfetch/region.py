@@ -239,7 +239,11 @@ class Region:
 
     def pin(self) -> None:
         """Keeps all of it in the job's cache, within `local_bytes`. Raises if it can't fit."""
-        check(lib.ff_pin(self._handle))
+        self._pin_up_to(_ANY_SIZE)
+
+    def _pin_up_to(self, end_byte: int) -> None:
+        self._job.give_back_idle()
+        check(lib.ff_pin_up_to(self._handle, end_byte))
 
     def unpin(self) -> None:
         """Ends this handle's pin, as closing it does."""

@@ -319,8 +319,13 @@ class Table(Rows):
         self._hint(ids)
 
     def pin(self) -> None:
-        """Keeps the table in the job's cache, within `local_bytes`. Raises if it can't fit."""
-        self.region.pin()
+        """Keeps the table in the job's cache, within `local_bytes`. Raises if it can't fit.
+
+        Of a region with several tables, as a stored graph is, those after it are left out.
+        """
+        if self._layout.grows:
+            return self.region.pin()
+        self.region._pin_up_to(self._layout.size_bytes)
 
     def unpin(self) -> None:
         """Lets the cache drop the table's rows again."""
@@ -379,6 +384,10 @@ class Table(Rows):
 
 Lookups = Iterable[tuple[Table, Union[ArrayLike, slice]]]
 Updates = Iterable[tuple["Table", Union[ArrayLike, slice], ArrayLike]]
+
+
+def is_writable_table(rows: object) -> bool:
+    return isinstance(rows, Table) and not rows.region._is_frozen
 
 
 def _is_slice(ids: object) -> bool:

@@ -59,6 +59,8 @@ class Agent final : public Machine {
   // Each is one short step: see JobPages. A pin ends when the region is closed or cut off.
   void lend_to_rows(Job& job, Nanos now);
   bool pin_some(Job& job, RegionId region, std::uint64_t size_bytes, Nanos now);
+  std::optional<JobPages::Reserved> reserve_some(Job& job, ReservationId id, std::size_t pages,
+                                                 std::vector<Page>& taken, Nanos now);
 
   // For what was heard while a region was being opened. A change may come any number of times.
   void apply(std::span<const RegionChange> changes, Nanos now);

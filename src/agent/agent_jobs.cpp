@@ -167,6 +167,12 @@ bool Agent::pin_some(Job& job, RegionId region, std::uint64_t size_bytes, Nanos 
   return job.pages.pin_some(region, blocks, [&] { caches_.make_room(job, Origin::kDemand, now); });
 }
 
+std::optional<JobPages::Reserved> Agent::reserve_some(Job& job, ReservationId id, std::size_t pages,
+                                                      std::vector<Page>& taken, Nanos now) {
+  return job.pages.reserve_some(id, pages, taken,
+                                [&] { caches_.make_room(job, Origin::kDemand, now); });
+}
+
 void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {
   take_reports(now);  // A courier reports a read of rows before it answers that read.
   std::vector<BlockKey> keys;

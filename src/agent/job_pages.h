@@ -1,4 +1,4 @@
-// Moves a job's pages between its three uses: cached blocks, cached rows and pinned regions.
+// Moves a job's pages between its uses: cached blocks, cached rows, pins and reservations.
 //
 // Each call is one short step, however large the cache is.
 #pragma once
@@ -7,6 +7,7 @@
 
 #include "agent/kept_tables.h"
 #include "agent/page_share.h"
+#include "agent/reservations.h"
 #include "agent/row_loans.h"
 
 namespace ff {
@@ -42,6 +43,17 @@ class JobPages {
     pins_.end(region);
   }
 
+  ReservationId begin_reservation() { return reservations_.begin(); }
+  struct Reserved {
+    std::size_t pages = 0;
+    std::size_t most_pages = 0;  // That it could have now.
+  };
+  // Gives its size once that is final. The pages that a step takes are left in `taken`, so that the
+  // caller can free their memory while nothing else may get them. The next step takes them over.
+  std::optional<Reserved> reserve_some(ReservationId id, std::size_t wanted,
+                                       std::vector<Page>& taken, MakeRoom make_room);
+  void end_reservation(ReservationId id) { reservations_.cut(id, 0); }
+
   // Pins have stamps of their own, so these events must go through here.
   void invalidate(StampWriter& stamps, BlockKey key) const {
     pins_.note_written(key);
@@ -56,6 +68,14 @@ class JobPages {
   [[nodiscard]] PageShare::Sides sides() const;
   bool take_from_rows();
   Page take_from_blocks(MakeRoom make_room);
+  // From the side that has more.
+  std::optional<Page> take_page(MakeRoom make_room);
+  bool release_some() { return pins_.release_some() || reservations_.release_some(); }
+  // What pins and reservations together may take, and what pins leave of that.
+  [[nodiscard]] std::size_t most_fixed_pages() const;
+  [[nodiscard]] std::size_t reservable_pages() const {
+    return most_fixed_pages() - std::min(most_fixed_pages(), pins_.promised_pages());
+  }
   // One step of a pin that has begun. False if there are no pages to be had, and it has ended.
   bool add_pages(RegionId region, MakeRoom make_room);
   // False if there is nothing to do.
@@ -69,6 +89,7 @@ class JobPages {
   RowLoans loans_{blocks_, rows_};
   Pins pins_{blocks_, rows_};
   KeptTables kept_{pins_, rows_};
+  Reservations reservations_{blocks_};
 };
 
 }  // namespace ff

@@ -45,10 +45,19 @@ void KeptTables::review() {
   reviewed_at_ = time;
   for (auto& [region, proven_at] : proven_at_) {
     if (has_been_read(region)) proven_at = time;
-    if (time - proven_at > judgement_bytes(rows_.layout)) pins_.end(region);
+    if (time - proven_at <= patience(region)) continue;
+    pins_.end(region);
+    let_go_.push_back(region);
+    if (let_go_.size() > kMostTables) let_go_.pop_front();
   }
   std::erase_if(proven_at_,
                 [&](const auto& kept) { return pins_.promised_pages(kept.first) == 0; });
+}
+
+std::uint64_t KeptTables::patience(RegionId region) const {
+  constexpr std::ptrdiff_t kMostReturns = 3;
+  return judgement_bytes(rows_.layout)
+         << 2 * std::min(std::ranges::count(let_go_, region), kMostReturns);
 }
 
 // Blocks count, and not reads, since a few hot rows would be better kept as rows.

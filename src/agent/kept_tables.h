@@ -2,6 +2,7 @@
 // they still earn their pages. Each is pinned from its start up to the end of one of its tables.
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "agent/pins.h"
@@ -31,10 +32,13 @@ class KeptTables {
   // In bytes that the job has missed, so it stands still while nothing else wants the pages.
   [[nodiscard]] std::uint64_t now() const { return rows_.state->judged_bytes + other_bytes_; }
   bool has_been_read(RegionId region);
+  // How long it may go unread: four times as long for each time that it was let go in vain.
+  [[nodiscard]] std::uint64_t patience(RegionId region) const;
 
   Pins& pins_;
   const RowCache& rows_;
   std::map<RegionId, std::uint64_t> proven_at_;
+  std::deque<RegionId> let_go_;  // The latest, the oldest first.
   RegionId newest_ = 0;
   std::uint64_t other_bytes_ = 0;
   std::uint64_t reviewed_at_ = 0;

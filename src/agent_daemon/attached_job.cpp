@@ -1,5 +1,6 @@
 #include "agent_daemon/attached_job.h"
 
+#include <fcntl.h>
 #include <sys/eventfd.h>
 
 #include "base/clock.h"
@@ -50,6 +51,15 @@ BlockCache AttachedJob::make_cache(bool protect) {
   page_warmer.start(/*stays=*/false);
   warmer.start(/*stays=*/true);
   return cache;
+}
+
+void AttachedJob::free_memory(std::span<Page> pages) const {
+  std::ranges::sort(pages);
+  for (std::size_t first = 0, end = 0; first < pages.size(); first = end) {
+    while (end < pages.size() && pages[end] == pages[first] + (end - first)) ++end;
+    fallocate(cache_memory.writable_file.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+              static_cast<off_t>(pages[first]) * kBlockBytes, (end - first) * kBlockBytes);
+  }
 }
 
 void AttachedJob::lend_to_rows(Agent& agent, Nanos now) {

@@ -40,6 +40,9 @@ class AttachedJob final : public JobPort {
   void add_member(MemberId member, const LocalSocket& socket);
   void remove_member(MemberId member);
 
+  // Gives the kernel the memory of these pages, which nothing may use meanwhile.
+  void free_memory(std::span<Page> pages) const;
+
   // These need the host's lock.
   void start(Agent& agent, const RingRequest& request, Nanos now);
   void lend_to_rows(Agent& agent, Nanos now);

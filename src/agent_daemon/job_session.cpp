@@ -18,6 +18,7 @@ namespace {
 
 constexpr Nanos kGreetingTimeout = 5 * kSecond;
 constexpr Nanos kLastLockLimit = 50 * kMillisecond;
+constexpr std::size_t kMostReservations = 1024;
 constexpr std::size_t kRegionsOnRoll = 16;  // See Signature::hold_more.
 
 // When the controllers must be done with a call, if the program is to hear of it in time.
@@ -60,6 +61,10 @@ class JobSession {
   // The end of a connection is no sign that its process has ended: it may have failed half way
   // through a return. Only the roll tells, and a process that ends leaves that a moment later.
   ~JobSession() {
+    for (const auto& each : reservations_) {
+      job_.threads->locked(
+          [&](Agent& /*agent*/, Nanos /*now*/) { state_.pages.end_reservation(each.second); });
+    }
     signature_ = Signature({}, signature_.owner());
     if (has_hung_up_ && !handles_.empty()) {
       std::ignore = wait_until(
@@ -149,6 +154,8 @@ class JobSession {
         return pin(handle(call.handle), call.size_bytes);
       case JobVerb::kUnpin:
         return unpin(handle(call.handle));
+      case JobVerb::kReserve:
+        return reserve(call.handle, call.size_bytes);
       case JobVerb::kStats:
         return {.start = node_.runtime.incarnation(),
                 .stats = job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
@@ -671,6 +678,25 @@ class JobSession {
     return {};
   }
 
+  JobReply reserve(HandleId number, std::uint64_t size_bytes) {
+    if (size_bytes != 0 && !reservations_.contains(number) &&
+        reservations_.size() == kMostReservations) {
+      fail(FF_LIMIT, "a process may have {} reservations", kMostReservations);
+    }
+    const std::size_t pages = size_bytes / kBlockBytes + (size_bytes % kBlockBytes != 0 ? 1 : 0);
+    ReservationId& id = reservations_[number];
+    for (std::vector<Page> taken;; job_.free_memory(taken)) {
+      const auto reserved = job_.threads->locked([&](Agent& agent, Nanos now) {
+        if (id == 0) id = state_.pages.begin_reservation();
+        return agent.reserve_some(state_, id, pages, taken, now);
+      });
+      if (!reserved) continue;
+      if (pages == 0) reservations_.erase(number);
+      return {.reserved_bytes = reserved->pages * kBlockBytes,
+              .reservable_bytes = reserved->most_pages * kBlockBytes};
+    }
+  }
+
   JobReply close(HandleId id) {
     unpin(handle(id));
     const Handle closed = handle(id);
@@ -709,6 +735,7 @@ class JobSession {
   Signature signature_;
   SessionSnapshots snapshots_{job_};
   std::map<HandleId, Handle> handles_;
+  std::map<HandleId, ReservationId> reservations_;
   std::set<std::pair<RegionId, HandleId>> on_roll_;  // Those whose region has a lock of its own.
   bool holds_more_ = false;
   bool may_return_ = false;

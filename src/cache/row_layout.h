@@ -99,7 +99,9 @@ struct TableDemand {
   std::atomic<std::uint64_t> blocks;  // Up to its end, from its region's start.
   std::atomic<std::uint64_t> cost;
   std::atomic<std::uint64_t> samples;  // A bit for each sampled block.
-  std::atomic<std::uint64_t> since;    // RowState::judged_bytes.
+  // Both are times, as RowState::judged_bytes.
+  std::atomic<std::uint64_t> since;
+  std::atomic<std::uint64_t> noted;
 };
 
 // The agent writes these. A region's is at its id's remainder, or in one of those after it.

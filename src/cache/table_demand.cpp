@@ -46,7 +46,7 @@ bool note_demand(const RowCache& cache, const TableMisses& misses) {
   TableDemand& demand = state.demands[table % state.demands.size()];
   const std::uint64_t now = state.judged_bytes.load(std::memory_order_relaxed);
   const auto begin_anew = [&] {
-    demand.since = now;
+    demand.since = demand.noted = now;
     demand.cost = demand.samples = 0;
   };
   // A scan keeps moving the end, and so never counts for much.
@@ -58,6 +58,9 @@ bool note_demand(const RowCache& cache, const TableMisses& misses) {
   }
   const std::uint64_t end = demand.blocks;
   if (end > most_kept_pages(cache.layout.capacity())) return false;
+  // However large a batch of features comes between two samples, it counts as one cache's worth.
+  const std::uint64_t gap = now - std::min(now, demand.noted.exchange(now));
+  demand.since += gap - std::min<std::uint64_t>(gap, judgement_bytes(cache.layout) / 3);
   if (now > demand.since + judgement_bytes(cache.layout)) begin_anew();
   if (!add(demand, misses, end)) return false;
   const BlockKey wanted{misses.region, static_cast<std::uint32_t>(end)};

@@ -66,6 +66,11 @@ JobIdentity with_new_link(JobIdentity identity) {
   return identity;
 }
 
+// Such a declaration waits in line with the closes.
+bool is_ending(const JobCall& declared) {
+  return declared.verb == JobVerb::kUnpin || declared.verb == JobVerb::kReserve;
+}
+
 }  // namespace
 
 // The sole use of the socket, which threads get in the order in which they asked.
@@ -342,16 +347,19 @@ void AgentLink::declare(const JobCall& request) {
     }
   };
   const Nanos deadline = call_deadline();
-  const bool is_unpin = request.verb == JobVerb::kUnpin;
-  if (!is_unpin) call(request, deadline, check);
+  const bool is_queued = is_ending(request);
+  if (!is_queued) call(request, deadline, check);
   {
     const ForkGuard guard;
+    JobCall declared = request;
     std::erase_if(declarations_, [&](const JobCall& earlier) {
-      return earlier.handle == request.handle && earlier.target == request.target;
+      if (earlier.handle != request.handle || earlier.target != request.target) return false;
+      if (!is_queued) declared.size_bytes = std::max(declared.size_bytes, earlier.size_bytes);
+      return true;
     });
-    declarations_.push_back(request);
+    declarations_.push_back(declared);
   }
-  if (!is_unpin) return;
+  if (!is_queued) return;
   const Turn turn(*this, std::min(deadline, Turn::slow_from(*this)));
   if (!turn) return turn.leave_closes();
   if (attachment_ && !attachment_->is_lost()) turn.finish_closes(deadline);
@@ -399,13 +407,13 @@ bool AgentLink::send_closes() noexcept {
       return false;
     }
   };
-  const std::size_t unpins = std::erase_if(declarations_, [&](const JobCall& declared) {
-    return declared.verb == JobVerb::kUnpin && send(declared.verb, declared.handle);
+  const std::size_t endings = std::erase_if(declarations_, [&](const JobCall& declared) {
+    return is_ending(declared) && send(declared.verb, declared.handle);
   });
   const std::size_t closes = std::erase_if(handles_, [&](const auto& handle) {
     return handle->is_closed && send(JobVerb::kClose, handle->number);
   });
-  return unpins + closes != 0;
+  return endings + closes != 0;
 }
 
 // ---- Attachments ----

@@ -43,7 +43,7 @@ class AgentLink {
   std::vector<Opening> open_each(std::vector<JobCall> requests);
   // For kGrow and kRefresh.
   void resize(RegionHandle& handle, const JobCall& request);
-  // For kDeclareIndex, kPin and kUnpin. Each later agent is told too.
+  // For kDeclareIndex, kPin, kUnpin, and a kReserve of nothing. Each later agent is told too.
   void declare(const JobCall& request);
   // Never fails, and waits neither for an agent that is away nor for another thread's slow call.
   // The agent is then told later, before any other call.

@@ -2,6 +2,7 @@
 #include "client/c_api_pins.h"
 
 #include "client/forks.h"
+#include "fairfetch/rows.h"
 
 namespace {
 
@@ -67,18 +68,23 @@ void ff::refill_pin(ff_region& region) noexcept try {
   return;  // It has no agent, and so no pin.
 }
 
+ff_status ff_pin(ff_region* region) { return ff_pin_up_to(region, UINT64_MAX); }
+
 // The size goes with the pin, so that a forked worker which repeats it does not begin a larger one.
-ff_status ff_pin(ff_region* region) {
+ff_status ff_pin_up_to(ff_region* region, uint64_t end_byte) {
   bool is_new = false;
+  std::uint64_t blocks = 0;
   ff_status status = ff::guarded([&] {
     ff::require(region);
     const ff::RegionHandle& handle = *region->handle;
     handle.refresh_size(0);
+    const std::uint64_t size_bytes = std::min<std::uint64_t>(end_byte, handle.size_bytes);
     region->job->client.link().declare(
-        {.verb = ff::JobVerb::kPin, .handle = handle.number, .size_bytes = handle.size_bytes});
+        {.verb = ff::JobVerb::kPin, .handle = handle.number, .size_bytes = size_bytes});
+    blocks = handle.layout.blocks_for(size_bytes);
     is_new = !set_pinned(*region, true);
   });
-  if (status == FF_OK) status = read_a_byte_of_each_block(region, region->handle->blocks);
+  if (status == FF_OK) status = read_a_byte_of_each_block(region, blocks);
   if (status != FF_OK && is_new) try_to_unpin(*region);
   return status;
 }

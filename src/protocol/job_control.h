@@ -82,6 +82,7 @@ enum class JobVerb : std::uint8_t {
   kProlong,
   kPin,
   kUnpin,
+  kReserve,
   kRename,
   kGrow,
   kSnapshot,
@@ -193,9 +194,12 @@ struct JobReply {
   SnapshotProgress snapshot;
   SyncState sync;
   std::uint64_t receipts = 0;
+  std::uint64_t reserved_bytes = 0;
+  std::uint64_t reservable_bytes = 0;
 
   FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
-            predictor_bytes, listed, restored, parts, snapshot, sync, receipts)
+            predictor_bytes, listed, restored, parts, snapshot, sync, receipts, reserved_bytes,
+            reservable_bytes)
 };
 
 // A reply that doesn't fit in one message goes in pieces, each after one of these bytes.

@@ -73,6 +73,36 @@ TEST_F(KeptTablesTest, ATableIsKeptOnceItsMissesHaveCostAsMuchAsAllOfIt) {
   }
 }
 
+TEST_F(KeptTablesTest, ATableStaysHoweverManyFeaturesPassBetweenItsReads) {
+  for (int batch = 0; batch < 12; ++batch) {
+    const std::size_t misses = read(kTable, 4000, 700);
+    EXPECT_TRUE(batch < 9 || misses == 0) << batch;
+    read_features(8);
+  }
+}
+
+TEST_F(KeptTablesTest, AReservationTakesWhatPinsLeaveAndGivesWayToThem) {
+  const ReservationId first = rig.pages.begin_reservation();
+  const ReservationId second = rig.pages.begin_reservation();
+  read_features(2);
+  EXPECT_EQ(rig.reserve(first, 600), 600);
+  EXPECT_EQ(rig.reserve(second, 600), 338);
+  read_features(2);
+  EXPECT_LE(rig.rows.room_bytes(), 62 * kBlockBytes);
+  read(kTable, 20'000, 500);
+  EXPECT_GE(kept(kTable), 500);
+  EXPECT_EQ(rig.reserve(second, 600), 0);
+  EXPECT_EQ(rig.reserve(first, 600), 938 - kept(kTable));
+  rig.pin(kOtherTable, 900);
+  EXPECT_EQ(rig.reserve(first, 600), 38);
+  rig.pages.unpin(kOtherTable);
+  EXPECT_EQ(rig.reserve(second, 600), 600);
+  rig.pages.end_reservation(first);
+  rig.pages.end_reservation(second);
+  read_features(2);
+  EXPECT_GT(rig.rows.room_bytes(), kKeptPages * kBlockBytes * 9 / 10);
+}
+
 TEST_F(KeptTablesTest, RowsThatWereCachedBeforeStillHit) {
   read(kTable, 300, 200);
   const auto early = scattered(500, 200);

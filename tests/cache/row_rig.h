@@ -72,6 +72,14 @@ class RowRig {
     while (!pages.pin_some(region, count, [&] { make_room(); })) {
     }
   }
+  // The pages are zeroed, as freeing their memory does.
+  std::size_t reserve(ReservationId id, std::size_t count) {
+    for (std::vector<Page> taken;;) {
+      const auto reserved = pages.reserve_some(id, count, taken, [&] { make_room(); });
+      if (reserved) return reserved->pages;
+      for (const Page page : taken) std::memset(rows.start_of(page), 0, layout.block_bytes());
+    }
+  }
   [[nodiscard]] Piece whole(std::uint32_t block) const {
     return {block, 0, static_cast<std::uint16_t>(layout.block_bytes())};
   }

@@ -100,6 +100,20 @@ class RegionInfo(ctypes.Structure):
     ]
 
 
+class RowsPart(ctypes.Structure):
+    """An ff_rows."""
+
+    _fields_ = [
+        ("region", c_void_p),
+        ("first_byte", c_uint64),
+        ("row_bytes", c_uint64),
+        ("ids", c_void_p),
+        ("stops", c_void_p),
+        ("count", c_size_t),
+        ("data", c_void_p),
+    ]
+
+
 class RegionEntry(ctypes.Structure):
     _fields_ = [("name", ctypes.c_char * 256), ("size_bytes", c_uint64), ("kind", c_int)]
 
@@ -236,8 +250,11 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_compare_swap": (c_int, c_void_p, c_uint64, c_size_t, c_char_p, c_char_p),
     "ff_hint": (c_int, c_void_p, c_char_p, c_size_t),
     "ff_hint_ranges": (c_int, c_void_p, c_char_p, c_size_t, c_size_t),
-    "ff_pin": (c_int, c_void_p),
+    "ff_pin_up_to": (c_int, c_void_p, c_uint64),
     "ff_unpin": (c_int, c_void_p),
+    "ff_reservation_new": (c_int, c_void_p, c_void_p),
+    "ff_reservation_resize": (c_int, c_void_p, c_uint64, c_void_p, c_void_p),
+    "ff_read_rows_start": (c_int, c_void_p, c_size_t, c_void_p),
     "ff_declare_index": (c_int, c_void_p, c_size_t, c_void_p, c_size_t),
     "ff_reading_wait": (c_int, c_void_p),
     "ff_reading_await": (c_int, c_void_p, c_uint32),

@@ -2,7 +2,7 @@
 
 import functools
 import os
-from typing import TYPE_CHECKING, Any, Optional
+from typing import TYPE_CHECKING, Any, Optional, Protocol
 
 from fairfetch._core.abi import Handle, answer_parent, await_child, check, lib, prepare_fork, text
 from fairfetch._core.weak import WeakSet
@@ -13,6 +13,12 @@ if TYPE_CHECKING:
 _all: "WeakSet[Membership]" = WeakSet()
 
 
+class Keeper(Protocol):
+    """It keeps a reservation between calls, and so could be in the way of whoever needs one now."""
+
+    def give_back(self) -> None: ...
+
+
 class Membership(Handle):
     """Its pickle holds the credential only if the program passed one."""
 
@@ -20,10 +26,15 @@ class Membership(Handle):
         super().__init__(lib.ff_detach)
         check(attach(*arguments, self.out()))
         self.regions: "WeakSet[Region]" = WeakSet()  # All but those that an unpickled Job opened.
+        self.keepers: WeakSet[Keeper] = WeakSet()
         self._credential = credential
         self._token: bytes = lib.ff_job_token(self)
         self._joined_by = self._token  # It differs if that job is another node's.
         _all.add(self)
+
+    def give_back_idle(self) -> None:
+        for keeper in self.keepers:
+            keeper.give_back()
 
     def __reduce__(self) -> tuple[Any, ...]:
         return _join, (self._token, self._credential)
