@@ -14,6 +14,7 @@ from fairfetch._graphs import stored_graph as _stored_graph
 from fairfetch._graphs.csr import Csr, windows
 from fairfetch._graphs.graph_build import Progress, build, chunks_of
 from fairfetch._graphs.summaries import Summaries
+from fairfetch._graphs.weight_sketch import Sketcher
 from fairfetch._tables.kernels import Ids, Rows, checked_ids, number_ids
 from fairfetch.job import Job
 from fairfetch.region import Region, create
@@ -100,7 +101,7 @@ class Graph:
         threads: int = 1,
         copy: bool = False,
     ) -> None:
-        self._summaries, self.threads = Summaries(), threads
+        self._summaries, self._sketcher, self.threads = Summaries(), Sketcher(), threads
         if copy:
             indptr, indices = map(self._summaries.frozen, (indptr, indices))
             weights = None if weights is None else self._summaries.frozen(weights)
@@ -110,7 +111,7 @@ class Graph:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         of_release_0_2 = {"weights": None, "threads": 1, "_summaries": Summaries()}
-        self.__dict__.update(of_release_0_2 | state)
+        self.__dict__.update(of_release_0_2 | state, _sketcher=Sketcher())
 
     @property
     def vertex_count(self) -> int:
@@ -121,7 +122,9 @@ class Graph:
         return _length(self.indices)
 
     def __getstate__(self) -> dict[str, Any]:
-        return self.__dict__ | {"_summaries": self._summaries.without("sorted copy")}
+        return self.__dict__ | {
+            "_summaries": self._summaries.without("sorted copy"), "_sketcher": None
+        }
 
     @classmethod
     def from_edges(
@@ -210,13 +213,16 @@ class Graph:
         but a fanout of -1 takes every edge.
         """
         generator, vertices = np.random.default_rng(rng), self._vertices(seeds)
-        csr = self._csr(self._marks())
+        csr = self._csr(marks := self._marks())
         found = np.empty((3, 0), np.int64)
         vertex_counts, edge_counts, first = [len(vertices)], [], 0
         for fanout in map(operator.index, fanouts):
             if not -1 <= fanout < 1 << 31:
                 raise ValueError(f"a fanout must be from -1 to {(1 << 31) - 1}, not {fanout}")
             had = found.shape[1]
+            if replace and fanout > 0:
+                draws = (len(vertices) - first) * fanout
+                csr.use(self._sketcher.sketch(csr, self.weights, marks, draws))
             found = csr.hop(vertices, first, fanout, bool(replace), _seed(generator), found)
             targets, first = found[2, had:], len(vertices)
             vertices = number_ids(targets, vertices, out=targets, end=csr.target_count)[0]
@@ -243,7 +249,8 @@ class Graph:
         folds = p * _LEAST_FOLDED_BIAS < min(1, q)
         if folds and self.weights is not None:
             folds = max(1, q) / p <= _MOST_FOLDED_BIAS and self._has_sorted_lists()
-        csr = self._csr(self._marks(), self._sorted_indices() if q != 1 or folds else None)
+        csr = self._csr(marks := self._marks(), self._sorted_indices() if q != 1 or folds else None)
+        csr.use(self._sketcher.sketch(csr, self.weights, marks, len(vertices) * steps))
         return csr.walk(vertices, steps, p, q, folds, seed)
 
     def neighbors(self, vertices: ArrayLike) -> tuple[Ids, Ids]:

@@ -45,13 +45,17 @@ Range in_group(Range edges, Id group) {
           std::min(edges.end, (group + 1) * kEdgesPerMark)};
 }
 
+double share_within(const Search& group) {
+  return (group.key - group.low) / (group.high - group.low);
+}
+
 void settle(Draw& draw, const Search& group, Id first, std::span<const double> weights) {
   std::array<double, kEdgesPerMark + 1> before;
   double total = before[0] = 0;
   for (std::size_t i = 0; i < weights.size(); ++i) before[i + 1] = total += weights[i];
   if (!(total > 0)) return;
   const double width = group.high - group.low;
-  const double point = part_of(total, (draw.point - group.low) / width);
+  const double point = part_of(total, share_within(group));
   // The second condition keeps a point that was rounded up from landing past the last weight.
   std::size_t passed = 0;
   for (std::size_t size = weights.size(); size > 1; size -= size / 2) {
@@ -72,7 +76,8 @@ Csr::Csr(const Graph& graph, LongCall& call)
       marks_(graph.marks, call),
       sorted_indices_(graph.sorted_indices, call),
       vertex_count_(graph.indptr.length - 1),
-      target_count_(graph.target_count) {}
+      target_count_(graph.target_count),
+      sketch_(graph.sketch) {}
 
 inline Range Csr::checked_edges(Id vertex, Id begin, Id end) const {
   if (begin < 0 || end < begin || end > indices.length()) {
@@ -130,7 +135,7 @@ void Csr::follow(std::span<const Id> edges, Id* targets) {
   }
 }
 
-void Csr::draw_by_weight(std::span<Draw> draws) {
+void Csr::draw_by_weight(std::span<Draw> draws, Wanted wanted) {
   searches_.resize(draws.size());
   std::ranges::transform(draws, searches_.begin(), [](const Draw& draw) {
     return Search{inner_marks(draw.edges), draw.point, 0, 1};
@@ -140,9 +145,25 @@ void Csr::draw_by_weight(std::span<Draw> draws) {
   for (std::size_t i = 0; i < draws.size(); ++i) {
     ranges_[i] = in_group(draws[i].edges, searches_[i].range.begin - 1);
   }
+  if (wanted != Wanted::kEdgesAndPlaces && has_sketch()) settle_by_sketch(draws);
+  if (wanted == Wanted::kSketchedEdges) return;
   weights.read<double>(ranges_, [&](std::size_t i, Id first, std::span<const double> group) {
     settle(draws[i], searches_[i], first, group);
   });
+}
+
+void Csr::settle_by_sketch(std::span<Draw> draws) {
+  constexpr std::size_t kLookAhead = 16;
+  for (std::size_t i = 0; i < draws.size(); ++i) {
+    const auto* coming =
+        sketch_.record_of(ranges_[std::min(i + kLookAhead, draws.size() - 1)].begin);
+    __builtin_prefetch(coming);
+    __builtin_prefetch(coming + 1 + sketch_.low_bits);
+    const Id edge = sketch_.find(ranges_[i], share_within(searches_[i]));
+    if (edge == WeightSketch::kUnsettled) continue;
+    draws[i].edge = edge;
+    ranges_[i].end = ranges_[i].begin;
+  }
 }
 
 void Csr::find_shares(std::span<Share> shares) {

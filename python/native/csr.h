@@ -6,12 +6,13 @@
 #include <limits>
 
 #include "base/types.h"
-#include "column.h"
+#include "weight_sketch.h"
 
 // `marks` has one entry for each group of this many edges: the share of its vertex's weight that
 // lies before the group's first edge. A draw searches those, and then reads one group's weights.
 // Stored graphs hold their marks, so this number is part of their format.
 inline constexpr Id kEdgesPerMark = 32;
+static_assert(kEdgesPerMark == WeightSketch::kEdgesPerRecord);
 // As in _graphs/csr.py. No vertex's sum can then overflow.
 inline constexpr double kMostWeight = 1e290;
 inline constexpr Id kNoEdge = -1;
@@ -25,6 +26,7 @@ struct Graph {
   Array marks;
   Array sorted_indices;  // Each list in rising order. Only node2vec needs it.
   Id target_count;       // More than the vertices, if edges lead to nodes of another type.
+  WeightSketch sketch;
 };
 
 // A stream of random numbers that is named by counters, so no thread or batch can change it.
@@ -83,9 +85,9 @@ class Csr {
   Csr(const Graph& graph, LongCall& call);
 
   [[nodiscard]] bool is_weighted() const { return weights.length() > 0; }
-  [[nodiscard]] bool is_local() const {
-    return indptr_.is_local() && indices.is_local() && (!is_weighted() || weights.is_local());
-  }
+  [[nodiscard]] bool has_local_lists() const { return indptr_.is_local() && indices.is_local(); }
+  [[nodiscard]] bool has_local_weights() const { return !is_weighted() || weights.is_local(); }
+  [[nodiscard]] bool has_sketch() const { return sketch_.words != nullptr; }
 
   // The vertices are the graph's.
   void find_edges(std::span<const Id> vertices, Range* edges);
@@ -94,7 +96,10 @@ class Csr {
   void follow(std::span<const Range> edges, Id* targets);
   // The same for single edges. kNoEdge leads to kNoEdge.
   void follow(std::span<const Id> edges, Id* targets);
-  void draw_by_weight(std::span<Draw> draws);
+  // Without their places, most draws of a graph that has a sketch need no weights. With
+  // kSketchedEdges the others are left at kNoEdge.
+  enum class Wanted : std::uint8_t { kSketchedEdges, kEdges, kEdgesAndPlaces };
+  void draw_by_weight(std::span<Draw> draws, Wanted wanted);
   // With weights, `indices` itself must be sorted.
   void find_shares(std::span<Share> shares);
 
@@ -111,6 +116,8 @@ class Csr {
  private:
   [[nodiscard]] Range checked_edges(Id vertex, Id begin, Id end) const;
   void narrow(Column& column, std::span<Search> searches);
+  // Empties the ranges of the draws that it settles.
+  void settle_by_sketch(std::span<Draw> draws);
   // Sets each one's `from` to where its `edge` begins. That may be the end of its edges.
   void locate(std::span<Draw> draws);
 
@@ -119,6 +126,7 @@ class Csr {
   Column sorted_indices_;
   const Id vertex_count_;
   const Id target_count_;
+  const WeightSketch sketch_;
   std::vector<Id> places_;
   std::vector<Range> ranges_;
   std::vector<Search> searches_;

@@ -92,6 +92,23 @@ FF_API void graph_mark(const Graph* graph, Id begin, Id end, Id first, Id count,
   });
 }
 
+// Fills the graph's sketch, which is zeroed.
+FF_API void graph_sketch(const Graph* graph) {
+  in_lists(*graph, {0, graph->indptr.length - 1},
+           [&](Csr& csr, Id /*vertex*/, std::span<const Range> lists) {
+             std::vector<Range> groups;
+             for (Range rest : lists) {
+               for (; rest.count() > 0; rest.begin = groups.back().end) {
+                 const Id end = marks_before(rest.begin + 1) * kEdgesPerMark;
+                 groups.push_back({rest.begin, std::min(end, rest.end)});
+               }
+             }
+             csr.weights.read<double>(groups, [&](std::size_t /*index*/, Id edge, auto weights) {
+               graph->sketch.add(edge, weights);
+             });
+           });
+}
+
 // Whether each list of the graph is in rising order.
 FF_API bool graph_is_sorted(const Graph* graph) {
   std::atomic<bool> is_sorted = true;

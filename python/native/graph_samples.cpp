@@ -90,7 +90,7 @@ void draw_with_replacement(Csr& csr, std::span<Choice> choices) {
   std::vector<Draw> draws;
   Id* next = choices.front().chosen.data();
   const auto settle = [&] {
-    csr.draw_by_weight(draws);
+    csr.draw_by_weight(draws, Csr::Wanted::kEdges);
     for (const Draw& draw : draws) *next++ = draw.edge;
     draws.clear();
   };
@@ -132,7 +132,7 @@ void draw_through_marks(Csr& csr, std::vector<Choice*> open, std::vector<Choice*
       unfinished.push_back(choice);
       return true;
     });
-    csr.draw_by_weight(draws);
+    csr.draw_by_weight(draws, Csr::Wanted::kEdgesAndPlaces);
     auto next = draws.begin();
     std::erase_if(open, [&](Choice* choice) {
       auto& taken = choice->taken;

@@ -10,6 +10,9 @@
 // A small p would make every other edge unlikely to be accepted. With `folds_returns` the others
 // are accepted as if p were no lower than they need, and the rest of the chance of going back is
 // worked out for each step, and drawn directly.
+//
+// If only the weights are far, and have a sketch, few trials need the network. A walker that meets
+// one is parked, and tries it again once enough have been to share a round trip.
 #include <utility>
 
 #include "csr.h"
@@ -20,6 +23,7 @@ namespace {
 constexpr Id kLocalWalkers = 1024;
 // Enough to hide a round trip.
 constexpr Id kFarWalkers = 16384;
+constexpr Id kMostParked = 4096;
 constexpr Id kLeastWalkersPerThread = 64;
 constexpr Id kMostTrialsPerRound = 1 << 16;
 constexpr Id kLeastProposals = 8;
@@ -49,6 +53,7 @@ struct Walker {
   Id trials = 0;           // In this step.
   double return_odds = 0;  // Of going back directly, against making a proposal.
   bool returns = false;    // Unless one of this round's earlier trials succeeds.
+  bool is_parked = false;
   // Of the edges that it has gone through: their weight, and where a draw among them leads.
   long double weight_seen = 0;  // A weight times a bias may be beyond a double.
   Id favourite = -1;
@@ -74,19 +79,40 @@ class Crowd {
 
   // Takes walkers from `next` as its own finish, until there are none.
   void run(std::atomic<Id>& next, Id share) {
-    const Id room = std::min(share, csr_.is_local() ? kLocalWalkers : kFarWalkers);
+    const bool parks = csr_.has_local_lists() && csr_.has_sketch() && !walks_.folds_returns;
+    const bool is_local = csr_.has_local_lists() && (csr_.has_local_weights() || parks);
+    const Id room = std::min(share, is_local ? kLocalWalkers : kFarWalkers);
     for (;;) {
       const Id wanted = room - std::ssize(walkers_);
       const Id first = wanted > 0 ? next.fetch_add(wanted) : 0;
       for (Id i = first; i < std::min(first + wanted, walks_.count); ++i) admit(i);
-      if (walkers_.empty()) return;
-      find_edges();
-      is_biased_ ? try_steps() : take_steps();
-      std::erase_if(walkers_, [](const Walker& walker) { return walker.steps_left == 0; });
+      if (!walkers_.empty()) {
+        play_round(/*reads_weights=*/!parks);
+      } else if (parked_.empty()) {
+        return;
+      }
+      if (!parked_.empty() && (walkers_.empty() || std::ssize(parked_) >= kMostParked)) unpark();
     }
   }
 
  private:
+  void play_round(bool reads_weights) {
+    reads_weights_ = reads_weights;
+    find_edges();
+    is_biased_ ? try_steps() : take_steps();
+    std::erase_if(walkers_, [&](const Walker& walker) {
+      if (walker.is_parked) parked_.push_back(walker);
+      return walker.steps_left == 0 || walker.is_parked;
+    });
+  }
+
+  void unpark() {
+    std::vector<Walker> others = std::exchange(walkers_, std::exchange(parked_, {}));
+    for (Walker& walker : walkers_) walker.is_parked = false;
+    play_round(/*reads_weights=*/true);
+    walkers_.insert(walkers_.end(), others.begin(), others.end());
+  }
+
   void admit(Id i) {
     Id* row = walks_.rows + i * (1 + walks_.steps);
     *row = walks_.starts[i];
@@ -101,6 +127,13 @@ class Crowd {
     walker.returns = false;
     *++walker.place = target;
     --walker.steps_left;
+  }
+
+  // For a trial that has no edge. That is a dead end, unless only its weights can tell.
+  void stop(Walker& walker, Id trial) const {
+    if (reads_weights_ || walker.edges.count() == 0) return stay(walker);
+    walker.is_parked = true;
+    walker.trials = trial;
   }
 
   static void stay(Walker& walker) {
@@ -138,7 +171,8 @@ class Crowd {
 
   // Puts the target of each of `edges_` in `ids_`.
   void follow() {
-    if (!draws_.empty()) csr_.draw_by_weight(draws_);
+    using enum Csr::Wanted;
+    if (!draws_.empty()) csr_.draw_by_weight(draws_, reads_weights_ ? kEdges : kSketchedEdges);
     for (std::size_t i = 0; i < draws_.size(); ++i) edges_[drawn_for_[i]] = draws_[i].edge;
     ids_.resize(edges_.size());
     csr_.follow(edges_, ids_.data());
@@ -152,7 +186,7 @@ class Crowd {
     }
     follow();
     for (std::size_t i = 0; i < walkers_.size(); ++i) {
-      edges_[i] == kNoEdge ? stay(walkers_[i]) : move(walkers_[i], ids_[i]);
+      edges_[i] == kNoEdge ? stop(walkers_[i], 0) : move(walkers_[i], ids_[i]);
     }
   }
 
@@ -164,11 +198,8 @@ class Crowd {
     find_biases();
     for (std::size_t i = 0; i < trials_.size(); ++i) {
       Walker& walker = walkers_[trials_[i].walker];
-      if (edges_[i] == kNoEdge) {
-        stay(walker);
-      } else if (walker.trials > 0) {  // Or else it has moved.
-        judge(walker, trials_[i], ids_[i]);
-      }
+      if (walker.trials == 0 || walker.is_parked) continue;  // It has moved, or waits.
+      edges_[i] == kNoEdge ? stop(walker, trials_[i].number) : judge(walker, trials_[i], ids_[i]);
     }
     for (Walker& walker : walkers_) {
       if (walker.returns && walker.steps_left > 0) move(walker, walker.previous);
@@ -205,7 +236,8 @@ class Crowd {
           if (walker.returns) break;
           propose(walker.edges, dice);
         } else {
-          edges_.push_back(walker.edges.begin + walker.trials - proposals);
+          edges_.push_back(reads_weights_ ? walker.edges.begin + walker.trials - proposals
+                                          : kNoEdge);
         }
         trials_.push_back({i, walker.trials, dice.unit()});
       }
@@ -217,7 +249,7 @@ class Crowd {
   }
 
   void weigh_trials() {
-    if (!csr_.is_weighted()) return;
+    if (!csr_.is_weighted() || !reads_weights_) return;
     weighed_.clear();
     asked_.clear();
     for (std::size_t i = 0; i < trials_.size(); ++i) {
@@ -275,7 +307,9 @@ class Crowd {
   double near_;
   double away_;
   std::vector<Walker> walkers_;
+  std::vector<Walker> parked_;
   // The rest last for one round.
+  bool reads_weights_ = true;
   std::vector<Share> shares_;
   std::vector<Trial> trials_;
   std::vector<Range> lists_;

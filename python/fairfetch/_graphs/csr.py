@@ -3,7 +3,7 @@
 import ctypes
 import threading
 from ctypes import c_bool, c_char, c_double, c_int64, c_uint64, c_void_p, py_object
-from typing import Any, Callable, Iterator, Optional
+from typing import Any, Callable, Iterator, NamedTuple, Optional
 
 import numpy as np
 from numpy.typing import NDArray
@@ -27,6 +27,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
         None, c_void_p, c_int64, c_int64, c_double, c_double, c_bool, c_uint64, c_void_p
     ),
     "graph_mark": (None, c_int64, c_int64, c_int64, c_int64, c_void_p),
+    "graph_sketch": (None,),
     "graph_is_sorted": (c_bool,),
     "graph_digest": (c_uint64,),
 }
@@ -54,7 +55,20 @@ class _Array(ctypes.Structure):
 
 
 class _Graph(ctypes.Structure):
-    _fields_ = [("options", _Options), ("arrays", _Array * 5), ("target_count", c_int64)]
+    _fields_ = [
+        ("options", _Options),
+        ("arrays", _Array * 5),
+        ("target_count", c_int64),
+        ("sketch", c_void_p),
+        ("low_bits", c_int64),
+    ]
+
+
+class Sketch(NamedTuple):
+    """See weight_sketch.h."""
+
+    words: NDArray[np.uint32]
+    low_bits: int
 
 
 def _library_error(status: int, message: bytes) -> Error:
@@ -126,6 +140,15 @@ class Csr:
         else:
             array.reader = _reader(rows)
             self._graph.options.threads = 1
+
+    def use(self, sketch: Optional[Sketch]) -> None:
+        if sketch is not None:
+            self._kept.append(sketch)
+            self._graph.sketch, self._graph.low_bits = sketch.words.ctypes.data, sketch.low_bits
+
+    def fill(self, sketch: Sketch) -> None:
+        self.use(sketch)
+        _lib.graph_sketch(self._address)
 
     def _lists(self, vertices: Ids, fanout: int, replace: bool) -> tuple[Ids, Ids]:
         count = len(vertices)
