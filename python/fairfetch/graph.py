@@ -3,10 +3,10 @@
 import numbers
 import operator
 import os
-from typing import Any, Callable, Iterable, NamedTuple, Optional, Sequence, TypeVar, Union
+from typing import Any, Callable, Iterable, Iterator, NamedTuple, Optional, Sequence, TypeVar, Union
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from fairfetch._core.abi import unsigned
 from fairfetch._core.layout import Layout
@@ -18,7 +18,7 @@ from fairfetch._graphs.weight_sketch import Sketcher
 from fairfetch._tables.kernels import Ids, Rows, checked_ids, number_ids
 from fairfetch.job import Job
 from fairfetch.region import Region, create
-from fairfetch.table import Table
+from fairfetch.table import Table, is_writable_table
 
 Seed = Union[int, np.random.Generator, None]
 T = TypeVar("T")
@@ -230,6 +230,32 @@ class Graph:
             edge_counts.append(len(targets))
         origins, edges, neighbors = found
         return Sample(vertices, origins, neighbors, edges, vertex_counts, edge_counts)
+
+    def batches(
+        self,
+        seeds: Iterable[ArrayLike],
+        fanouts: Sequence[int],
+        features: Sequence[Rows],
+        *,
+        replace: bool = False,
+        rng: Seed = None,
+    ) -> Iterator[tuple[Sample, list[NDArray[Any]]]]:
+        """A sample for each batch of seeds, with its vertices' rows of each of the features.
+
+        A thread goes through `seeds` and samples ahead of the loop, unless the graph has a writable
+        table. Rows of sealed tables are read ahead too, or copied from earlier batches. Any others
+        are read in the batch's turn.
+        """
+        # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
+        from fairfetch._graphs.batches import with_features
+
+        if isinstance(features, (Table, np.ndarray)):
+            raise TypeError("give a list of features, not one")
+        own = np.random.default_rng(_seed(np.random.default_rng(rng)))  # The loop may use `rng`.
+        fanouts = list(fanouts)
+        samples = (self.sample(each, fanouts, replace=replace, rng=own) for each in seeds)
+        runs_ahead = not any(map(is_writable_table, (self.indptr, self.indices, self.weights)))
+        return with_features(samples, list(features), runs_ahead)
 
     def walk(
         self, starts: ArrayLike, steps: int, p: float = 1, q: float = 1, rng: Seed = None

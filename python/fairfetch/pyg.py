@@ -1,6 +1,5 @@
 """Stores of features and of edges, and neighbour loaders, for PyTorch Geometric."""
 
-import collections
 import contextvars
 import copy
 import functools
@@ -11,8 +10,9 @@ from torch.utils.data import DataLoader
 from torch_geometric import data, loader
 from torch_geometric.data.storage import N_KEYS
 
+from fairfetch._lookahead.row_stream import Batch, Found, RowStream
 from fairfetch._lookahead.staging import in_background
-from fairfetch._pyg.pyg_features import FeatureStore, Key, Started, label, names_edges, names_nodes
+from fairfetch._pyg.pyg_features import FeatureStore, Key, label, names_edges, names_nodes
 from fairfetch._pyg.pyg_graphs import (
     EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng, require_given_order,
     stores_of,
@@ -23,7 +23,6 @@ __all__ = ["FeatureStore", "GraphStore", "LinkNeighborLoader", "NeighborLoader",
 
 Transform = Callable[[data.Data], Any]
 
-_BATCHES_AHEAD = 1  # Whose features are on their way, besides the one that is being sampled.
 _SAMPLER_DEFAULTS = {
     "directed": True,
     "disjoint": False,
@@ -123,14 +122,14 @@ class _GraphFeatures:
             return {key: ids[key[0]] for key, ids in found.items() if key[0] in ids}
         return found
 
-    def fill(self, batch: Any, started: Started) -> None:
+    def fill(self, batch: Any, ready: Found) -> None:
         if self.is_typed:
             wanted = self.ids(batch.collect("n_id"), batch.collect("e_id", allow_empty=True))
         else:
             wanted = self.ids(batch.n_id, batch.get("e_id"))
         for nodes in batch.node_stores:
             nodes.num_nodes = len(nodes.n_id)
-        for (group, name), rows in zip(wanted, self.store._read(wanted.items(), started)):
+        for (group, name), rows in zip(wanted, self.store._read(wanted.items(), ready)):
             (batch[group] if self.is_typed else batch)[name] = rows
 
 
@@ -212,13 +211,13 @@ class _ReadingAhead:
     def _dismiss_workers(self) -> None:
         self._iterator = None
 
-    def _batch_of(self, out: Any, started: Started) -> Any:
+    def _batch_of(self, out: Any, ready: Found) -> Any:
         batch = super().filter_fn(out)  # type: ignore[misc]
-        self._features.fill(batch, started)
+        self._features.fill(batch, ready)
         return batch
 
-    def filter_fn(self, out: Any, started: Optional[Started] = None) -> Any:
-        batch = self._batch_of(out, started or {})
+    def filter_fn(self, out: Any, ready: Optional[Found] = None) -> Any:
+        batch = self._batch_of(out, ready or {})
         return batch if self._transform is None else self._transform(batch)
 
     def _may_sample_ahead(self) -> bool:
@@ -242,25 +241,22 @@ class _ReadingAhead:
         batches: Iterator[data.Data] = super().__iter__()  # type: ignore[misc]
         return batches if self.filter_per_worker else self._with_features(batches)
 
-    def _start(self, sample: Any) -> tuple[Any, Started]:
+    def _plan(self, stream: RowStream, sample: Any) -> Batch[Any]:
         if self.transform_sampler_output is not None:  # It may choose other nodes.
-            return sample, {}
-        return sample, self._features.store._start(self._features.ids(sample.node, sample.edge))
+            return stream.plan(sample, {})
+        wanted = self._features.ids(sample.node, sample.edge)
+        return stream.plan(sample, self._features.store._lookups(wanted))
 
     def _with_features(self, batches: Any) -> Iterator[data.Data]:
         """Holds on to `batches`, whose end would stop the workers."""
-        samples: Iterator[Any] = map(self._start, batches.iterator)
+        stream = RowStream()
+        samples: Iterator[Any] = map(functools.partial(self._plan, stream), batches.iterator)
         if self.num_workers == 0:
             context = contextvars.copy_context()
             context.run(pass_rng.set, generator())  # The thread must not race for the model's.
             samples = in_background(iter(functools.partial(context.run, next, samples), None))
-        coming: collections.deque[tuple[Any, Started]] = collections.deque()
-        for sample in samples:
-            coming.append(sample)
-            if len(coming) > _BATCHES_AHEAD:
-                yield self.filter_fn(*coming.popleft())
-        while coming:
-            yield self.filter_fn(*coming.popleft())
+        for sample, ready in stream.rows_of(samples):
+            yield self.filter_fn(sample, ready)
 
 
 class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
@@ -268,9 +264,10 @@ class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
 
     A feature has a row for each node, or for each edge in the order in which those were given.
     `weight_attr` names the edges' feature to draw them by. Workers, or else a thread, sample ahead,
-    and each coming batch's features are read in one call. With `filter_per_worker` the workers read
-    those too. But writable tables, be they features, edges or weights, are read by the loop's own
-    thread in the batch's turn. torch.manual_seed fixes the samples.
+    and coming batches' features are read meanwhile, or copied from earlier batches. With
+    `filter_per_worker` the workers read those instead. But writable tables, be they features, edges
+    or weights, are read by the loop's own thread in the batch's turn. torch.manual_seed fixes the
+    samples.
     """
 
     _has_all_nodes = False
@@ -410,9 +407,9 @@ class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc
             raise TypeError(f"edge_label_index must be two rows of integers, not {found}")
         return edge_type, links.long()
 
-    def _batch_of(self, out: Any, started: Started) -> Any:
+    def _batch_of(self, out: Any, ready: Found) -> Any:
         """As in PyG, the links' labels take the place of any features of those names."""
-        batch, edge_type = super()._batch_of(out, started), self.input_data.input_type
+        batch, edge_type = super()._batch_of(out, ready), self.input_data.input_type
         if self.neg_sampling is None or self.neg_sampling.is_binary():
             links = batch if edge_type is None else batch[edge_type]
             links.edge_label_index, links.edge_label, links.edge_label_time = out.metadata[1:4]

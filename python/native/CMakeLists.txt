@@ -8,7 +8,7 @@ set_target_properties(fairfetch_rows PROPERTIES PREFIX "" OUTPUT_NAME _rows SUFF
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
 
 add_library(fairfetch_kernels MODULE kernels.cpp long_call.cpp
-  column.cpp csr.cpp graph_lists.cpp graph_samples.cpp graph_walks.cpp steps.cpp)
+  column.cpp csr.cpp graph_lists.cpp graph_samples.cpp graph_walks.cpp row_reuse.cpp steps.cpp)
 target_include_directories(fairfetch_kernels SYSTEM PRIVATE ${python_INCLUDE_DIRS})
 target_include_directories(fairfetch_kernels PRIVATE ../../src)
 target_link_libraries(fairfetch_kernels PRIVATE fairfetch::fairfetch)

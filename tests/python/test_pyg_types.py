@@ -12,6 +12,7 @@ from torch_geometric.data import TensorAttr
 from torch_geometric.testing import MyFeatureStore, MyGraphStore
 
 import fairfetch
+from fairfetch._lookahead import row_stream
 from fairfetch._pyg import pyg_features as _pyg_features
 from fairfetch.pyg import FeatureStore, GraphStore, NeighborLoader, NeighborSampler
 from fairfetch.torch import as_tensor
@@ -180,12 +181,12 @@ def test_typed_links(stores):
 
 
 def test_a_batchs_features_are_read_in_one_call_before_its_turn(stores, monkeypatch):
-    def counted(lookups, result):
-        calls.append(len(lookups))
-        return start(lookups, result)
+    def counted(slices):
+        calls.append(len(slices))
+        return start(slices)
 
-    calls, start = [], _pyg_features.gather_async
-    monkeypatch.setattr(_pyg_features, "gather_async", counted)
+    calls, start = [], row_stream._start_reading
+    monkeypatch.setattr(row_stream, "_start_reading", counted)
     monkeypatch.setattr(_pyg_features, "gather", None)
     for done, _ in enumerate(NeighborLoader(*stores, [2, 2], "user", batch_size=60), 1):
         assert len(calls) >= min(done + 1, 5)

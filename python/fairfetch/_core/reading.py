@@ -77,9 +77,18 @@ class Reading(Future[Any]):
     def _waiters(self, waiters: list[Any]) -> None:
         self._known_waiters = waiters
 
-    def done(self) -> bool:
-        self._collect(lib.ff_reading_await, 0)
+    def hurry(self) -> None:
+        """Makes it demand, with a thread of its own if one can start."""
+        with contextlib.suppress(RuntimeError):
+            self._await_elsewhere()
+
+    def ends_within(self, timeout_ms: int) -> bool:
+        """It doesn't hurry the read."""
+        self._collect(lib.ff_reading_await, timeout_ms)
         return super().done()
+
+    def done(self) -> bool:
+        return self.ends_within(0)
 
     def running(self) -> bool:
         return not self.done()

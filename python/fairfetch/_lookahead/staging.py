@@ -9,7 +9,7 @@ from fairfetch.table import Table
 Item = TypeVar("Item")
 
 
-def _start(threads: ThreadPoolExecutor, work: Callable[[], Item]) -> Callable[[], Item]:
+def start_on(threads: ThreadPoolExecutor, work: Callable[[], Item]) -> Callable[[], Item]:
     """Gives a function that waits for the result. The work is done once, even with no thread."""
     claim = threading.Lock()
     outcome: Future[Item] = Future()
@@ -38,9 +38,9 @@ def in_background(items: Iterator[Item]) -> Iterator[Item]:
         return next(items, None)
 
     with ThreadPoolExecutor(1, "fairfetch") as thread:
-        coming = _start(thread, make)
+        coming = start_on(thread, make)
         while (item := coming()) is not None:
-            coming = _start(thread, make)
+            coming = start_on(thread, make)
             yield item
 
 

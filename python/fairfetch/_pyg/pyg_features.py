@@ -1,7 +1,6 @@
 """A feature store for PyTorch Geometric."""
 
 import contextlib
-from concurrent.futures import Future
 from typing import Any, Iterable, Mapping, Optional, Union
 
 import numpy as np
@@ -10,11 +9,11 @@ from torch_geometric import data
 
 from fairfetch._core.abi import Error
 from fairfetch._interop.tensors import as_array, as_tensor
+from fairfetch._lookahead.row_stream import Found
 from fairfetch._tables.kernels import Ids, Rows, checked_ids
-from fairfetch.table import Table, gather, gather_async
+from fairfetch.table import Table, gather, is_writable_table
 
 Key = tuple[Any, str]  # A node or edge type, or None, and an attribute's name.
-Started = dict[Key, tuple[Table, Future[Any], int]]  # A table, its read, and its place in that.
 
 
 def _key(attr: data.TensorAttr) -> Key:
@@ -41,10 +40,6 @@ class _Listed(data.TensorAttr):  # type: ignore[misc]
 
 def as_numpy(values: Any) -> Any:
     return as_array(values) if isinstance(values, torch.Tensor) else values
-
-
-def is_writable_table(rows: Any) -> bool:
-    return isinstance(rows, Table) and not rows.region._is_frozen
 
 
 def refuse_in_worker(what: str, remedy: str) -> None:
@@ -96,31 +91,23 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
             if isinstance(rows, Table) and key[0] == group_name and not names_edges(key):
                 rows.hint(checked_ids(as_numpy(ids), len(rows), "node"))
 
-    def _start(self, wanted: dict[Key, torch.Tensor]) -> Started:
-        """Starts to read the sealed tables. Any other may yet be written, so it is only hinted."""
-        sealed = {}
-        started: Started = {}
+    def _lookups(self, wanted: dict[Key, torch.Tensor]) -> dict[Key, tuple[Table, Ids]]:
+        """Of the tables among those features."""
+        lookups = {}
         with contextlib.suppress(Error, IndexError):  # The read reports it, if it lasts.
             for key, ids in wanted.items():
                 if isinstance(rows := self._features.get(key), Table):
-                    numbers = _checked(rows, as_array(ids))
-                    if rows.region._is_frozen:
-                        sealed[key] = rows, numbers
-                    else:
-                        rows.hint(numbers)
-            for group in _by_job(sealed):
-                reading = gather_async(group.values(), list)
-                started |= {key: (group[key][0], reading, at) for at, key in enumerate(group)}
-        return started
+                    lookups[key] = rows, _checked(rows, as_array(ids))
+        return lookups
 
-    def _read(self, wanted: Iterable[tuple[Key, Any]], started: Started) -> list[torch.Tensor]:
-        """The tables that are not among those started are read in one call."""
+    def _read(self, wanted: Iterable[tuple[Key, Any]], ready: Found) -> list[torch.Tensor]:
+        """The tables whose rows aren't ready are read in one call."""
         found: list[Any] = []
         lookups = {}
         for place, (key, given) in enumerate(wanted):
-            rows, (table, reading, at) = self._features[key], started.get(key, (None, None, 0))
-            if reading is not None and table is rows and reading.exception() is None:
-                found.append(reading.result()[at])
+            rows = self._features[key]
+            if key in ready and ready[key][0] is rows:
+                found.append(ready[key][1])
             elif isinstance(rows, torch.Tensor):  # It is being learned.
                 found.append(rows[_checked(rows, as_numpy(given))])
             elif not isinstance(index := _checked(rows, as_numpy(given)), np.ndarray):

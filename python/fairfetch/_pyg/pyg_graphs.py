@@ -15,10 +15,10 @@ from fairfetch._core.calls import arguments_of
 from fairfetch._core.values import bytes_of
 from fairfetch._graphs.summaries import Summaries
 from fairfetch._interop.tensors import unguarded_tensor
-from fairfetch._pyg.pyg_features import FeatureStore, as_numpy, is_writable_table, refuse_in_worker
+from fairfetch._pyg.pyg_features import FeatureStore, as_numpy, refuse_in_worker
 from fairfetch._tables.kernels import Ids, Rows, checked_ids, number_ids
 from fairfetch.graph import Graph, check_weights
-from fairfetch.table import Table
+from fairfetch.table import Table, is_writable_table
 
 EdgeType = Any  # (source type, relation, destination type), or None in a graph with no types.
 Fanouts = Union[Sequence[int], Mapping[EdgeType, Sequence[int]]]

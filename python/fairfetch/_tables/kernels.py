@@ -16,8 +16,8 @@ if TYPE_CHECKING:
 Ids = NDArray[np.int64]
 Rows = Union["Table", NDArray[Any]]
 
-_MOST_IDS = 1 << 30
-_MOST_CELLS_PER_ID = 16  # Zeroing more would take longer than hashing does.
+MOST_IDS = 1 << 30
+MOST_CELLS_PER_ID = 16  # Zeroing more would take longer than hashing does.
 _NO_IDS: Ids = np.empty(0, np.int64)
 
 LIBRARY = str(PREFIX / "lib/fairfetch/_kernels.so")
@@ -47,13 +47,13 @@ def number_ids(
     The places go to `out`, which may be `ids`. Give `end` if all are known to be from 0 up to that.
     """
     most = known.size + ids.size
-    if most > _MOST_IDS:
-        raise ValueError(f"a batch may have {_MOST_IDS} ids, not {most}")
+    if most > MOST_IDS:
+        raise ValueError(f"a batch may have {MOST_IDS} ids, not {most}")
     distinct = np.empty(most, np.int64)
     places = np.empty(ids.shape, np.int64) if out is None else out
     distinct[:known.size] = known
     arrays = ids.ctypes.data, ids.size, distinct.ctypes.data, known.size, places.ctypes.data
-    if end is not None and end <= _MOST_CELLS_PER_ID * most:
+    if end is not None and end <= MOST_CELLS_PER_ID * most:
         cells = np.zeros(end, np.uint32)
         count = _lib.number_dense_ids(*arrays, cells.ctypes.data)
     else:
