@@ -9,6 +9,10 @@ constexpr std::uint32_t kBurst = 16;  // A scan reads a block once for each row 
 constexpr float kMemory = 128;        // For each frame: the time in which a count fades by half.
 constexpr std::uint32_t kGhostsPerFrame = 4;
 constexpr std::uint32_t kUsesPerLesson = 2;
+// The blocks of a run all have one history. Taken as so many examples, each run would have the
+// model forget all others, and keep what is being read now in place of what is read often. So a
+// cache's worth of them teaches this often, which is still enough to learn a loop in one pass.
+constexpr std::uint32_t kLessonsOfRunsPerCache = 1000;
 
 constexpr std::uint32_t kFirstProbation = 256;
 constexpr int kProbationForLoss = 32;  // Added when a block is read just after it was pushed out.
@@ -94,7 +98,9 @@ void LearnedEviction::count_use(Frame frame) {
   if (!is_proven || queues_.size(kSpent) != 0) queues_.erase(frame);
   const std::uint32_t age = now_ - history.last_use;
   const std::uint64_t draw = random_();
-  if (draw % kUsesPerLesson == 0) {
+  const BlockKey key = arrivals_[frame].key;
+  const bool is_in_run = key.bits() == std::exchange(last_used_, key).bits() + 1;
+  if (draw % std::max(is_in_run ? capacity_ / kLessonsOfRunsPerCache : 0, kUsesPerLesson) == 0) {
     if (age > burst_) model_.learn(history, now_, true);
     learn_from_idle_block();
   }

@@ -104,6 +104,7 @@ class LearnedEviction final : public Eviction {
   std::uint32_t hot_gap_;  // An age bucket.
   ReuseModel model_;
   std::uint32_t now_ = 0;
+  BlockKey last_used_;
   Random random_{1};
   // Each block that was never seen spends one, and blocks that come back earn it. When it is low,
   // the newest block that was used once goes, whatever the model says. So a scan can't flush the
