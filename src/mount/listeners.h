@@ -1,18 +1,20 @@
 // Decides which of the mount's idle threads wait for the kernel's next request.
 //
-// Waking a thread costs more than most requests do, and the kernel wakes one whenever any waits for
-// it. So a thread that has answered polls for a moment, and the others wait here instead.
+// Waking a thread costs more than most requests do. So a thread that has answered polls for a
+// moment, unless another wants its core. The others sleep in one epoll, which watches the device
+// only while nobody polls, and then wakes one of them for each request.
 #pragma once
 
 #include <poll.h>
 #include <sched.h>
-#include <semaphore.h>
+#include <sys/epoll.h>
 #include <unistd.h>
 
 #include <atomic>
 
 #include "base/clock.h"
-#include "base/crowding.h"
+#include "base/error.h"
+#include "base/file_descriptor.h"
 #include "mount/releases.h"
 
 namespace ff::mount {
@@ -20,55 +22,65 @@ namespace ff::mount {
 // Thread-safe. libfuse ends its threads by cancelling them, which every wait here allows.
 class Listeners {
  public:
-  Listeners() { sem_init(&calls_, 0, 0); }
+  // The device must not block.
+  explicit Listeners(int device)
+      : device_(device), epoll_(check_system(epoll_create1(EPOLL_CLOEXEC), "epoll")) {
+    check_system(watch(EPOLL_CTL_ADD, EPOLLIN), "epoll");
+  }
 
-  // As read(2), for a device that doesn't block.
-  ssize_t receive(int device, void* buffer, std::size_t size, Releases& releases) {
-    ++count_;
-    while (true) {
-      if (count_ > kMostPolling || !polls_with_success(device)) rest(device);
-      const ssize_t got = releases.read_request(device, buffer, size);
-      if (got < 0 && errno == EAGAIN) continue;
-      if (!leaves_others()) sem_post(&calls_);
-      return got;
+  // As read(2).
+  ssize_t receive(void* buffer, std::size_t size, Releases& releases) {
+    const auto read = [&] { return releases.read_request(device_, buffer, size); };
+    ssize_t got = read();
+    if (is_nothing(got) && may_poll()) {
+      if (pollers_++ == 0) watch(EPOLL_CTL_MOD, 0);
+      pollfd request{device_, POLLIN};
+      for (const Nanos end = clock_now() + kPollingNs; is_nothing(got) && clock_now() < end;) {
+        if (poll(&request, 1, 0) != 0) got = read();
+      }
+      if (--pollers_ == 0) watch(EPOLL_CTL_MOD, EPOLLIN);
     }
+    while (is_nothing(got)) {
+      epoll_event unused{};
+      ++sleepers_;
+      epoll_wait(epoll_.get(), &unused, 1, -1);
+      --sleepers_;
+      got = read();
+      if (pollers_ == 0) watch(EPOLL_CTL_MOD, EPOLLIN);
+    }
+    return got;
   }
 
  private:
   static constexpr int kMostPolling = 3;
   static constexpr Nanos kPollingNs = 100 * kMicrosecond;
+  // A yield that takes longer has run another thread.
+  static constexpr Nanos kLongestIdleYieldNs = 10 * kMicrosecond;
+  static constexpr Nanos kCrowdedNs = 500 * kMicrosecond;
 
-  static bool polls_with_success(int device) {
-    thread_local Crowding crowding;
-    pollfd request{device, POLLIN};
-    for (Nanos now = clock_now(), end = now + kPollingNs; now < end && !crowding.is_crowded(now);) {
-      if (poll(&request, 1, 0) != 0) return true;
-      sched_yield();
-      const Nanos before = std::exchange(now, clock_now());
-      crowding.note_step(before, now);
-    }
+  static bool is_nothing(ssize_t got) { return got < 0 && errno == EAGAIN; }
+
+  // While it yields, a request goes to a sleeper.
+  bool may_poll() {
+    const Nanos before = clock_now();
+    if (pollers_ >= kMostPolling || sleepers_ == 0 || before < crowded_until_) return false;
+    sched_yield();
+    if (clock_now() - before < kLongestIdleYieldNs) return true;
+    crowded_until_ = clock_now() + kCrowdedNs;
     return false;
   }
 
-  void rest(int device) {
-    if (leaves_others()) {
-      TEMP_FAILURE_RETRY(sem_wait(&calls_));
-    } else {
-      pollfd request{device, POLLIN};
-      poll(&request, 1, -1);
-    }
+  // Until it has woken one sleeper.
+  int watch(int operation, std::uint32_t events) {
+    epoll_event wanted{events | EPOLLONESHOT};
+    return epoll_ctl(epoll_.get(), operation, device_, &wanted);
   }
 
-  // Stops listening, unless it is the last. That one's place goes with a call, to whoever takes it.
-  bool leaves_others() {
-    int count = count_;
-    while (count > 1 && !count_.compare_exchange_weak(count, count - 1)) {
-    }
-    return count > 1;
-  }
-
-  std::atomic<int> count_ = 0;  // Of listening threads and of calls. Never 0 after the first.
-  sem_t calls_{};
+  const int device_;
+  const FileDescriptor epoll_;
+  std::atomic<int> pollers_ = 0;
+  std::atomic<int> sleepers_ = 0;
+  std::atomic<Nanos> crowded_until_ = 0;
 };
 
 }  // namespace ff::mount

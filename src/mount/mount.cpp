@@ -91,8 +91,8 @@ ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
 }
 
 ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* served) {
-  static Listeners listeners;
-  return listeners.receive(device, buffer, size, static_cast<Served*>(served)->tree.releases());
+  static Listeners listeners(device);
+  return listeners.receive(buffer, size, static_cast<Served*>(served)->tree.releases());
 }
 
 // Programs that have ended may have left files for their releases to publish.
