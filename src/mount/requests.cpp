@@ -285,7 +285,10 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   ff_set_stream(file.stream);
   // The kernel names an owner unless it reads for its own cache.
   const bool is_for_cache = info->lock_owner == 0;
+  const MappedPages::Range pages{inode, static_cast<std::uint64_t>(offset), size,
+                                 file.draft != nullptr};
   if (is_vain_advice(file, is_for_cache, size)) {
+    served(request).pages->add(pages);  // The kernel keeps them, though they are empty.
     hint_version(*file.version, offset, size);
     fuse_reply_err(request, EAGAIN);  // No program sees it: a fault asks for its page again.
     return;
@@ -300,10 +303,7 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   check_after_lock(request, file, info->lock_owner);
   const std::size_t length = file.draft ? file.draft->read(offset, out, is_for_cache)
                                         : read_version(*file.version, offset, out);
-  if (is_for_cache) {
-    served(request).pages->add(
-        {inode, static_cast<std::uint64_t>(offset), size, file.draft != nullptr});
-  }
+  if (is_for_cache) served(request).pages->add(pages);
   fuse_reply_buf(request, reinterpret_cast<const char*>(out.data()), length);
 }
 

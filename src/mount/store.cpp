@@ -20,8 +20,8 @@ std::string own(const std::string& path) { return '/' + path; }
 
 // Each growth is a commit, so a file that keeps growing takes more room than it needs yet.
 std::uint64_t with_slack(std::uint64_t size_bytes) {
-  constexpr std::uint64_t kMostDoubledBytes = 1 << 20;
-  return size_bytes + std::max(std::min(size_bytes, kMostDoubledBytes), size_bytes / 8);
+  constexpr std::uint64_t kMostSlackOfSmallFile = 1 << 20;
+  return size_bytes + std::max(std::min(32 * size_bytes, kMostSlackOfSmallFile), size_bytes / 8);
 }
 
 // False if the call fails in one of these ways.
@@ -212,7 +212,7 @@ void Store::load(Room& room, const std::string& path, std::uint64_t size_bytes,
 
 Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
   const std::string path = without_root(loaded->region().get()->handle->name);
-  const Version earlier = open_states(states_path(path));
+  const Version earlier = open_states_of(path);
   // The catalog doesn't know a file of states, but only the region, if any, that has its name.
   const Version states = open_states(path);
   const Sealing outcome = seal_region(loaded, [&] {
@@ -261,7 +261,7 @@ void Store::change_once(const std::function<void(const ChangeId&)>& try_once) {
 
 void Store::rename(const std::string& from, const std::string& to, bool replaces) {
   save_states(from);
-  const Version earlier = replaces ? open_states(states_path(to)) : nullptr;
+  const Version earlier = replaces ? open_states_of(to) : nullptr;
   rename_region(from, to, replaces);
   join_states(to, earlier);
 }

@@ -149,6 +149,8 @@ class Store {
   }
   // Null unless this is the path of a file of states that is made from a table's.
   [[nodiscard]] Version open_states(const std::string& path) const;
+  // The same for the table that has this path, at the cost of one lookup if there is none.
+  [[nodiscard]] Version open_states_of(const std::string& table) const;
   // The files of states of the tables that lie directly in the folder.
   [[nodiscard]] std::vector<Entry> list_states(const std::string& folder) const;
   // Makes a region of the file of states at this path, if there is one.

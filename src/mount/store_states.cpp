@@ -22,6 +22,10 @@ bool may_be_a_table(const std::string& path) {
   return !path.ends_with('/') && table_of(path).empty();
 }
 
+bool is_table_with_states(const Entry& entry) {
+  return entry.may_have_states && may_be_a_table(entry.path);
+}
+
 }  // namespace
 
 std::vector<Entry> Store::states_at(const std::string& table) const {
@@ -51,11 +55,8 @@ Version Store::open_states(const std::string& path) const {
 
 std::vector<Entry> Store::list_states(const std::string& folder) const {
   std::vector<Entry> files;
-  const auto states = list_regions(std::string(kStateFolder), Listed::kAllBelow);
-  if (states.empty()) return files;
   for (const Entry& entry : list_regions(folder, Listed::kByFolder)) {
-    if (may_be_a_table(entry.path) && !states_of(entry.id, states).empty())
-      files.push_back({states_path(entry.path)});
+    if (is_table_with_states(entry)) files.push_back({states_path(entry.path)});
   }
   return files;
 }
@@ -69,11 +70,14 @@ std::vector<Entry> Store::list(const std::string& folder, Listed listed) const {
     for (Entry& entry : entries) {
       if (const Version states = open_states(entry.path)) entry.id = states->id();
     }
-  } else if (listed == Listed::kByFolder && std::ranges::any_of(entries, &Entry::may_have_states) &&
-             !list_states(folder).empty()) {
+  } else if (listed == Listed::kByFolder && std::ranges::any_of(entries, is_table_with_states)) {
     entries.push_back({folder + std::string(kLocalStateFolder) + '/'});
   }
   return entries;
+}
+
+Version Store::open_states_of(const std::string& table) const {
+  return may_be_a_table(table) && has_states(table) ? open_states(states_path(table)) : nullptr;
 }
 
 void Store::save_states(const std::string& path) {
