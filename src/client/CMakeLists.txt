@@ -1,1 +1,1 @@
-fairfetch_module(client ff_reading)
+fairfetch_module(client ff_reading ff_predict)

@@ -83,6 +83,7 @@ class Attachment {
   void ring_anyway() const;
 
   [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
+  [[nodiscard]] ff_prefetch policy() const { return policy_; }
   [[nodiscard]] bool may_spin() const { return may_spin_; }
 
  private:
@@ -97,6 +98,7 @@ class Attachment {
   MemberId member_;
   std::size_t cache_blocks_;
   Nanos timeout_ns_;
+  ff_prefetch policy_;
   bool may_spin_;
   std::atomic<bool> has_dropped_cache_ = false;
   std::atomic<bool> is_retired_ = false;

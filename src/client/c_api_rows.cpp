@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "client/batch.h"
+#include "client/file_reads.h"
 #include "client/forks.h"
 #include "client/ranges.h"
 #include "client/spared_ids.h"
@@ -129,7 +130,10 @@ ff_status ff_gather(ff_region* region, const uint64_t* offsets, size_t count, si
     spared.add_output(out, count * length);
     ff::Numbers starts(offsets, count);
     if (offsets != nullptr) starts = spared.spare(starts);
-    read_ranges(take_ranges(region, starts, length, out));
+    ff::Cursor& cursor = take_ranges(region, starts, length, out);
+    if (count != 1 || length == 0) return read_ranges(cursor);
+    read_one_range(region->job->client, cursor, region->handle, starts.front(),
+                   {static_cast<std::byte*>(out), length});
   });
 }
 

@@ -60,6 +60,7 @@ struct ClientJob::Local {
   RowPrefetcher prefetcher{*link};
   CachedOpens cached_opens{*link};
   IndexHints indexes;
+  ColumnReadahead columns{link->identity().attach.cache_blocks};
   ZeroedArray<Cursor*> by_thread{kMaxThreads};
 
   std::mutex mutex;
@@ -113,6 +114,8 @@ Nanos ClientJob::call_deadline() const { return local_->link->call_deadline(); }
 AgentLink& ClientJob::link() { return *local().link; }
 
 IndexHints& ClientJob::indexes() { return local().indexes; }
+
+ColumnReadahead& ClientJob::columns() { return local().columns; }
 
 std::shared_ptr<RegionHandle> ClientJob::open_cached(const std::string& name) {
   return local().cached_opens.open(name);

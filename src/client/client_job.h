@@ -3,6 +3,7 @@
 
 #include "client/cursor.h"
 #include "client/index_hints.h"
+#include "predict/columns.h"
 
 namespace ff {
 
@@ -23,6 +24,7 @@ class ClientJob {
   [[nodiscard]] Nanos call_deadline() const;
   AgentLink& link();
   IndexHints& indexes();
+  ColumnReadahead& columns();
   std::shared_ptr<RegionHandle> open_cached(const std::string& name);
   // The calling thread's, which goes with it.
   Cursor& cursor();

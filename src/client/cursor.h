@@ -64,6 +64,9 @@ class Cursor {
     stream_ = stream ? *stream ^ (agent_->member() - 1) << kMemberShift : kThreadStreams + number_;
   }
 
+  // For the rest of this call.
+  void use_stream(std::uint32_t stream) { stream_ = stream; }
+
   // Empty on a hit.
   std::optional<ff_ticket> start_read(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                                       std::byte* out);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "client/parquet_footer.h"
 #include "protocol/job_control.h"
 
 namespace ff {
@@ -40,6 +41,7 @@ struct RegionHandle {
   // For hints: it was declared an index; some of its rows have been read as pieces.
   std::atomic<bool> is_index = false;
   std::atomic<bool> has_pieces = false;
+  ParquetFooter parquet;
 
   // What a seal must know, and a new agent doesn't.
   std::atomic<bool> has_unknown_write = false;

@@ -1,106 +1,107 @@
 #include "predict/columns.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
-#include <bit>
-
-#include "predict/hashed_table.h"
 
 namespace ff {
 namespace {
 
-constexpr std::size_t kMostVisits = 64;
-constexpr std::size_t kCacheBlocksPerVisit = 64;
-// The latest visits are unfinished, one for each of an engine's threads. The median of twice as
-// many is whole, and still follows a new query after a few files.
-constexpr std::size_t kMostExamples = 16;
-constexpr std::size_t kLeastExamples = 3;
-// The stride source is quick enough for fewer.
-constexpr std::int64_t kLeastBlocks = 16;
+// Many threads each read several chunks, and an eighth of the cache can wait for its first use.
+constexpr std::size_t kWindowsInCache = 128;
+constexpr std::uint64_t kLeastWindowBytes = 16 * kBlockBytes;
+constexpr std::uint64_t kMostWindowBytes = 4 << 20;
+constexpr std::uint64_t kWindowsForGroup = 4;
+// A mapping's reads are whole pages, and so stick out of their chunks.
+constexpr std::uint64_t kOverhangBytes = kBlockBytes;
+// A column is expected if all of so many visits have read it. So a new query wastes one guess.
+constexpr int kAgreeingVisits = 2;
+
+bool is_near(std::uint64_t one, std::uint64_t other) {
+  return std::max(one, other) - std::min(one, other) < kOverhangBytes;
+}
 
 }  // namespace
 
-Columns::Columns(std::size_t cache_blocks)
-    : most_blocks_(std::min<std::size_t>(cache_blocks / kCacheBlocksPerVisit, 1024)),
-      visits_(std::bit_floor(std::clamp<std::size_t>(most_blocks_ / 4, 1, kMostVisits))) {}
+ColumnReadahead::ColumnReadahead(std::size_t cache_blocks)
+    : window_bytes_(std::clamp(cache_blocks / kWindowsInCache * kBlockBytes, kLeastWindowBytes,
+                               kMostWindowBytes)) {}
 
-void Columns::Visit::add(std::int64_t block) {
-  Run* continued = nullptr;
-  for (Run& run : std::span(places).first(count)) {
-    if (block >= run.begin && block < run.end) return;
-    if (block == run.end) continued = &run;
+std::optional<ColumnReadahead::Ranges> ColumnReadahead::foresee(RegionId file,
+                                                                const ParquetLayout& layout,
+                                                                Range read) {
+  std::span chunks = layout.chunks_in(read.begin, read.end);
+  if (read.end > layout.footer_begin() || chunks.empty()) return Ranges();
+  if (chunks.size() > 1 && chunks.front().begin < read.begin &&
+      is_near(read.begin, chunks.front().end))
+    chunks = chunks.subspan(1);
+  if (chunks.size() > 1 && read.end < chunks.back().end && is_near(read.end, chunks.back().begin))
+    chunks = chunks.first(chunks.size() - 1);
+  const ColumnChunk& last = chunks.back();
+  if (chunks.size() > 1 && !is_near(read.begin, chunks.front().begin) &&
+      !is_near(read.end, last.end))
+    return std::nullopt;
+
+  // The window is filled up again at each half, which takes no state.
+  Ranges ranges;
+  const auto half_of = [&](std::uint64_t at) { return (at - last.begin) * 2 / window_bytes_; };
+  if (read.end < last.end && (read.begin <= last.begin || half_of(read.begin) != half_of(read.end)))
+    ranges.push_back({read.end, std::min(read.end + window_bytes_, last.end)});
+
+  if (chunks.front().begin < read.begin) chunks = chunks.subspan(1);
+  if (!chunks.empty() && chunks.front().group == last.group) {
+    const bool reads_by_page = read.end - read.begin <= kBlockBytes;
+    note_beginning(file, layout, chunks, reads_by_page, ranges);
   }
-  if (continued != nullptr) {
-    ++continued->end;
-  } else if (count < places.size()) {
-    places[count++] = {block, block + 1};
-  }
+  return ranges;
 }
 
-std::int64_t Columns::Visit::blocks_shared_with(const Visit& other) const {
-  std::int64_t blocks = 0;
-  for (const Run& one : runs()) {
-    for (const Run& two : other.runs()) {
-      blocks +=
-          std::max<std::int64_t>(std::min(one.end, two.end) - std::max(one.begin, two.begin), 0);
-    }
+ColumnReadahead::Columns ColumnReadahead::columns_read_with(std::uint32_t first_column) {
+  Columns common = ~Columns();
+  int found = 0;
+  for (std::size_t age = 0; age < std::min(visit_count_, visits_.size()); ++age) {
+    if (visit_aged(age).first_column != first_column) break;
+    common &= visit_aged(age).columns;
+    if (++found == kAgreeingVisits) return common;
   }
-  return blocks;
+  return {};
 }
 
-// Each of a job's processes has its own high bits.
-Columns::Visit& Columns::visit_of(std::uint32_t stream) {
-  return visits_[(stream + hash_of(stream >> 16)) & (visits_.size() - 1)];
-}
+// An engine that reads whole chunks asks for a group's all at once, and would only overtake a
+// guess.
+void ColumnReadahead::note_beginning(RegionId file, const ParquetLayout& layout,
+                                     std::span<const ColumnChunk> begun, bool reads_by_page,
+                                     Ranges& ranges) {
+  const ColumnChunk& first = begun.front();
+  const auto bit_of = [](const ColumnChunk& chunk) { return chunk.column % Columns().size(); };
+  Columns read;
+  for (const ColumnChunk& chunk : begun) read.set(bit_of(chunk));
 
-bool Columns::note(const Access& access) {
-  Visit& visit = visit_of(access.stream);
-  const bool is_new = visit.count == 0 || visit.stream != access.stream;
-  if (is_new) {
-    // An engine that begins with the footer then asks for all its columns at once, or for none.
-    const bool is_at_footer = access.region_blocks - access.key.block <= kExtentBlocks;
-    visit = {access.stream, access.key, is_at_footer ? 0 : ++last_number_};
-  }
-  if (visit.first.region == access.key.region) {
-    visit.add(std::int64_t{access.key.block} - visit.first.block);
-  }
-  return is_new && visit.number != 0;
-}
-
-void Columns::observe(const Access& access, float price, std::vector<BlockKey>& proposals) {
-  if (!note(access)) return;
-  const Visit& visit = visit_of(access.stream);
-  absl::InlinedVector<const Visit*, kMostVisits> examples;
-  for (const Visit& each : visits_) {
-    if (each.number != 0 && &each != &visit) examples.push_back(&each);
-  }
-  if (examples.size() < kLeastExamples) return;
-  std::ranges::sort(examples, std::greater(), &Visit::number);
-  examples.resize(std::min(examples.size(), kMostExamples));
-  const auto blocks_of = [](const Visit* each) { return each->blocks_shared_with(*each); };
-  std::ranges::stable_sort(examples, {}, blocks_of);
-
-  // The guess is the median visit. Its chance is the part of it that the larger ones read too.
-  const auto larger = std::span(examples).subspan(examples.size() / 2 + 1);
-  const Visit* model = examples[examples.size() / 2];
-  std::int64_t right = 0;
-  for (const Visit* each : larger) right += model->blocks_shared_with(*each);
-  const std::int64_t wrong = std::ssize(larger) * blocks_of(model) - right;
-  if (blocks_of(model) < kLeastBlocks ||
-      static_cast<float>(right) <= static_cast<float>(wrong) * price)
+  std::unique_lock lock(mutex_);
+  std::optional<Columns> of_group_before;
+  for (std::size_t age = 0; age < std::min(visit_count_, visits_.size()); ++age) {
+    Visit& visit = visit_aged(age);
+    if (visit.file != file) continue;
+    if (visit.group + 1 == first.group && visit.first_column == first.column && !of_group_before)
+      of_group_before = visit.columns;
+    if (visit.group != first.group) continue;
+    if (visit.columns[bit_of(first)]) break;  // That was an earlier query's.
+    visit.columns |= read;
     return;
-
-  const std::size_t most = proposals.size() + most_blocks_;
-  for (const Run& run : model->runs()) {
-    const std::int64_t end =
-        std::min<std::int64_t>(access.key.block + run.end, access.region_blocks);
-    for (auto block = std::max<std::int64_t>(access.key.block + run.begin, 0);
-         block < end && proposals.size() < most; ++block) {
-      if (block != access.key.block)
-        proposals.push_back({access.key.region, static_cast<std::uint32_t>(block)});
-    }
   }
+  const Columns of_this_group = reads_by_page ? columns_read_with(first.column) & ~read : Columns();
+  visits_[visit_count_++ % visits_.size()] = {file, first.group, first.column, read};
+  lock.unlock();
+
+  const auto add = [&](std::uint32_t group, const Columns& columns) {
+    if (columns.none()) return;
+    const std::uint64_t most_bytes =
+        std::min(window_bytes_, kWindowsForGroup * window_bytes_ / columns.count());
+    for (const ColumnChunk& chunk : layout.chunks_of(group)) {
+      if (columns[bit_of(chunk)])
+        ranges.push_back({chunk.begin, std::min(chunk.end, chunk.begin + most_bytes)});
+    }
+  };
+  add(first.group, of_this_group);
+  if (of_group_before) add(first.group + 1, *of_group_before);
 }
 
 }  // namespace ff

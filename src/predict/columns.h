@@ -1,48 +1,61 @@
-// A query reads the same columns of each row group, in file after file, and each open file is a
-// stream. So a new stream probably reads what the last ones did, counted from
-// its first read. Columns vary in length, so the other sources, which match addresses, miss that.
+// Reads ahead in Parquet files, by their layouts. Chunks vary in length, so the agent's predictors,
+// which match addresses, run past their ends and miss their beginnings.
+//
+// A reader that has begun a chunk reads the rest of it. A query reads the same columns of each row
+// group, in file after file. And one that has gone from a group to the next goes on.
 #pragma once
 
 #include <array>
+#include <bitset>
+#include <mutex>
 
-#include "predict/predictor.h"
+#include "predict/parquet_layout.h"
 
 namespace ff {
 
-class Columns {
- public:
-  explicit Columns(std::size_t cache_blocks);
+// The stream of the reads for which it answers. The agent's predictors pass them over.
+inline constexpr std::uint32_t kForeseenStream = 0xbfffffff;
 
-  // It must see every read. `price` is what a wasted fetch costs, in misses.
-  void observe(const Access& access, float price, std::vector<BlockKey>& proposals);
-  // The same, with no guesses. True if the read is its stream's first, and one to guess from.
-  bool note(const Access& access);
-  [[nodiscard]] std::size_t memory_bytes() const { return visits_.size() * sizeof(Visit); }
+// Thread-safe. One serves all the files of a process.
+class ColumnReadahead {
+ public:
+  struct Range {
+    std::uint64_t begin = 0;
+    std::uint64_t end = 0;
+
+    bool operator==(const Range&) const = default;
+  };
+  using Ranges = std::vector<Range>;
+
+  explicit ColumnReadahead(std::size_t cache_blocks);
+
+  // What is likely to be read after this, the most urgent first. Empty if the read ignores the
+  // layout, as a copy of the whole file does.
+  std::optional<Ranges> foresee(RegionId file, const ParquetLayout& layout, Range read);
 
  private:
-  // Of blocks, counted from the visit's first.
-  struct Run {
-    std::int64_t begin = 0;
-    std::int64_t end = 0;
-  };
-  // One stream's reads of its first region.
+  using Columns = std::bitset<1024>;  // Those of a wider table share bits.
+
+  // One query's reads of one row group.
   struct Visit {
-    std::uint32_t stream = 0;
-    BlockKey first;
-    std::uint64_t number = 0;  // 0 for one that is neither learned from nor foreseen.
-    std::uint32_t count = 0;
-    std::array<Run, 12> places;  // Later runs are left out.
-
-    [[nodiscard]] std::span<const Run> runs() const { return std::span(places).first(count); }
-    void add(std::int64_t block);
-    [[nodiscard]] std::int64_t blocks_shared_with(const Visit& other) const;
+    RegionId file = 0;
+    std::uint32_t group = 0;
+    std::uint32_t first_column = 0;
+    Columns columns;
   };
 
-  Visit& visit_of(std::uint32_t stream);
+  // The reader has begun these chunks, of one group.
+  void note_beginning(RegionId file, const ParquetLayout& layout,
+                      std::span<const ColumnChunk> begun, bool reads_by_page, Ranges& ranges);
+  // These two need the mutex. The latest visit has age 0.
+  Visit& visit_aged(std::size_t age) { return visits_[(visit_count_ - 1 - age) % visits_.size()]; }
+  [[nodiscard]] Columns columns_read_with(std::uint32_t first_column);
 
-  std::size_t most_blocks_;    // For one visit.
-  std::vector<Visit> visits_;  // By stream.
-  std::uint64_t last_number_ = 0;
+  const std::uint64_t window_bytes_;  // For one chunk.
+
+  std::mutex mutex_;
+  std::array<Visit, 64> visits_;  // A ring, with room for one for each of an engine's threads.
+  std::size_t visit_count_ = 0;
 };
 
 }  // namespace ff

@@ -1,6 +1,7 @@
 #include "predict/ensemble.h"
 
 #include "predict/chain.h"
+#include "predict/columns.h"
 #include "predict/doze.h"
 #include "predict/footprint.h"
 #include "predict/offset.h"
@@ -49,8 +50,7 @@ class Ensemble::Model {
         {SourceId::kMarkov, std::make_unique<ChainSource>(SourceId::kMarkov, budget.share(11))});
     members_.push_back({SourceId::kFootprint, std::make_unique<FootprintSource>(budget.share(2))});
     // Replay can use any amount. It gets all but what regions and offset rules may yet take.
-    budget.bytes -= memory_bytes() + kSightingBytes + Columns(cache_blocks).memory_bytes() +
-                    kGrowthBytes + budget.share(6).bytes;
+    budget.bytes -= memory_bytes() + kSightingBytes + kGrowthBytes + budget.share(6).bytes;
     members_.push_back({SourceId::kReplay, std::make_unique<ReplaySource>(budget, space_, runs_)});
     std::ranges::sort(members_, {}, &Member::id);
     std::erase_if(members_, [&](const Member& member) { return options.leaves_out(member.id); });
@@ -146,10 +146,10 @@ Ensemble::~Ensemble() = default;
 
 void Ensemble::observe(const Access& access, const Conditions& conditions,
                        const Residency& residency, std::vector<BlockKey>& proposals) {
+  if (access.stream == kForeseenStream) return;
   clock_.keep_time(access);
   // A write fetches nothing, so foreseeing one is of no use.
   if (access.write || access.key.block >= access.region_blocks) return;
-  columns_.observe(access, model_->arbiter().price(), proposals);
   const BatchRun before = batch_run_;
   if (skips(access)) return;
   const std::optional<Area> area = model_->space().place(access.key.region, access.region_blocks);
@@ -180,6 +180,7 @@ void Ensemble::observe(const Access& access, const Conditions& conditions,
 // A miss outside a batch may show that the scan goes too deep, so the arbiter must see it.
 bool Ensemble::pass(std::span<const Access> run) {
   const Access& first = run.front();
+  if (first.stream == kForeseenStream) return true;
   const std::optional<Area> area = model_->space().place(first.key.region, first.region_blocks);
   if (!area) return false;
   BusyClock clock = clock_;
@@ -194,7 +195,6 @@ bool Ensemble::pass(std::span<const Access> run) {
                     {.tick = tick_ + blocks, .busy_ns = clock.busy_ns})) {
     return false;
   }
-  for (const Access& access : run) columns_.note(access);
   tick_ += blocks;
   clock_ = clock;
   batch_run_ = {};
@@ -242,8 +242,7 @@ void Ensemble::reconsider_due_blocks() {
 }
 
 std::size_t Ensemble::memory_bytes() const {
-  return sizeof *this + sightings_.memory_bytes() + columns_.memory_bytes() +
-         model_->memory_bytes();
+  return sizeof *this + sightings_.memory_bytes() + model_->memory_bytes();
 }
 
 }  // namespace ff

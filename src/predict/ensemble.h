@@ -5,7 +5,6 @@
 #include <bitset>
 
 #include "predict/arbiter.h"
-#include "predict/columns.h"
 
 namespace ff {
 
@@ -63,7 +62,6 @@ class Ensemble final : public Predictor {
   std::size_t cache_blocks_;
   EnsembleOptions options_;
   std::unique_ptr<Model> model_;
-  Columns columns_{cache_blocks_};
   HashedTable<Sighting> sightings_;
   std::uint32_t tick_ = 0;
   BatchRun batch_run_;
