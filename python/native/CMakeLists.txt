@@ -1,9 +1,11 @@
 # The package's compiled parts. They lie beside the library, where the package looks for all.
 add_library(fairfetch_rows MODULE rows.cpp table_reads.cpp table_writes.cpp owner.cpp forks.cpp
-  bag_lookups.cpp bag_sums.cpp bags.cpp)
+  bag_lookups.cpp bags.cpp)
 target_include_directories(fairfetch_rows PRIVATE ../../src)
 target_include_directories(fairfetch_rows SYSTEM PRIVATE ${python_INCLUDE_DIRS})
 target_link_libraries(fairfetch_rows PRIVATE fairfetch::fairfetch)
+# For the loops over bags alone, which need none of that library's dependencies.
+target_link_libraries(fairfetch_rows PRIVATE $<TARGET_FILE:ff_protocol>)
 set_target_properties(fairfetch_rows PROPERTIES PREFIX "" OUTPUT_NAME _rows SUFFIX .abi3.so
   LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/fairfetch INSTALL_RPATH $ORIGIN/..)
 

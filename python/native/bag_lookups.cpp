@@ -1,5 +1,8 @@
 // An embedding lookup in many tables as one call without the GIL, with one round trip.
 // This is the module _bags, which shares its file with _rows. _torch/pooling.py calls it.
+#include <fairfetch/bags.h>
+
+#include <bit>
 #include <stdexcept>
 #include <string>
 
@@ -13,6 +16,9 @@ constexpr std::size_t kLineBytes = 64;
 // but not after one that needed more than this.
 constexpr std::size_t kMostKeptBytes = std::size_t{128} << 20;
 constexpr std::size_t kBytesPerId = 40;  // At most, in Bags and IdCells.
+// A shorter lookup waits for a round trip and not for its bytes, so its sums may as well keep the
+// order of their ids.
+constexpr std::size_t kLeastUnorderedIds = 1024;
 constexpr const char* kBagsCapsule = "fairfetch.Bags";
 
 struct alignas(kLineBytes) Line {
@@ -41,8 +47,10 @@ struct Workspace {
   std::vector<Part> parts;  // Those beyond the call's own only keep their buffers.
   IdCells cells;
   Buffer<Line> rows;
-  std::vector<ff_rows> reads;
-  std::vector<std::uint8_t> will_change;  // For each of those.
+  std::vector<Part*> of_job;
+  std::vector<ff_rows> reads;  // These three have one for each of those.
+  std::vector<std::uint8_t> will_change;
+  std::vector<ff_pooling> poolings;
   std::size_t needed_bytes = 0;
 };
 
@@ -126,6 +134,8 @@ class Lookup {
   void fill_bags();
   void make_room_for_rows();
   ff_status ask(const std::function<ff_status()>& call);
+  [[nodiscard]] bool may_reorder() const;
+  ff_status pool_in_library();
 
   std::unique_ptr<Workspace> space_;
   std::span<Part> parts_;
@@ -134,6 +144,7 @@ class Lookup {
   PyObject* sources_ = nullptr;
   int keeps_bags_ = 0;
   int joins_ = 0;
+  int keeps_order_ = 0;
 };
 
 template <typename Use>
@@ -142,8 +153,9 @@ PyObject* Lookup::with_parts(PyObject* arguments, const Use& use) {
   PyObject* inputs = nullptr;
   unsigned char pooling = 0;
   long long padding = 0;
-  if (PyArg_ParseTuple(arguments, "OOO!O!bL|pp", &api, &check_, &PyTuple_Type, &sources_,
-                       &PyList_Type, &inputs, &pooling, &padding, &keeps_bags_, &joins_) == 0 ||
+  if (PyArg_ParseTuple(arguments, "OOO!O!bL|ppp", &api, &check_, &PyTuple_Type, &sources_,
+                       &PyList_Type, &inputs, &pooling, &padding, &keeps_bags_, &joins_,
+                       &keeps_order_) == 0 ||
       !numpy_.load(api)) {
     return nullptr;
   }
@@ -278,10 +290,12 @@ ff_status Lookup::ask(const std::function<ff_status()>& call) {
     PyObject* const job = first.job;
     if (first.table == nullptr || job == nullptr) continue;
     reads.clear();
+    space_->of_job.clear();
     space_->will_change.clear();
     for (Part& part : parts_) {
       if (part.job != job) continue;
       part.job = nullptr;
+      space_->of_job.push_back(&part);
       space_->will_change.push_back(part.learns ? 1 : 0);
       reads.push_back({.region = part.table->address,
                        .first_byte = static_cast<std::uint64_t>(part.table->offset),
@@ -293,6 +307,32 @@ ff_status Lookup::ask(const std::function<ff_status()>& call) {
     if (const ff_status status = call(); status != FF_OK) return status;
   }
   return FF_OK;
+}
+
+bool Lookup::may_reorder() const {
+  std::size_t ids = 0;
+  for (const Part& part : parts_) {
+    if (part.table == nullptr) continue;
+    if (!part.bags->are_plain_sums()) return false;
+    ids += part.given.ids.count;
+  }
+  return keeps_order_ == 0 && ids >= kLeastUnorderedIds;
+}
+
+ff_status Lookup::pool_in_library() {
+  std::vector<ff_pooling>& poolings = space_->poolings;
+  poolings.clear();
+  for (const Part* part : space_->of_job) {
+    const ff::BagLists lists = part->bags->lists();
+    poolings.push_back({space_->reads[poolings.size()],
+                        {lists.places, lists.starts, lists.bags, part->out.data,
+                         static_cast<std::size_t>(part->out.stride_bytes)},
+                        part->given.element,
+                        part->learns ? 1 : 0});
+  }
+  const ff_status status = ff_pool_rows(poolings.data(), poolings.size());
+  for (const Part* part : space_->of_job) part->bags->divide(part->out);
+  return status;
 }
 
 bool Lookup::run(const std::function<ff_status()>& rest) {
@@ -333,9 +373,12 @@ PyObject* Lookup::pool() {
                                   space_->will_change.data());
   };
   const auto read_and_pool = [&] {
-    make_room_for_rows();
-    if (const ff_status status = ask(read_rows); status != FF_OK) return status;
+    const bool reorders = may_reorder();
+    if (!reorders) make_room_for_rows();
+    const ff_status status = reorders ? ask([&] { return pool_in_library(); }) : ask(read_rows);
+    if (status != FF_OK) return status;
     for (const Part& part : parts_) {
+      if (part.table != nullptr && reorders) continue;
       if (part.table == nullptr) part.bags->copy(part.given);
       part.bags->pool(part.rows, part.out);
       if (part.table == nullptr && keeps_bags_ != 0) part.bags->number(part.given, space_->cells);
@@ -392,7 +435,19 @@ PyObject* sum_gradients(PyObject* /*module*/, PyObject* arguments) {
   });
 }
 
-std::array<PyMethodDef, 4> functions{{
+// The addresses of its places and its starts, or None unless ff_bags can describe it.
+PyObject* lists_of(PyObject* /*module*/, PyObject* capsule) {
+  const auto* const bags = static_cast<const Bags*>(PyCapsule_GetPointer(capsule, kBagsCapsule));
+  if (bags == nullptr) return nullptr;
+  if (!bags->are_plain_sums()) return none();
+  const ff::BagLists lists = bags->lists();
+  return Py_BuildValue("KKO", std::bit_cast<unsigned long long>(lists.places),
+                       std::bit_cast<unsigned long long>(lists.starts),
+                       lists.is_mean ? Py_True : Py_False);
+}
+
+std::array<PyMethodDef, 5> functions{{
+    {"lists", lists_of, METH_O},
     {"pool", look_up<&Lookup::pool>, METH_VARARGS},
     {"hint", look_up<&Lookup::hint>, METH_VARARGS},
     {"sum_gradients", sum_gradients, METH_VARARGS},

@@ -5,8 +5,9 @@
 #include <stdexcept>
 #include <string>
 
-#include "bag_sums.h"
 #include "base/expect.h"
+
+using ff::kRowsAhead;
 
 namespace {
 
@@ -133,7 +134,7 @@ void Bags::finish(std::uint64_t padding_place) {
   std::fill_n(places + starts[given_.bags], kRowsAhead, 0);
 }
 
-Bags::Lists Bags::lists() const {
+ff::BagLists Bags::lists() const {
   return {places_.data(), starts_.data(), given_.weights == nullptr ? nullptr : weights_.data(),
           given_.bags,    given_.width,   given_.pooling == Pooling::kMean};
 }
@@ -145,6 +146,17 @@ void Bags::pool(Matrix rows, Matrix out) const {
     ff::expect_bytes({rows[places[at + kRowsAhead]], given_.row_bytes});
     std::memcpy(out[at], rows[places[at]], given_.row_bytes);
   }
+}
+
+void Bags::divide(Matrix of_bags) const {
+  const std::uint32_t* const starts = starts_.data();
+  const auto divide_as = [&]<typename Real>(Real /*unused*/) {
+    for (std::size_t bag = 0; bag < given_.bags; ++bag) {
+      const auto length = static_cast<Real>(std::max(starts[bag + 1] - starts[bag], 1U));
+      for (Real& each : std::span(reinterpret_cast<Real*>(of_bags[bag]), width())) each /= length;
+    }
+  };
+  if (given_.pooling == Pooling::kMean) has_wide_sums() ? divide_as(0.0) : divide_as(0.0F);
 }
 
 void Bags::sum_gradients(Matrix of_bags, Matrix of_rows) const {

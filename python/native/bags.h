@@ -2,14 +2,14 @@
 // They know neither Python nor where the rows come from. bag_lookups.cpp joins them to both.
 #pragma once
 
-#include <fairfetch/fairfetch.h>
-
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
 #include <memory>
 #include <span>
 #include <vector>
+
+#include "protocol/bag_sums.h"
 
 // An array that is not zeroed, and that keeps its memory from one use to the next.
 template <typename Item>
@@ -44,15 +44,7 @@ struct Integers {
   }
 };
 
-// Rows that need not follow each other directly.
-struct Matrix {
-  std::byte* data = nullptr;
-  std::ptrdiff_t stride_bytes = 0;
-
-  std::byte* operator[](std::size_t row) const {
-    return data + static_cast<std::ptrdiff_t>(row) * stride_bytes;
-  }
-};
+using ff::Matrix;
 
 // As in _torch/pooling.py.
 enum class Pooling : std::uint8_t {
@@ -108,27 +100,23 @@ class Bags {
   [[nodiscard]] std::size_t count() const { return given_.bags; }
   [[nodiscard]] std::size_t width() const { return given_.width; }
   [[nodiscard]] bool has_wide_sums() const { return given_.element == FF_FLOAT64; }
+  [[nodiscard]] ff::BagLists lists() const;
+  // Whether ff_bags can describe them, but for a mean's division.
+  [[nodiscard]] bool are_plain_sums() const {
+    return given_.pooling != Pooling::kNone && given_.weights == nullptr;
+  }
 
   // `out` has a row for each bag.
   void pool(Matrix rows, Matrix out) const;
+  // Divides each bag's vector by its length, if they are means.
+  void divide(Matrix of_bags) const;
   // Gives each distinct row the sum of its bags' gradients. Only after `number`.
   void sum_gradients(Matrix of_bags, Matrix of_rows) const;
-
-  // What the vector loops read.
-  struct Lists {
-    const std::uint32_t* places;  // Of each id's row. A few more follow, for looking ahead.
-    const std::uint32_t* starts;  // Of each bag among those, and the end of the last.
-    const double* weights;        // Or null.
-    std::size_t bags;
-    std::size_t width;
-    bool is_mean;
-  };
 
  private:
   void begin(const BagsGiven& given);
   void read_starts();
   void finish(std::uint64_t padding_place);
-  [[nodiscard]] Lists lists() const;
 
   BagsGiven given_;  // Its pointers are only good while the bags are filled.
   Buffer<std::uint32_t> places_;

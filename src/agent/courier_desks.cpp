@@ -224,8 +224,8 @@ ParcelEnd Courier::vouch_for(Flight& flight, Gather& gather, Nanos now) const {
     if (has_rows && !std::exchange(right.is_read_as_rows, true)) {
       couriers_.report(report::ReadsRows{flight.job->id, part.region});
     }
-    gather.parts.push_back(
-        {part.region, right.sealed_epoch, right.blocks, part.pieces, part.is_uncached != 0});
+    gather.parts.push_back({part.region, right.sealed_epoch, right.blocks, part.pieces,
+                            part.is_uncached != 0, part.summed_as});
     flight.regions.push_back(part.region);
     flight.is_sealed |= right.sealed_epoch != 0;
     pieces += part.pieces;

@@ -55,9 +55,13 @@ void Writes::start_sections(Job& job, const Operation& operation, std::span<cons
   for (const Section& section : sections) bytes += section.patches.size();
   const auto outcome =
       sections.size() > 1 ? std::make_shared<WriteOutcome>(sections.size()) : nullptr;
+  const bool has_vectors = !sections.empty() && !sections.front().vectors.empty();
+  const auto shared =
+      has_vectors ? sent_vectors_.share(sections.front().vectors) : SentVectors::Shared{};
   for (const Section& section : sections) {
     const bool wants_cache = section.head.wants_cache != 0;
-    const Lane lane = wants_cache || bytes > kDemandLaneBytes ? Lane::kBulk : Lane::kDemand;
+    const bool is_long = wants_cache || has_vectors || bytes > kDemandLaneBytes;
+    const Lane lane = is_long ? Lane::kBulk : Lane::kDemand;
     start({.job = &job,
            .operation = {.token = operation.token,
                          .key = {section.region(), 0},
@@ -66,9 +70,11 @@ void Writes::start_sections(Job& job, const Operation& operation, std::span<cons
            .outcome = outcome,
            .op = section.head.op,
            .stepping = stepping_of(job, section.head),
+           .shared = shared,
            .lane = lane,
            .wants_cache = wants_cache},
-          section.patches, /*may_borrow=*/lane == Lane::kBulk, now);
+          // A loan sends each block's head twice, which is much beside a list of vectors.
+          section.patches, /*may_borrow=*/is_long && !has_vectors, now);
   }
 }
 
@@ -208,11 +214,12 @@ void Writes::send(Pending& write, Part& part, Nanos now) {
   const ServerLinks& servers = node_.servers;
   const OpenRegion& open = *write.job->region_of(write.operation.key);
   const Nanos expires_at = std::min(write.operation.deadline, servers.leases().permit_end());
-  windows_.take(write.window(server), part.sent_bytes());
   if (part.is_retry) ++node_.counters.write_retries;
   FF_ASSERT(part.sent_on == kNoLink && !part.patches().empty());
   part.number = ++write.last_part;
   part.sent_on = node_.servers[server].link;
+  if (write.shared.serial != 0) send_vectors(write, part);
+  windows_.take(write.window(server), part.sent_bytes());
   const std::uint32_t process = write.job->port.process_of(write.operation.token);
   const Message message = Write{
       .write = write.id,
@@ -234,6 +241,22 @@ void Writes::send(Pending& write, Part& part, Nanos now) {
   if (part.borrowed.empty()) return node_.network.send(part.sent_on, write.lane, message);
   ++write.loans;
   node_.network.lend(part.sent_on, write.lane, message);
+}
+
+// The part's answer shows that they have left too, so it stands for their loan.
+void Writes::send_vectors(Pending& write, Part& part) {
+  const TenantId tenant = write.job->tenant;
+  part.sending = sent_vectors_.sending_for(part.sent_on, tenant, write.shared);
+  write.stepping.front().bags = part.sending.id;
+  part.vector_bytes = 0;
+  for (PatchReader reader = part.reader(); reader.next();) {
+    part.vector_bytes += write.stepping.front().terms.input_bytes();
+  }
+  if (!part.sending.is_new) return;
+  part.vector_bytes += write.shared.vectors.size();
+  ++write.loans;
+  node_.network.lend(part.sent_on, write.lane,
+                     BagGradients{part.sending.id, tenant, {write.shared.vectors}});
 }
 
 void Writes::leave_window(const Pending& write, Part& part) {
@@ -340,6 +363,7 @@ void Writes::report_ended(Nanos now) {
 }
 
 void Writes::on_closed(LinkId link) {
+  sent_vectors_.on_closed(link);
   for (auto& [id, write] : pending_) {
     for (Part& part : write.parts) {
       if (part.sent_on == link) take_back(write, part);

@@ -6,6 +6,7 @@
 #include <absl/container/btree_set.h>
 
 #include "agent/caches.h"
+#include "agent/sent_vectors.h"
 #include "agent/write_outcome.h"
 #include "agent/write_windows.h"
 #include "protocol/sections.h"
@@ -65,10 +66,13 @@ class Writes {
     // Of that message's receipts.
     bool backup_has_it = false;
     std::optional<std::uint64_t> primary_invalidations;
+    // Of that message's vectors, if it uses any.
+    SentVectors::Sending sending;
+    std::size_t vector_bytes = 0;  // That were sent ahead of it, or that its server will add.
 
     [[nodiscard]] Bytes patches() const { return borrowed.empty() ? Bytes(copied) : borrowed; }
     [[nodiscard]] std::size_t sent_bytes() const {
-      return patches().size() + heads.size() * sizeof(BlockHead);
+      return patches().size() + heads.size() * sizeof(BlockHead) + vector_bytes;
     }
     [[nodiscard]] PatchReader reader() const { return PatchReader(patches(), heads); }
     [[nodiscard]] bool may_take_effect() const { return is_retry || sent_on != kNoLink; }
@@ -81,6 +85,7 @@ class Writes {
     WriteId id;
     PatchOp op = PatchOp::kSet;
     std::vector<Stepping> stepping;  // As in Write.
+    SentVectors::Shared shared;
     Lane lane = Lane::kDemand;
     bool wants_cache = false;
     bool wants_receipts = false;
@@ -113,6 +118,7 @@ class Writes {
   // Sends a part whose turn has come, unless its blocks' server has changed or can't be used.
   void take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now);
   void send(Pending& write, Part& part, Nanos now);
+  void send_vectors(Pending& write, Part& part);
   void leave_window(const Pending& write, Part& part);
   // Stops waiting for the answer to its message.
   void take_back(Pending& write, Part& part);
@@ -151,6 +157,7 @@ class Writes {
   // lane, or a backup's receipt.
   absl::flat_hash_map<BlockKey, Watch> watches_;
   WriteWindows windows_;
+  SentVectors sent_vectors_;
   Nanos next_check_ = kNever;
   Nanos next_resend_ = kNever;
   // So that the servers forget finished writes.

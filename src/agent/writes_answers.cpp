@@ -53,7 +53,7 @@ std::optional<Writes::Part> Writes::take_part(Pending& write, std::uint32_t numb
   auto* found = std::ranges::find(write.parts, number, &Part::number);
   if (found == write.parts.end()) return std::nullopt;
   leave_window(write, *found);
-  if (!found->borrowed.empty()) --write.loans;
+  if (!found->borrowed.empty() || found->sending.is_new) --write.loans;
   Part part = std::move(*found);
   write.parts.erase(found);
   return part;
@@ -153,6 +153,7 @@ void Writes::on_refused(const WriteRefused& refusal, Nanos now) {
   auto part = take_part(write, refusal.part);
   if (!part) return;
   if (refusal.reason == Reason::kRetry) {
+    sent_vectors_.doubt(part->sent_on, write.job->tenant, part->sending.id);
     resend_later(write,
                  {.copied = std::move(part->copied),
                   .borrowed = part->borrowed,

@@ -99,9 +99,12 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
     agent.end_call(*state, operation, now);
   } else if (request.kind == RequestKind::kPatch) {
     const auto [bytes, slot, is_blocks] = std::bit_cast<PatchRequest>(request.crc);
-    if (slot >= kSlots || bytes > kMaxWriteBytes) return complete(token, FF_INVALID, {});
+    if (slot + slots_for(bytes) > kSlots || bytes > kMostBagBatchBytes) {
+      return complete(token, FF_INVALID, {});
+    }
     if (is_blocks == 0) ++meter->writes;  // The planner counts the others, by their events.
-    agent.write_sections(*state, operation, Bytes(request.slots[slot].bytes).first(bytes), now);
+    const Bytes batch = std::as_bytes(request.slots.subspan(slot)).first(bytes);
+    agent.write_sections(*state, operation, batch, now);
   } else {
     agent.write(*state, operation, request.data, request.crc, now);
   }

@@ -21,22 +21,28 @@ class MemoryCharge {
   [[nodiscard]] Charge& for_desks() { return desks_; }
   // False if its buffer is new, and the tenant has no room for it. From one thread at a time.
   bool admit(const RingRequest& request) {
-    const bool uses_slot = request.kind == RequestKind::kPatch;
-    const std::uint32_t slot = std::bit_cast<PatchRequest>(request.crc).slot % kSlots;
-    auto is_paid = uses_slot ? paid_slots_[request.token / kTickets * kSlots + slot]
-                             : paid_blocks_[request.token];
-    if (is_paid) return true;
-    const std::uint64_t cost = uses_slot ? sizeof(PieceSlot) / kBlockBytes : 1;
-    if (!rings_.resize(rings_.blocks() + cost)) return false;
-    is_paid = true;
+    if (request.kind != RequestKind::kPatch) return pay(paid_blocks_[request.token], 1);
+    const auto patches = std::bit_cast<PatchRequest>(request.crc);
+    const std::uint32_t first = patches.slot % kSlots;
+    for (auto slot = first; slot < std::min(first + slots_for(patches.bytes), kSlots); ++slot) {
+      const std::size_t at = request.token / kTickets * kSlots + slot;
+      if (!pay(paid_slots_[at], sizeof(PieceSlot) / kBlockBytes)) return false;
+    }
     return true;
   }
 
  private:
+  using Paid = std::bitset<std::size_t{kMaxChannels} * kTickets>;
+
+  bool pay(Paid::reference is_paid, std::uint64_t blocks) {
+    is_paid = is_paid || rings_.resize(rings_.blocks() + blocks);
+    return is_paid;
+  }
+
   Charge rings_;
   Charge desks_;
-  std::bitset<std::size_t{kMaxChannels} * kTickets> paid_blocks_;
-  std::bitset<std::size_t{kMaxChannels} * kTickets> paid_slots_;
+  Paid paid_blocks_;
+  Paid paid_slots_;
 };
 
 }  // namespace ff

@@ -19,6 +19,8 @@ class RowPlace {
   [[nodiscard]] bool is_found() const { return (where_ & kFound) != 0; }
   // A hint brought it, and nobody had read it.
   [[nodiscard]] bool is_unread() const { return (where_ & kUnread) != 0; }
+  // It lies in two pages, so `read` hands out a copy, which lasts only for that call of the sink.
+  [[nodiscard]] bool is_split() const { return (where_ & kSplit) != 0; }
   void forget() { where_ = 0; }
 
  private:

@@ -40,12 +40,12 @@ std::uint64_t review_number(const RowCache& cache) {
 class Scout {
  public:
   Scout(RowIndex index, RegionId region, std::span<const Piece> pieces, RowRewrites& rewrites,
-        bool is_hinted)
+        bool takes_all)
       : index_(index),
         region_(region),
         pieces_(pieces),
         rewrites_(rewrites),
-        may_pass_over_(!is_hinted && pieces.size() >= RowRewrites::kLeastRows) {}
+        may_pass_over_(!takes_all && pieces.size() >= RowRewrites::kLeastRows) {}
 
   // Ask for each row in turn.
   bool passes_over(std::size_t at) {
@@ -153,8 +153,9 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   std::optional<RowDoor> door(std::in_place, *cache_, region, is_hinted);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
   const bool are_all_indexed = pinned.empty() || std::ranges::all_of(pieces, is_indexed);
+  const bool is_chosen = arrival == Arrival::kChosen;
   Scout scout(cache_->index(), region, are_all_indexed ? pieces : pieces.first(0), rewrites,
-              is_hinted);
+              is_hinted || is_chosen);
   for (std::size_t at = 0; at < pieces.size(); rows += pieces[at++].length) {
     if (scout.passes_over(at)) continue;
     const Piece piece = pieces[at];
@@ -165,7 +166,7 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
               rows,
               RowIndex::hash(region, piece),
               {0, is_hinted ? RowMarks::kUnread : RowMarks::kNone}};
-      if (is_worth_keeping(row, *door, rewrites)) {
+      if (is_chosen || is_worth_keeping(row, *door, rewrites)) {
         lasting_.push_back(row);
       } else if (is_hinted) {
         passing_.push_back(row);
@@ -180,6 +181,20 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   store(passing_, kPassing, asked >> 32);
   if (wasted_bytes_ != 0) cache_->state->wasted_bytes += std::exchange(wasted_bytes_, 0);
   is_writing.store(0, std::memory_order_release);
+}
+
+void RowWriter::choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted) {
+  const CacheWriting writing;
+  const std::uint64_t review = review_number(*cache_);
+  std::optional<RowDoor> door(std::in_place, *cache_, region, /*is_hinted=*/false);
+  RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
+  Scout scout(cache_->index(), region, pieces, rewrites, /*takes_all=*/false);
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    Row row{.header = {pieces[at], region}, .hash = RowIndex::hash(region, pieces[at])};
+    is_wanted[at] = !scout.passes_over(at) && is_worth_keeping(row, *door, rewrites) ? 1 : 0;
+  }
+  door.reset();
+  if (review_number(*cache_) != review && lacks_pages(*cache_)) ask_for_pages();
 }
 
 // The agent counts an unpin before it looks for blocks that are being filled, and this takes the

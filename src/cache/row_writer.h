@@ -17,7 +17,11 @@ class RowRewrites;
 // Each thread has its own.
 class RowWriter {
  public:
-  enum class Arrival : std::uint8_t { kDemanded, kHinted };
+  enum class Arrival : std::uint8_t {
+    kDemanded,
+    kHinted,
+    kChosen,  // Demanded, and `choose` has wanted them already.
+  };
 
   // Comes first, and again whenever the cache or the seat may have changed. If the seat's last
   // thread was killed while it wrote, this frees what that held.
@@ -27,6 +31,9 @@ class RowWriter {
   // and `asked` was noted before they were asked for. Each piece lies within a block.
   void add(RegionId region, Stamp asked, std::span<const Piece> pieces, const std::byte* rows,
            Arrival arrival);
+  // Says of each miss whether `add` would keep it, for a reader that otherwise needs no row of it.
+  // The region is not pinned.
+  void choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted);
   // Whether it has set RowState::wants_pages since the last call. The agent must then be woken.
   [[nodiscard]] bool take_request() { return std::exchange(has_asked_, false); }
 

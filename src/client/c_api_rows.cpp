@@ -46,21 +46,13 @@ void check_range(const ff_rows& rows) {
        region.name, rows_there());
 }
 
-ff::Cursor& begin_call(const ff_region* region) {
-  require(region);
-  ff::Cursor& cursor = region->job->client.cursor();
-  cursor.follow_if_replaced();
-  cursor.rows().parts().clear();
-  return cursor;
-}
-
 // Checks the parts, and gives them to the thread's cursor. Null if there are none. A hint has no
 // output, and so no `spared`.
 ff::Cursor* take_parts(std::span<const ff_rows> parts, ff::SparedIds* spared,
                        const std::uint8_t* will_change = nullptr) {
   if (parts.empty()) return nullptr;
   require(parts.data());
-  ff::Cursor& cursor = begin_call(parts.front().region);
+  ff::Cursor& cursor = ff::begin_rows_call(parts.front().region);
   absl::InlinedVector<ff::RowPart, 4> checked;
   checked.reserve(parts.size());
   for (const ff_rows& rows : parts) {
@@ -82,7 +74,7 @@ ff::Cursor* take_parts(std::span<const ff_rows> parts, ff::SparedIds* spared,
 }
 
 ff::Cursor& take_ranges(const ff_region* region, ff::Numbers offsets, size_t length, void* out) {
-  ff::Cursor& cursor = begin_call(region);
+  ff::Cursor& cursor = ff::begin_rows_call(region);
   if (offsets.empty() || length == 0) return cursor;
   require(offsets.data());
   region->handle->check(offsets, length);
@@ -102,6 +94,14 @@ ff::StartedReading* started(const ff_reading* reading) {
 }
 
 }  // namespace
+
+ff::Cursor& ff::begin_rows_call(const ff_region* region) {
+  require(region);
+  ff::Cursor& cursor = region->job->client.cursor();
+  cursor.follow_if_replaced();
+  cursor.rows().parts().clear();
+  return cursor;
+}
 
 ff::RowPart ff::checked_part(const ff_rows& rows, const ff_rows& first, bool needs_data) {
   require(rows.region);

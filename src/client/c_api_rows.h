@@ -7,6 +7,8 @@
 
 namespace ff {
 
+// The thread's cursor in the region's job, with no parts.
+Cursor& begin_rows_call(const ff_region* region);
 // One part of a call that begins with `first`. It has no ids if its rows have no bytes.
 RowPart checked_part(const ff_rows& rows, const ff_rows& first, bool needs_data);
 

@@ -1,4 +1,5 @@
 // The C ABI's optimizers.
+#include "client/bag_step.h"
 #include "client/c_api_regions.h"
 #include "client/c_api_rows.h"
 #include "client/inline_states.h"
@@ -148,17 +149,26 @@ void check_distinct(ff::Numbers ids, const ff::RegionHandle& table) {
   }
 }
 
-ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_state) {
+// `bags` may be null. If they are to be sent, they go in `kept`.
+ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_state,
+                           const ff_bags* bags, std::list<ff::BagStep>& kept) {
   ff::StepTerms terms = checked_terms(step);
   terms.sets_state = sets_state ? 1 : 0;
   if (step.rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
   ff::RowWrite write{step.rows.region->handle,
-                     ff::checked_part(step.rows, first, /*needs_data=*/true),
+                     ff::checked_part(step.rows, first, /*needs_data=*/bags == nullptr),
                      static_cast<const std::byte*>(step.rows.data), ff::PatchOp::kStep, terms};
   check_distinct(write.ranges.ids, *write.region);
+  if (bags != nullptr) {
+    const ff::LeaseTable& leases = step.rows.region->job->client.cursor().agent().leases();
+    ff::BagStep& own = kept.emplace_back(write.ranges, terms, *bags, leases);
+    write.data = own.rows_gradients();
+    write.bags = own.has_batch() ? &own : nullptr;
+  }
   if (!sets_state) {
     check_numbers(step);
-    if (!is_finite(terms, {write.data, step.rows.count * terms.input_bytes()})) {
+    if (write.bags == nullptr &&
+        !is_finite(terms, {write.data, step.rows.count * terms.input_bytes()})) {
       fail(FF_INVALID, "the gradient of region '{}' isn't finite, so no table has taken a step",
            write.region->name);
     }
@@ -170,13 +180,16 @@ ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_
   return write;
 }
 
-ff_status send(const ff_step* steps, std::size_t count, bool sets_state) {
+ff_status send(const ff_step* steps, std::size_t count, bool sets_state,
+               const ff_bags* bags = nullptr) {
   return guarded([&] {
     if (count == 0) return;
     require(steps);
     std::vector<ff::RowWrite> writes;
-    for (const ff_step& step : std::span(steps, count)) {
-      writes.push_back(checked_write(step, steps->rows, sets_state));
+    std::list<ff::BagStep> kept;
+    for (std::size_t at = 0; at < count; ++at) {
+      const ff_bags* own = bags != nullptr && bags[at].starts != nullptr ? &bags[at] : nullptr;
+      writes.push_back(checked_write(steps[at], steps->rows, sets_state, own, kept));
     }
     ff::Cursor& cursor = steps->rows.region->job->client.cursor();
     cursor.follow_if_replaced();
@@ -265,6 +278,10 @@ ff_status ff_get_states(const ff_step* step) {
 
 ff_status ff_step_rows(const ff_step* steps, size_t count) {
   return send(steps, count, /*sets_state=*/false);
+}
+
+ff_status ff_step_bags(const ff_step* steps, const ff_bags* bags, size_t count) {
+  return send(steps, count, /*sets_state=*/false, bags);
 }
 
 ff_status ff_set_states(const ff_step* steps, size_t count) {

@@ -140,14 +140,16 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
 }
 
 ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_blocks,
-                                absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
-  const ff_ticket ticket =
-      take_ticket({.region = regions[first], .kind = RequestKind::kPatch, .regions = regions});
+                                absl::FunctionRef<std::size_t(std::span<std::byte>)> pack,
+                                std::uint32_t slots) {
+  const ff_ticket ticket = take_ticket(
+      {.region = regions[first], .kind = RequestKind::kPatch, .regions = regions, .slots = slots});
   absl::Cleanup unsent = [&] { release(ticket); };
   // The agent puts the id of a region that fails there.
   if (regions.size() > 1) std::memset(channel_->blocks[ticket].data(), 0, sizeof(RegionId));
   PatchRequest request{.slot = tickets_[ticket].slot, .is_blocks = is_blocks};
-  request.bytes = pack(channel_->slots[request.slot].bytes);
+  request.bytes =
+      pack(std::as_writable_bytes(std::span(channel_->slots).subspan(request.slot, slots)));
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
   const Nanos now = clock_now();
   set_deadlines(ticket, now);

@@ -71,11 +71,12 @@ class Cursor {
   std::optional<ff_ticket> start_read(const std::shared_ptr<RegionHandle>& region, BlockKey key,
                                       std::byte* out);
   ff_ticket start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key, Bytes data);
-  // Takes a slot. `pack` fills it as protocol/sections.h says, and returns the bytes used. The
+  // Takes slots. `pack` fills them as protocol/sections.h says, and returns the bytes used. The
   // sections are of these regions, which must outlast the ticket, and begin with the `first`.
   using Regions = std::span<const std::shared_ptr<RegionHandle>>;
   ff_ticket start_patches(Regions regions, std::size_t first, bool is_blocks,
-                          absl::FunctionRef<std::size_t(std::span<std::byte>)> pack);
+                          absl::FunctionRef<std::size_t(std::span<std::byte>)> pack,
+                          std::uint32_t slots = 1);
   // The writes from its `begin` until `end_call` are one call. All have ended by then.
   OpenCall& call() { return call_; }
   // Throws only if it has not failed already.
@@ -142,7 +143,9 @@ class Cursor {
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
   [[nodiscard]] Density& density();
-  [[nodiscard]] bool has_free_slot() { return has_free_ticket() && free_slot() < kSlots; }
+  [[nodiscard]] bool has_free_slots(std::uint32_t count) {
+    return has_free_ticket() && free_slots(count) < kSlots;
+  }
   // A read of a piece is either shown to the predictors and the trace, or only counted.
   void observe(EventKind kind, const RegionHandle& region, BlockKey key,
                std::size_t bytes = kBlockBytes) {
@@ -177,7 +180,8 @@ class Cursor {
     Nanos next_check = 0;
     Nanos harmless_at = 0;  // Of a write that is given up: no server applies it after that.
     std::uint32_t crc = 0;
-    std::uint32_t slot = 0;
+    std::uint32_t slot = 0;  // The first of
+    std::uint32_t slots = 0;
     std::uint32_t position = 0;  // Of its request.
     bool was_stranded = false;   // Its agent went without doing it.
     bool was_extended = false;
@@ -194,8 +198,8 @@ class Cursor {
   };
 
   ff_ticket take_ticket(Ticket details);
-  // kSlots if there is none.
-  [[nodiscard]] std::uint32_t free_slot() const;
+  // The first of so many in a row, or kSlots.
+  [[nodiscard]] std::uint32_t free_slots(std::uint32_t count) const;
   ff_ticket start_end_of_call();
   // It is free again once no agent may write to its block.
   Ticket release(ff_ticket ticket);

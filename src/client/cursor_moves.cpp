@@ -38,8 +38,8 @@ void Cursor::change_channel(Channel& next) {
     if (next.tickets[ticket] == FF_WRITE_UNKNOWN) give_up_write(ticket);
     tickets_[ticket].was_stranded = next.tickets[ticket] == FF_UNAVAILABLE;
     next.blocks[ticket] = channel_->blocks[ticket];
-    if (!tickets_[ticket].needs_slot()) continue;
-    next.slots[tickets_[ticket].slot] = channel_->slots[tickets_[ticket].slot];
+    const std::uint32_t slot = tickets_[ticket].slot;
+    std::copy_n(&channel_->slots[slot], tickets_[ticket].slots, &next.slots[slot]);
   }
   channel_ = &next;
   requests_sent_ = next.requests_taken;

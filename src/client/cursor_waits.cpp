@@ -24,7 +24,7 @@ ff_ticket Cursor::take_ticket(Ticket details) {
   details.latest = std::exchange(call_deadline_, kNever);
   details.fence = fence_;
   // Abandoned tickets come back as the agent ends their operations. The wait counts as this one's.
-  while (details.needs_slot() ? !has_free_slot() : !has_free_ticket()) {
+  while (!has_free_slots(details.slots)) {
     if (abandoned_tickets_ == 0) {
       fail(FF_LIMIT, "this thread has {} operations pending", std::popcount(~free_tickets_));
     }
@@ -38,16 +38,21 @@ ff_ticket Cursor::take_ticket(Ticket details) {
   const ff_ticket ticket = std::countr_zero(free_tickets_);
   const std::uint64_t bit = std::uint64_t{1} << ticket;
   std::ranges::replace(slot_holders_, bit, 0);
-  if (details.needs_slot()) slot_holders_[details.slot = free_slot()] = bit;
+  details.slot = free_slots(details.slots);
+  std::fill_n(&slot_holders_[details.slot], details.slots, bit);
   free_tickets_ &= ~bit;
   if (details.is_loading()) ++details.region->loading_writes;
   tickets_[ticket] = std::move(details);
   return ticket;
 }
 
-std::uint32_t Cursor::free_slot() const {
-  const auto is_free = [&](std::uint64_t holder) { return (holder & ~free_tickets_) == 0; };
-  return std::ranges::find_if(slot_holders_, is_free) - slot_holders_.begin();
+std::uint32_t Cursor::free_slots(std::uint32_t count) const {
+  std::uint32_t first = 0;
+  for (std::uint32_t slot = 0; slot < first + count; ++slot) {
+    if (slot == kSlots) return kSlots;
+    if ((slot_holders_[slot] & ~free_tickets_) != 0) first = slot + 1;
+  }
+  return first;
 }
 
 void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {

@@ -4,14 +4,18 @@
 
 namespace ff {
 
-void RowCall::start(std::span<const RowPart> parts, const RegionHandle* const* handles,
-                    bool is_awaited) {
+void RowCall::name_parts(std::span<const RowPart> parts, const RegionHandle* const* handles) {
   parts_ = parts;
   handles_ = handles;
   // If this agent has refused a region, its id may be another's by now.
   for (std::uint32_t part = 0; part < parts.size(); ++part) {
     if (handles[part]->refusal != FF_OK) fail_with({FF_NOT_FOUND, part});
   }
+}
+
+void RowCall::start(std::span<const RowPart> parts, const RegionHandle* const* handles,
+                    bool is_awaited) {
+  name_parts(parts, handles);
   reading_.start(site_.desk(), parts, is_awaited);
 }
 

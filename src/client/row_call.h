@@ -27,9 +27,11 @@ class RowCall {
   // One step of `advance`.
   std::optional<ReadSite::Pause> step(ReadingDriver& driver, RowSink& sink);
 
- private:
+  // These two also serve a reading of another kind. The first is the beginning of `start`.
+  void name_parts(std::span<const RowPart> parts, const RegionHandle* const* handles);
   [[noreturn]] void fail_with(const ReadFailure& failure);
 
+ private:
   ReadSite site_;
   RowReading reading_;
   std::span<const RowPart> parts_;

@@ -26,14 +26,51 @@ void RowReads::read(Fetching fetching) {
                               std::ranges::none_of(parts_.parts, &RowPart::is_uncached);
   is_observed_ = is_predictable || cursor_.is_tracing();
   from_blocks_.clear();
-  for (const auto* region : parts_.regions) {
-    if (!(*region)->has_pieces.load(std::memory_order_relaxed)) (*region)->has_pieces = true;
-  }
-  cursor_.prefetcher().overtake(parts_.parts, agent());
+  note_pieces();
   ReadPatience patience(cursor_.call_deadline());
   read_pieces(patience);
   if (!is_observed_) cursor_.count_misses(call_.reading().missed_pieces());
   if (!from_blocks_.empty()) read_blocks(patience.deadline());
+}
+
+bool RowReads::pool(BagReading& reading, std::span<const BagPart> bags) {
+  using enum ReadPatience::Verdict;
+  if (cursor_.is_tracing()) return false;
+  cursor_.begin_gather();
+  ReadSite& site = call_.site();
+  const absl::Cleanup end = [&] {
+    site.desk().release();
+    cursor_.end_gather(reading.has_declined() ? 0 : parts_.ranges);
+  };
+  const auto start = [&] {
+    call_.name_parts(parts_.parts, parts_.handles.data());
+    reading.start(site.desk(), bags);
+  };
+  note_pieces();
+  ReadPatience patience(cursor_.call_deadline());
+  for (start(); !reading.is_done();) {
+    const auto pause = site.step([&] { return reading.advance(*this); });
+    if (reading.failure().status != FF_OK) call_.fail_with(reading.failure());
+    if (!pause) continue;
+    const ReadPatience::Verdict verdict = patience.judge(site, reading.arrived_bytes());
+    if (verdict == kWait) {
+      pause->take(reading.urgency(), patience.next_ns());
+    } else if (verdict == kMoved) {
+      start();
+      cursor_.follow_if_replaced();
+    } else {
+      call_.fail_with(reading.lacking(verdict == kTimedOut ? FF_TIMEOUT : FF_UNAVAILABLE));
+    }
+  }
+  cursor_.count_misses(reading.missed_pieces());
+  return !reading.has_declined();
+}
+
+void RowReads::note_pieces() {
+  for (const auto* region : parts_.regions) {
+    if (!(*region)->has_pieces.load(std::memory_order_relaxed)) (*region)->has_pieces = true;
+  }
+  cursor_.prefetcher().overtake(parts_.parts, agent());
 }
 
 void RowReads::read_pieces(ReadPatience& patience) {

@@ -3,6 +3,7 @@
 
 #include "client/cursor.h"
 #include "client/row_call.h"
+#include "reading/bag_reading.h"
 
 namespace ff {
 
@@ -40,6 +41,8 @@ class RowReads final : private ReadingDriver {
   [[nodiscard]] RowParts& parts() { return parts_; }
   [[nodiscard]] const AgentView& agent();
   void read(Fetching fetching);
+  // The bags have the rows of its parts. False if those must be read by `read` instead.
+  bool pool(BagReading& reading, std::span<const BagPart> bags);
 
  private:
   // Bytes that are read from their whole block.
@@ -59,6 +62,7 @@ class RowReads final : private ReadingDriver {
   bool may_hit() override;
   std::size_t screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) override;
   [[nodiscard]] bool watches_hits() const override { return is_observed_; }
+  void note_pieces();
   void read_pieces(ReadPatience& patience);
   void read_blocks(Nanos deadline);
 

@@ -1,5 +1,6 @@
 #include "client/scatter.h"
 
+#include "client/bag_step.h"
 #include "client/window.h"
 #include "client/write_plan.h"
 #include "protocol/state_layout.h"
@@ -84,7 +85,7 @@ class Scatter {
       for (std::uint32_t at = 0, source = 0; at < writes_.size(); ++at) {
         if (writes_.size() > 1 && !round.add(writes_[at])) send_all(window);
         if (!are_alike(writes_[source], writes_[at])) source = at;
-        cut(writes_[at], source, window);
+        writes_[at].bags != nullptr ? send_bags(at, window) : cut(writes_[at], source, window);
       }
       has_cut_all_ = true;
       send_all(window);
@@ -133,14 +134,31 @@ class Scatter {
     }
     const ShardId shard = piles_.size() == 1 ? 0 : region.shard_of(block, piles_.size());
     WritePlan::Pile*& pile = piles_[shard < piles_.size() ? shard : 0];
-    if (pile == nullptr) {
-      const auto [primary, backup] = leases.copies(shard);
-      // In this order both the primaries and the backups take turns.
-      const auto apart = static_cast<std::uint16_t>(
-          bytes_ > writes_.size() * kBytesForPairs ? backup - primary : 0);
-      pile = &plan_.pile(std::uint32_t{apart} << 16 | primary);
-    }
+    if (pile == nullptr) pile = &plan_.pile(route_of(shard));
     return *pile;
+  }
+
+  [[nodiscard]] std::uint32_t route_of(ShardId shard) const {
+    const auto [primary, backup] = cursor_.agent().leases().copies(shard);
+    // In this order both the primaries and the backups take turns.
+    const auto apart =
+        static_cast<std::uint16_t>(bytes_ > writes_.size() * kBytesForPairs ? backup - primary : 0);
+    return std::uint32_t{apart} << 16 | primary;
+  }
+
+  void send_bags(std::uint32_t source, Window& window) {
+    BagStep& bags = *writes_[source].bags;
+    const auto count = [&](std::uint32_t /*source*/, std::uint32_t block, std::size_t bytes) {
+      cursor_.count_write(*regions_[source], block, bytes);
+    };
+    while (bags.has_batch()) {
+      const std::size_t bytes = bags.plan_batch(
+          plan_.head_of(source), [&](ShardId shard) { return route_of(shard); }, count);
+      send(window, source, bytes, [&](std::span<std::byte> room) {
+        bags.pack_batch(room.first(bytes));
+        return bytes;
+      });
+    }
   }
 
   void send_all(Window& window) {
@@ -148,29 +166,34 @@ class Scatter {
       while (plan_.has_batch()) send_batch(window);
       window.finish();
     }
+    window.finish();  // Bags are sent as they come.
     piles_.clear();
     cuts_ = 0;
   }
 
   void send_batch(Window& window) {
-    while (window.exceeds_timeout(kMaxWriteBytes / kBlockBytes)) {
-      window.wait_until(window.ended() + 1);
-    }
-    window.make_room_in_slots();
     const auto count = [&](std::uint32_t source, std::uint32_t block, std::size_t patch_bytes) {
       const RegionHandle& region = *regions_[source];
       unit_ == Unit::kCachedBlocks ? cursor_.observe(EventKind::kWrite, region, region.key(block))
                                    : cursor_.count_write(region, block, patch_bytes);
     };
+    send(window, plan_.next_source(), kMaxWriteBytes, [&](std::span<std::byte> room) {
+      const std::size_t bytes = plan_.pack(room, count);
+      if (has_cut_all_ && plan_.is_packed()) cursor_.call().note_next_is_last();
+      return bytes;
+    });
+  }
+
+  void send(Window& window, std::uint32_t source, std::size_t most_bytes,
+            absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
+    while (window.exceeds_timeout(most_bytes / kBlockBytes) && window.ended() != window.begun()) {
+      window.wait_until(window.ended() + 1);
+    }
+    window.make_room_in_slots(slots_for(most_bytes));
     std::size_t bytes = 0;
-    const ff_ticket ticket =
-        cursor_.start_patches(regions_, plan_.next_source(), unit_ == Unit::kCachedBlocks,
-                              [&](std::span<std::byte> room) {
-                                bytes = plan_.pack(room, count);
-                                if (has_cut_all_ && plan_.is_packed())
-                                  cursor_.call().note_next_is_last();
-                                return bytes;
-                              });
+    const ff_ticket ticket = cursor_.start_patches(
+        regions_, source, unit_ == Unit::kCachedBlocks,
+        [&](std::span<std::byte> room) { return bytes = pack(room); }, slots_for(most_bytes));
     window.add(ticket, {}, (bytes + kBlockBytes - 1) / kBlockBytes);
   }
 
@@ -206,9 +229,10 @@ void check_elements(ByteLayout layout, const RowPart& ranges, std::size_t size) 
 }  // namespace
 
 void scatter(Cursor& cursor, std::span<const RowWrite> writes) {
-  for (const auto& [region, ranges, data, op, terms, state] : writes) {
-    region->check_writable();
-    if (element_bytes(op) != 1) check_elements(region->layout, ranges, element_bytes(op));
+  for (const RowWrite& write : writes) {
+    write.region->check_writable();
+    const std::size_t size = element_bytes(write.op);
+    if (size != 1) check_elements(write.region->layout, write.ranges, size);
   }
   Scatter(cursor, writes, Unit::kBytes).run();
 }

@@ -7,6 +7,8 @@
 
 namespace ff {
 
+class BagStep;
+
 struct RowWrite {
   std::shared_ptr<RegionHandle> region;
   RowPart ranges;  // They lie in the region.
@@ -15,6 +17,7 @@ struct RowWrite {
   // These two are for kStep. Its ranges are distinct rows, each within a block.
   StepTerms terms;
   FullRegionId state = 0;
+  BagStep* bags = nullptr;  // A step may have these in place of `data`.
 };
 
 // Arguments are checked before anything is written. Where ranges overlap, they take effect in

@@ -33,8 +33,8 @@ class Window {
   void make_room() {
     if (!cursor_.has_free_ticket()) wait_until((oldest_ + next_ + 1) / 2);
   }
-  void make_room_in_slots() {
-    if (!cursor_.has_free_slot()) wait_until(std::min(oldest_ + 1, next_));
+  void make_room_in_slots(std::uint32_t slots) {
+    while (!cursor_.has_free_slots(slots) && oldest_ != next_) wait_until(oldest_ + 1);
   }
   // Each operation's own timeout runs from its start, so none may queue behind more than that
   // allows. This says whether so many more would.

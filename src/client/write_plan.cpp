@@ -147,7 +147,9 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
   const std::uint32_t source = pile.runs_.back().source;
   SectionHead head = sources_[source];
   std::size_t used = sizeof head;
-  for (std::size_t claimed = 0; !pile.runs_.empty() && used < kSectionBytes;) {
+  // What a server will make of it, which has a gradient in place of each list of vectors.
+  std::size_t expanded = used;
+  for (std::size_t claimed = 0; !pile.runs_.empty() && expanded < kSectionBytes;) {
     Pile::Run& run = pile.runs_.back();
     if (run.source != source) break;
     if (!run.is_sorted) sort(pile, run);
@@ -164,7 +166,10 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
       expect_bytes({rest[count + kCutsAhead].data, rest[count + kCutsAhead].length});
     }
     const std::size_t end = used + sizeof(BlockHead) + bytes;
-    if (end > room.size()) break;
+    expanded += sizeof(BlockHead) + (head.role == SectionRole::kUsesVectors
+                                         ? count * (sizeof(PatchHead) + head.terms.input_bytes())
+                                         : bytes);
+    if (end > room.size() || expanded > kMaxWriteBytes) break;
     // Another core has read the room last, and the checksum would wait for each of its lines.
     for (; claimed < std::min(end + kClaimedAheadBytes, room.size()); claimed += kCacheLine) {
       expect_write(&room[claimed]);

@@ -55,6 +55,7 @@ class WritePlan {
   // routes. The reference lasts until the next `pack`.
   Pile& pile(std::uint32_t route) { return piles_[route]; }
 
+  [[nodiscard]] const SectionHead& head_of(std::uint32_t source) const { return sources_[source]; }
   [[nodiscard]] bool has_batch() const { return !piles_.empty(); }
   [[nodiscard]] bool is_packed() const { return piles_.empty() && later_.empty(); }
   [[nodiscard]] std::uint32_t next_source() { return next_pile()->second.runs_.back().source; }

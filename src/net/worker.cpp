@@ -31,7 +31,7 @@ constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 thread_local Worker* this_worker = nullptr;
 
 bool is_part_of_a_write(const Message& message) {
-  return std::holds_alternative<Write>(message) ||
+  return std::holds_alternative<Write>(message) || std::holds_alternative<BagGradients>(message) ||
          std::holds_alternative<ReplicatePatches>(message) ||
          std::holds_alternative<Replicated>(message);
 }

@@ -3,6 +3,9 @@
 //
 // The answer is those pieces back to back. It comes as fragments and gaps, which cover it exactly
 // once and in any order, so that other traffic can pass and each fragment can be received in place.
+//
+// A batch may ask for *sums* of rows instead. The answer then has one vector for each run of
+// pieces, and a piece that is not in its sum has a gap of no bytes.
 #pragma once
 
 #include <vector>
@@ -46,6 +49,10 @@ struct [[gnu::packed]] RoutedPiece {
 };
 static_assert(sizeof(RoutedPiece) == 10 && alignof(RoutedPiece) == 1);
 
+// In the offset of a piece that is in the same sum as the one before it.
+inline constexpr std::uint16_t kJoinsSum = 0x8000;
+inline constexpr std::size_t kMostSummedPieces = 64;
+
 // The pieces of one region. The agent vouches for all of this.
 struct GatherPart {
   RegionId region = 0;
@@ -53,6 +60,8 @@ struct GatherPart {
   std::uint32_t blocks = 0;  // The region's size.
   std::uint32_t pieces = 0;
   bool is_uncached = false;  // The answer reaches no cache, so the asker becomes no sharer.
+  // Nonzero in all the parts of a Gather of sums: the ff_element of rows of one length.
+  std::uint8_t summed_as = 0;
 };
 
 struct Gather {
@@ -119,5 +128,25 @@ inline std::uint32_t answer_sum(BlockKey key, std::size_t offset, Bytes bytes,
                                 std::size_t block_bytes = kBlockBytes) {
   return bytes.size() == block_bytes ? checksum(key, bytes) : piece_sum(key, offset, bytes);
 }
+
+// The same for a sum. It covers the vector, and which pieces are in it.
+class SumCheck {
+ public:
+  explicit SumCheck(RegionId region) : region_(region) {}
+
+  void add(Piece piece) {
+    members_ += static_cast<std::uint32_t>(mix(piece.bits()));
+    is_empty_ = false;
+  }
+  // An empty one need not have been sent.
+  [[nodiscard]] std::uint32_t of(Bytes vector) const {
+    return is_empty_ ? 0 : piece_sum({region_, members_}, 0, vector);
+  }
+
+ private:
+  RegionId region_;
+  std::uint32_t members_ = 0;
+  bool is_empty_ = true;
+};
 
 }  // namespace ff

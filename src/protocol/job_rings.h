@@ -38,7 +38,7 @@ enum class RequestKind : std::uint32_t {
 
 struct PatchRequest {
   std::uint32_t bytes : 24;
-  std::uint32_t slot : 7;       // Where the patches are.
+  std::uint32_t slot : 7;       // Where the patches begin.
   std::uint32_t is_blocks : 1;  // Whole ones, which the job caches, and counts by their events.
 };
 
@@ -55,7 +55,12 @@ struct alignas(32) RequestRecord {
 
 // Together they fill 25 Gb/s at a round trip of 2 ms.
 inline constexpr std::uint32_t kSlots = 24;
-static_assert(kMaxWriteBytes < 1 << 24);
+static_assert(kSlots * kMaxWriteBytes < 1 << 24);
+
+// A longer batch than one slot holds goes on in the next ones.
+constexpr std::uint32_t slots_for(std::size_t bytes) {
+  return bytes == 0 ? 1 : (bytes + kMaxWriteBytes - 1) / kMaxWriteBytes;
+}
 
 struct alignas(kBlockBytes) PieceSlot {
   std::array<std::byte, kMaxWriteBytes> bytes;

@@ -28,7 +28,8 @@ constexpr std::uint32_t most_answer_bytes(Urgency urgency) {
 struct ParcelPart {
   RegionId region = 0;
   std::uint16_t pieces = 0;
-  std::uint8_t is_uncached = 0;  // As in GatherPart.
+  std::uint8_t is_uncached = 0;  // These two as in GatherPart.
+  std::uint8_t summed_as = 0;
 };
 
 // What the program asks for. Each `_at` is an offset in the desk's room.

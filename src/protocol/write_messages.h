@@ -62,6 +62,7 @@ struct Stepping {
   RegionShape state_shape;
   Extents state_extents;
   InlineStates inline_states;  // The state's, as the catalog has it.
+  std::uint32_t bags = 0;      // Nonzero: the patches list vectors of that BagGradients.
 };
 
 // Some of a write's blocks. Any of them may come again in a later part.

@@ -37,14 +37,24 @@ Desk& HeldDesk::desk() {
   return *desk_;
 }
 
-void HeldDesk::cache(const Delivery& delivery, RowWriter::Arrival arrival) {
+void HeldDesk::write_cache(absl::FunctionRef<void()> write) {
   agent_->write_cache([&] {
-    if (!delivery.asked) return;
     if (!is_seated_) writer_.sit(*agent_->rows, number());
     is_seated_ = true;
-    writer_.add(delivery.region.id, *delivery.asked, delivery.pieces, delivery.bytes, arrival);
+    write();
   });
   if (writer_.take_request()) agent_->ask_for_pages();
+}
+
+void HeldDesk::cache(const Delivery& delivery, RowWriter::Arrival arrival) {
+  if (!delivery.asked) return;
+  write_cache([&] {
+    writer_.add(delivery.region.id, *delivery.asked, delivery.pieces, delivery.bytes, arrival);
+  });
+}
+
+void HeldDesk::choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted) {
+  write_cache([&] { writer_.choose(region, pieces, is_wanted); });
 }
 
 void HeldDesk::release() noexcept {

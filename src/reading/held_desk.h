@@ -32,6 +32,8 @@ class HeldDesk {
   // Adds the rows to the row cache. The desk's number is its seat, so the cache too has as many
   // writers as there are reads.
   void cache(const Delivery& delivery, RowWriter::Arrival arrival);
+  // See RowWriter::choose. The flags stay as they are if the cache has gone.
+  void choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted);
 
   // How many bytes of answers its reads should have under way. The higher a desk's number, the more
   // reads the job has at once, and the less each gets.
@@ -76,6 +78,8 @@ class HeldDesk {
     std::uint32_t region;
     std::uint32_t piece;
   };
+
+  void write_cache(absl::FunctionRef<void()> write);
 
   const AgentView* agent_ = nullptr;
   Desk* desk_ = nullptr;

@@ -38,6 +38,13 @@ struct RowPart {
   }
 };
 
+// Of bytes that lie within one block.
+inline Piece piece_at(ByteLayout layout, std::uint64_t offset, std::uint64_t length) {
+  const std::uint64_t block = layout.block_of(offset);
+  // Put together in a register, since reading narrow stores back as one word is slow.
+  return std::bit_cast<Piece>(block | (offset - layout.start_of(block)) << 32 | length << 48);
+}
+
 // A part with a copy of its ids. `owner` keeps its region alive.
 class OwnedPart {
  public:

@@ -45,6 +45,13 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   std::vector patches(write.patches.begin(), write.patches.end());
   const std::size_t blocks = put_heads(patches, write.heads);
   if (blocks == 0 || (blocks > 1 && write.wants_receipts)) return turn_away(Reason::kCorrupt);
+  if (staged_bytes_[write.tenant] >= kStagedBytes) return turn_away(Reason::kRetry);
+  if (!write.stepping.empty() && write.stepping.front().bags != 0) {
+    const std::size_t block_bytes = replica_.options.block_bytes_of(write.region);
+    if (const auto refusal = bags_.expand(link, write, block_bytes, patches, now)) {
+      return turn_away(*refusal);
+    }
+  }
   // It is charged for what the backups will be sent.
   const std::size_t bytes =
       unshortened_bytes(patches, replica_.options.block_bytes_of(write.region)) +
@@ -56,10 +63,7 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
       .task = next_task_++,
       .bytes = static_cast<std::uint32_t>(wire_bytes(ReplicatePatches{}) + bytes)};
   const auto traffic = lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch;
-  if (staged_bytes_[write.tenant] >= kStagedBytes ||
-      !replica_.scheduler->push(traffic, transfer, now)) {
-    return turn_away(Reason::kRetry);
-  }
+  if (!replica_.scheduler->push(traffic, transfer, now)) return turn_away(Reason::kRetry);
   Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
   if (link != kOwnLink) staged.writer = LateWrites::writer_of(transfer.task, link, write, now);
   staged.write.patches = {};
@@ -574,7 +578,8 @@ void PrimaryWrites::advance(Nanos now) {
   review_writes(now);
   conclude(now);
   review_lines();
-  if (!staged_.empty() || !waiting_.empty()) review_soon(now);
+  bags_.forget_unused_since(now - replica_.options.timing.lease_ns);
+  if (!staged_.empty() || !waiting_.empty() || !bags_.empty()) review_soon(now);
 }
 
 std::vector<std::uint64_t> PrimaryWrites::sorted_tasks() const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "server/arrears.h"
+#include "server/bag_expander.h"
 #include "server/commits.h"
 #include "server/late_writes.h"
 #include "server/patch_walk.h"
@@ -29,6 +30,10 @@ class PrimaryWrites {
         commits_(replica, mender, std::bind_front(&PrimaryWrites::wake, this)) {}
 
   void on_write(LinkId link, Lane lane, const Write& write, Nanos now);
+  void on_gradients(LinkId link, const BagGradients& gradients, Nanos now) {
+    bags_.take(link, gradients, now);
+    review_soon(now);
+  }
   // To the writes that came on kOwnLink.
   std::vector<Written>& own_answers() { return own_answers_; }
   // It is this write's turn on the link.
@@ -170,6 +175,7 @@ class PrimaryWrites {
   Resume resume_;
   Commits commits_;
   Stepper stepper_{replica_, mender_};
+  BagExpander bags_;
   Arrears arrears_{replica_};
   UnpaidSteps unpaid_{replica_, std::bind_front(&PrimaryWrites::wake, this)};
   LateWrites late_{replica_.options.entry.capacity_blocks,

@@ -25,6 +25,17 @@ struct ReadOrder {
     AnswerRange range;
     std::uint32_t link_bytes = 0;
     std::uint32_t whole_blocks = 0;
+    // Finding and adding its pieces takes about as long as sending so many bytes at 25 Gb/s.
+    std::uint32_t work_bytes = 0;
+
+    // The next one follows it directly.
+    void add(const Slice& next) {
+      range.pieces += next.range.pieces;
+      range.bytes += next.range.bytes;
+      link_bytes += next.link_bytes;
+      whole_blocks += next.whole_blocks;
+      work_bytes += next.work_bytes;
+    }
   };
 
   // Null unless the pieces lie within their regions and the map's shards, and add up as the head
@@ -40,6 +51,7 @@ struct ReadOrder {
   [[nodiscard]] BlockKey key_of(std::size_t piece) const {
     return {head.parts[part_of(piece)].region, pieces[piece].block};
   }
+  [[nodiscard]] bool is_of_sums() const { return !joins_sum.empty(); }
   [[nodiscard]] Nanos deadline() const { return came_at + head.patience_us * kMicrosecond; }
 
   Gather head;  // Without its payload.
@@ -47,6 +59,7 @@ struct ReadOrder {
   Nanos came_at = 0;
   bool is_sealed_blocks = true;  // Each piece is a whole block of a sealed region.
   absl::InlinedVector<RoutedPiece, 4> pieces;
+  std::vector<std::uint8_t> joins_sum;  // For each of those, in place of its kJoinsSum.
   absl::InlinedVector<std::uint32_t, 4> part_ends;
   absl::InlinedVector<Slice, 4> slices;
   // For each piece, if this server passes them on. See server/relay.h.

@@ -1,20 +1,18 @@
 #include "server/read_queue.h"
 
 #include "server/range_reader.h"
+#include "server/sum_reader.h"
 
 namespace ff {
 namespace {
-
-// Finding a piece takes about as long as sending this many bytes at 25 Gb/s, so a tenant's demand
-// for shorter ones is charged as much.
-constexpr std::uint32_t kLeastDemandBytes = 64;
 
 TrafficClass traffic_for(Urgency urgency) {
   if (urgency == Urgency::kPrefetch) return TrafficClass::kPrefetch;
   return urgency == Urgency::kSingle ? TrafficClass::kDemand : TrafficClass::kBatch;
 }
 
-// A transfer's task is its order's serial, and then its slice's index.
+// A transfer's task is its order's serial, and then its slice's index. Demand is charged for the
+// server's work where that is more than its bytes.
 Transfer transfer_of(std::uint64_t serial, const ReadOrder& order, std::size_t index,
                      Urgency urgency) {
   const ReadOrder::Slice& slice = order.slices[index];
@@ -24,8 +22,7 @@ Transfer transfer_of(std::uint64_t serial, const ReadOrder& order, std::size_t i
           .tenant = order.head.tenant,
           .deadline = order.deadline(),
           .task = serial * kMostGatherPieces + index,
-          .bytes =
-              std::max(slice.link_bytes, is_prefetch ? 0 : slice.range.pieces * kLeastDemandBytes)};
+          .bytes = std::max(slice.link_bytes, is_prefetch ? 0 : slice.work_bytes)};
 }
 
 class ReadChore final : public Chore {
@@ -41,7 +38,12 @@ class ReadChore final : public Chore {
   void run(Outlet& outlet) override {
     if (!order_->relayed.empty()) return pass_on(outlet);
     visit_ = access_.store.grace().visit();
-    auto referred = read_range(access_, *order_, range_, waited_us_, outlet);
+    std::vector<Referral::Item> referred;
+    if (order_->is_of_sums()) {
+      read_sums(access_, *order_, range_, waited_us_, outlet);
+    } else {
+      referred = read_range(access_, *order_, range_, waited_us_, outlet);
+    }
     // One piece at random stands for all.
     const std::size_t sample = range_.first_piece + mix(order_->came_at) % range_.pieces;
     access_.heat.note(order_->pieces[sample].shard, range_.bytes);
@@ -55,7 +57,7 @@ class ReadChore final : public Chore {
     for (std::byte* to = room.data();
          const auto& block :
          std::span(order_->relayed).subspan(range_.first_piece, range_.pieces)) {
-      to = std::ranges::copy(block->data, to).out;
+      to = std::copy_n(block->data.data(), block->data.size(), to);
       fragment.sum += block->crc;
     }
     outlet.send(fragment);
@@ -212,16 +214,14 @@ void ReadQueue::add_to_run(const Transfer& transfer, std::optional<Reason> refus
   if (serial != run_.serial || refusal != run_.refusal || is_prefetch != run_.is_prefetch ||
       slice.range.offset != total.range.offset + total.range.bytes ||
       total.range.bytes + slice.range.bytes > kMostFragmentBytes ||
+      (order.is_of_sums() && total.work_bytes + slice.work_bytes > kMostFragmentBytes) ||
       total.whole_blocks + slice.whole_blocks > kMostFragmentBytes / kBlockBytes) {
     flush();
     run_ = {serial, queued_.at(serial).order, 1, slice, is_prefetch, refusal};
     return;
   }
   ++run_.slices;
-  total.range.pieces += slice.range.pieces;
-  total.range.bytes += slice.range.bytes;
-  total.link_bytes += slice.link_bytes;
-  total.whole_blocks += slice.whole_blocks;
+  total.add(slice);
 }
 
 void ReadQueue::flush() {

@@ -36,7 +36,7 @@ bool are_laid_out_alike(Bytes debts, const Stepping& stepping, const BlockStates
 bool has_sound_stepping(const Write& write, const ServerOptions& options) {
   if (write.op != PatchOp::kStep) return write.stepping.empty();
   if (write.stepping.size() != 1 || write.wants_cache || write.wants_receipts) return false;
-  const auto& [terms, state, shape, extents, inline_states] = write.stepping.front();
+  const auto& [terms, state, shape, extents, inline_states, bags] = write.stepping.front();
   if (!terms.is_sound() || terms.input_bytes() == 0 ||
       !fits(write.shape, options.block_bytes_of(write.region))) {
     return false;

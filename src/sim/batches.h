@@ -19,6 +19,9 @@ class Batches {
       kept_.clear();
     }
     std::vector<std::byte>& batch = kept_.emplace_back();
+    if (!sections.empty() && !sections.front().vectors.empty()) {
+      append_section(batch, {.role = SectionRole::kHasVectors}, sections.front().vectors);
+    }
     for (Section section : sections) {
       const OpenRegion* open = job.region_of({section.region(), 0});
       if (open != nullptr) section.head.region = open->info.full_id();

@@ -31,6 +31,9 @@ Library::Call::Call(Library& owner, Read details)
       awaited_at(owner.host_.now() + read.unawaited_ns) {
   for (RowPart& part : read.parts) part = owned.emplace_back(with_own_region(part)).part();
   reading.start(desk, read.parts, read.unawaited_ns == 0);
+  if (read.bags.empty()) return;
+  sums = std::make_unique<BagReading>();
+  sums->start(desk, read.bags);
 }
 
 Nanos Library::Call::now() {
@@ -111,7 +114,7 @@ void Library::advance(std::list<Call>::iterator call) {
   call->desk.release();
   std::list<Call> ended;
   ended.splice(ended.end(), calls_, call);
-  call->read.on_end(status, call->reading);
+  call->sums ? call->read.on_sums(status, *call->sums) : call->read.on_end(status, call->reading);
 }
 
 ff_status Library::step(Call& call) {
@@ -127,21 +130,27 @@ ff_status Library::step(Call& call) {
     call.until = now + call.read.preemption();
     return FF_PENDING;
   }
+  if (call.sums) return drive(call, *call.sums, [&] { return call.sums->advance(call); });
   if (now >= call.awaited_at) call.reading.promote();
   SinkOf<CopyRows> sink;
+  return drive(call, call.reading, [&] { return call.reading.advance(call, sink); });
+}
+
+ff_status Library::drive(Call& call, const auto& reading, const auto& advance) {
+  const Nanos now = host_.now();
   Nanos due = 0;
-  while (due == 0 && !call.reading.is_done()) {
-    due = call.reading.advance(call, sink);
+  while (due == 0 && !reading.is_done()) {
+    due = advance();
     call.noted_clock.reset();
-    if (!call.read.preemption || !call.reading.has_unconfirmed_hits()) continue;
+    if (!call.read.preemption || !reading.has_unconfirmed_hits()) continue;
     call.is_preempted = true;
     call.watched = nullptr;
     call.until = now + call.read.preemption();
     return FF_PENDING;
   }
-  if (call.reading.is_done()) {
+  if (reading.is_done()) {
     desks->counts().used_prefetch_bytes += call.reading.take_prefetched_bytes();
-    return call.reading.failure().status;
+    return reading.failure().status;
   }
   const Nanos deadline = call.awaited_at + call.read.timeout_ns;
   if (!attachment_.agent_is_alive()) return FF_UNAVAILABLE;

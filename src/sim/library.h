@@ -4,8 +4,8 @@
 
 #include <list>
 
+#include "reading/bag_reading.h"
 #include "reading/row_hints.h"
-#include "reading/row_reading.h"
 #include "sim/daemons.h"
 
 namespace ff::sim {
@@ -22,6 +22,9 @@ class Library final : public AgentView, private Occupant {
     // How long the thread loses its processor for, before and after it reads the clock for its
     // hits.
     std::function<Nanos()> preemption;
+    // In place of `parts`, with all that they point to lasting to the end. It then ends thus.
+    std::vector<BagPart> bags;
+    std::function<void(ff_status, const BagReading&)> on_sums;
   };
 
   Library(NodeHost& node, Attachment& attachment);
@@ -57,6 +60,7 @@ class Library final : public AgentView, private Occupant {
     Read read;
     std::vector<OwnedPart> owned;
     RowReading reading;
+    std::unique_ptr<BagReading> sums;  // In its place.
     Nanos awaited_at;
     std::optional<Overtaking> overtaking;
     std::optional<Nanos> noted_clock;
@@ -79,6 +83,7 @@ class Library final : public AgentView, private Occupant {
 
   // How it has ended, or FF_PENDING.
   ff_status step(Call& call);
+  ff_status drive(Call& call, const auto& reading, const auto& advance);
   void advance(std::list<Call>::iterator call);
 
   Host& host_;

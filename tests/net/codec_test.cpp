@@ -34,6 +34,7 @@ std::vector<Message> samples() {
                   .refusals = {{2, Reason::kLost}, {3, Reason::kFull}, {4, Reason::kInDoubt}},
                   .cacheable = {4, 5},
                   .invalidations = 6},
+          BagGradients{.id = 1, .tenant = 2},
           WriteCheck{.id = 1, .task = 2, .next_task = 3, .asked_at = 4, .is_alive = true},
           StateShape{.state = 1, .block_bytes = 2},
           Receipt{.id = 1, .part = 2, .is_from_primary = true, .invalidations = 3},

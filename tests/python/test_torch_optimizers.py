@@ -293,10 +293,10 @@ def test_many_tables_take_one_call_and_a_shared_one_takes_one_step(job, monkeypa
     modules = [far.Embedding(each) for each in tables + tables[-1:]]
     optimizer = far.Adagrad([{"params": modules[0], "lr": 2}, {"params": modules[1:]}], lr=1)
     sum(each(torch.tensor([3])).sum() for each in modules).backward()
-    calls, call = [], fairfetch._core.abi.lib.ff_step_rows
+    calls, call = [], fairfetch._core.abi.lib.ff_step_bags
     monkeypatch.setattr(
-        fairfetch._core.abi.lib, "ff_step_rows",
-        lambda *given: calls.append(given[1]) or call(*given)
+        fairfetch._core.abi.lib, "ff_step_bags",
+        lambda *given: calls.append(given[-1]) or call(*given)
     )
     optimizer.step()
     assert calls == [6]

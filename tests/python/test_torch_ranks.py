@@ -317,7 +317,7 @@ def doubt_together(rank):
     def end_late(handle, end=fairfetch._core.abi.lib.ff_end_step):
         return end(handle) or fairfetch.Status.WRITE_UNKNOWN
 
-    faults = ("ff_step_rows", fail), ("ff_end_step", end_late)
+    faults = ("ff_step_bags", fail), ("ff_end_step", end_late)
     for lr, fault in itertools.product([1, None], faults):
         model = DistributedDataParallel(zeros(lr=lr))
         finish = int if lr else fairfetch.torch.SGD(model).step

@@ -16,11 +16,12 @@ import torch
 from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
 
 import fairfetch
-from fairfetch.torch import Adagrad, Embedding, RowWiseAdagrad
+from fairfetch.torch import Adagrad, Embedding, EmbeddingBag, RowWiseAdagrad
 
 pytestmark = pytest.mark.timed
 KINDS = {"row-wise": RowWiseAdagrad, "plain": Adagrad}
 ROWS, WIDTH, TRAINERS = 8000, 32, 4
+BAG = 24
 BEGUN, ACKNOWLEDGED = 0, 1
 FAULTS = ("server", signal.SIGSTOP), ("server", signal.SIGKILL), ("agent", signal.SIGKILL)
 NO_ANSWER = {fairfetch.Status[each] for each in ("TIMEOUT", "UNAVAILABLE", "WRITE_UNKNOWN")}
@@ -35,30 +36,45 @@ def cluster():
 class Trainer:
     def __init__(self, job):
         self.modules = [Embedding(job.table(name)) for name in KINDS]
-        self.optimizers = [kind([each], lr=1) for kind, each in zip(KINDS.values(), self.modules)]
+        self.bags = [EmbeddingBag(each.table, "sum") for each in self.modules]
+        pairs = zip(KINDS.values(), zip(self.modules, self.bags))
+        self.optimizers = [kind(list(modules), lr=1) for kind, modules in pairs]
 
     def step(self, table, ids):
-        """Gives the weights that it found."""
+        """Gives the weights that it found, or their sums if the ids have two axes."""
         self.optimizers[table].zero_grad()
-        rows = self.modules[table](torch.from_numpy(ids))
+        rows = (self.bags if ids.ndim == 2 else self.modules)[table](torch.from_numpy(ids))
         rows.sum().backward()
         self.optimizers[table].step()
         return rows.detach().numpy()
 
 
+def distances_until(most):
+    """How far a row has moved after each number of steps."""
+    sizes = 1 / np.sqrt(np.arange(1, most + 1, dtype=np.float32))
+    return np.cumsum(np.insert(sizes, 0, 0))
+
+
 def steps_to(rows, most):
     """How many steps give each of them."""
-    sizes = 1 / np.sqrt(np.arange(1, most + 1, dtype=np.float32))
-    distances = np.cumsum(np.insert(sizes, 0, 0))
+    distances = distances_until(most)
     steps = np.searchsorted(distances, -rows[:, 0])
     assert (distances.take(steps, mode="clip")[:, None] == -rows).all(), "no serial order gives it"
     return steps
 
 
-def train(trainer, number, record, stop):
+def draw_bags(rng):
+    """No row is in two of them, so every gradient is still 1."""
+    ids = np.concatenate([range(40), 40 + rng.permutation(ROWS - 40)[:50 * BAG - 40]])
+    return rng.permutation(ids).reshape(-1, BAG)
+
+
+def train(trainer, number, record, stop, takes_bags):
     rng = np.random.default_rng(number)
     while not stop[0]:
         table, ids = rng.integers(len(KINDS)), np.union1d(rng.integers(ROWS, size=600), range(40))
+        if takes_bags:
+            ids = draw_bags(rng)
         least = record[:, ACKNOWLEDGED, table, ids].sum(0)
         record[number, BEGUN, table, ids] += 1
         try:
@@ -68,6 +84,10 @@ def train(trainer, number, record, stop):
             continue
         record[number, ACKNOWLEDGED, table, ids] += 1
         most = record[:, BEGUN, table, ids].sum(0)
+        if takes_bags:
+            near, far = distances_until(most.max())[[least, most - 1]].sum(2, np.float64)[..., None]
+            assert (near * (1 - 1e-5) <= -rows).all() and (-rows <= far * (1 + 1e-5)).all()
+            continue
         steps = steps_to(rows, most.max())
         assert (least <= steps).all() and (steps < most).all()
 
@@ -107,8 +127,8 @@ def cause_faults(processes, record):
     await_progress()
 
 
-@pytest.mark.parametrize("is_inline", [False, True])
-def test_each_row_and_its_state_take_the_same_steps_in_one_order(is_inline):
+@pytest.mark.parametrize("is_inline, takes_bags", [(False, False), (True, False), (True, True)])
+def test_each_row_and_its_state_take_the_same_steps_in_one_order(is_inline, takes_bags):
     torch.set_num_threads(1)
     jobs = [fairfetch.Job(node=node, timeout_ms=60_000) for node in range(2)]
     for name, kind in KINDS.items():
@@ -118,7 +138,9 @@ def test_each_row_and_its_state_take_the_same_steps_in_one_order(is_inline):
     record, stop = shared_zeros(TRAINERS, 2, len(KINDS), ROWS), shared_zeros(1)
     fork = multiprocessing.get_context("fork")
     processes = [
-        fork.Process(target=train, args=(trainers[number % 2], number, record, stop), daemon=True)
+        fork.Process(
+            target=train, args=(trainers[number % 2], number, record, stop, takes_bags), daemon=True
+        )
         for number in range(TRAINERS)
     ]
     for each in processes:

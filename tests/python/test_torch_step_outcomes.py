@@ -102,7 +102,7 @@ def test_a_load_that_fails_half_way_is_in_doubt(job, monkeypatch, statement):  #
 
 def test_a_first_write_that_fails_leaves_an_array_as_it_is(job, monkeypatch):  # noqa: F811
     modules = [far.Embedding(each, lr=1) for each in (np.zeros((4, 4)), zeros(job, 4))]
-    monkeypatch.setattr(lib, "ff_step_rows", lambda *_: fail())
+    monkeypatch.setattr(lib, "ff_step_bags", lambda *_: fail())
     with pytest.raises(fairfetch.Error) as raised:
         sum(each(IDS).sum() for each in modules).backward()
     assert raised.value.status == fairfetch.Status.UNAVAILABLE and not modules[0].table.any()
@@ -124,7 +124,7 @@ def test_long_rows_of_16_bits_round_once(job, dtype, width):  # noqa: F811
 @pytest.mark.parametrize("status", ["FULL", "DATA_LOST", "CORRUPT"])
 def test_a_refusal_of_some_blocks_leaves_the_step_in_doubt(job, monkeypatch, status):  # noqa: F811
     module = far.Embedding(zeros(job, 4), lr=1)
-    monkeypatch.setattr(lib, "ff_step_rows", lambda *_: fairfetch.Status[status])
+    monkeypatch.setattr(lib, "ff_step_bags", lambda *_: fairfetch.Status[status])
     with pytest.raises(fairfetch.Error) as raised:
         module(IDS).sum().backward()
     assert raised.value.status.name == "WRITE_UNKNOWN"

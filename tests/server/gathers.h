@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "protocol/bag_sums.h"
 #include "server/options.h"
 
 namespace ff {
@@ -72,6 +73,7 @@ class Answer {
         left_bytes_(gather.answer_bytes) {
     for (const GatherPart& part : gather.parts) {
       regions.resize(std::min(regions.size() + part.pieces, pieces.size()), part.region);
+      summed_as_.resize(regions.size(), part.summed_as);
     }
   }
 
@@ -82,7 +84,8 @@ class Answer {
         gaps[gap->range.first_piece + at] = gap->reason;
       }
     } else if (const auto* fragment = std::get_if<Fragment>(&message)) {
-      cover(fragment->range);
+      const bool is_of_sums = summed_as_.at(fragment->range.first_piece) != 0;
+      cover(fragment->range, is_of_sums);
       place(*fragment);
     }
   }
@@ -99,11 +102,14 @@ class Answer {
   bool are_sums_right = true;
 
  private:
-  void cover(AnswerRange range) {
+  // A sum's gaps come before its fragment.
+  void cover(AnswerRange range, bool may_have_gaps = false) {
     if (range.bytes > left_bytes_) fail(FF_INTERNAL, "more than was asked for");
     left_bytes_ -= range.bytes;
     for (std::size_t at = range.first_piece; at < range.first_piece + range.pieces; ++at) {
-      if (is_answered_.at(at)) fail(FF_INTERNAL, "piece {} came twice", at);
+      if (is_answered_.at(at) && !(may_have_gaps && gaps.contains(at))) {
+        fail(FF_INTERNAL, "piece {} came twice", at);
+      }
       is_answered_[at] = true;
     }
   }
@@ -117,15 +123,28 @@ class Answer {
     std::ranges::copy(fragment.data, &bytes[range.offset]);
     std::uint32_t sum = 0;
     Bytes rest = fragment.data;
-    for (std::size_t at = range.first_piece; at < range.first_piece + range.pieces; ++at) {
-      const RoutedPiece piece = pieces[at];
-      sum += answer_sum({regions.at(at), piece.block}, piece.offset, rest.first(piece.length));
-      rest = rest.subspan(piece.length);
+    const auto next = [&](std::size_t size) {
+      return std::exchange(rest, rest.subspan(size)).first(size);
+    };
+    std::optional<SumCheck> check;
+    for (std::size_t at = range.first_piece, end = at + range.pieces; at < end; ++at) {
+      RoutedPiece piece = pieces[at];
+      if (summed_as_.at(at) == 0) {
+        sum += answer_sum({regions.at(at), piece.block}, piece.offset, next(piece.length));
+        continue;
+      }
+      if (!check) check.emplace(regions.at(at));
+      piece.offset &= ~kJoinsSum;
+      if (!gaps.contains(at)) check->add(piece.piece());
+      if (at + 1 != end && (pieces[at + 1].offset & kJoinsSum) != 0) continue;
+      sum += check->of(next(sum_bytes(static_cast<ff_element>(summed_as_[at]), piece.length)));
+      check.reset();
     }
     are_sums_right &= sum == fragment.sum;
   }
 
   std::vector<bool> is_answered_;
+  std::vector<std::uint8_t> summed_as_;  // Of each piece.
   std::uint32_t left_bytes_;
 };
 

@@ -59,6 +59,7 @@ class LoneServer : Network {
   std::vector<Invalidate> invalidations;
   std::vector<RegionId> shapes_wanted;
   std::size_t acknowledged_writes = 0;
+  std::optional<Reason> refusal;  // Of the last write that was turned away.
 
  private:
   void send(LinkId link, Lane /*lane*/, const Message& message) override {
@@ -68,6 +69,7 @@ class LoneServer : Network {
     }
     if (const auto* each = std::get_if<Invalidate>(&message)) invalidations.push_back(*each);
     if (const auto* each = std::get_if<StateShape>(&message)) shapes_wanted.push_back(each->state);
+    if (const auto* each = std::get_if<WriteRefused>(&message)) refusal = each->reason;
     if (std::holds_alternative<Written>(message)) ++acknowledged_writes;
   }
   LinkId connect(const std::string& /*address*/) override { return kLine + 1; }

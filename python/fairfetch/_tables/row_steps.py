@@ -3,12 +3,13 @@
 import ctypes
 import functools
 import math
-from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar
+from typing import Any, Callable, Iterable, NamedTuple, Optional, TypeVar, Union
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fairfetch._core.abi import Error, Status, check, lib
+from fairfetch._tables.bag_gradients import BagGradients, CBags
 from fairfetch._tables.kernels import Ids, Rows
 from fairfetch._tables.snapshots import one_step
 from fairfetch._tables.step_abi import CStep, Method, Terms, kernels, real_of
@@ -22,11 +23,25 @@ _OF_SOME_BLOCKS = Status.FULL, Status.DATA_LOST, Status.CORRUPT  # The others ha
 class Step(NamedTuple):
     table: Rows  # An array's rows are each contiguous.
     ids: Ids  # Distinct, and within the table.
-    gradient: NDArray[Any]
+    numbers: Union[NDArray[Any], BagGradients]
     terms: Terms
     state: Optional[Rows] = None  # An optimizer's.
     # In its place, Adagrad's sums in a table that lies elsewhere. The gradient is then used up.
     sums: Optional[Table] = None
+
+    @property
+    def gradient(self) -> NDArray[Any]:
+        """A vector for each id."""
+        return self.numbers.of_rows if isinstance(self.numbers, BagGradients) else self.numbers
+
+    def with_bags_for_c(self) -> tuple[CStep, CBags]:
+        if not isinstance(bags := self.numbers, BagGradients):
+            return self.for_c(), CBags()
+        if (bags.row_count, bags.of_bags.shape[1], bags.of_bags.dtype) != (
+            len(self.ids), self.table.shape[1], real_of(self.table)
+        ):
+            return self.for_c(), CBags()  # That converts it, or says what is wrong.
+        return CStep(self.table, self.terms, self.state).of(self.ids, bags.of_bags), bags.for_c()
 
     def for_c(self) -> CStep:
         gradient = np.asarray(self.gradient, real_of(self.table))
@@ -94,6 +109,10 @@ def tables_of(steps: Iterable[Step]) -> list[Optional[Rows]]:
     return [table for each in steps for table in (each.table, each.sums)]
 
 
+def _has_numbers(step: Step) -> bool:
+    return len(step.ids) > 0 and step.table.shape[1] > 0
+
+
 def take(steps: list[Step]) -> None:
     """Returns once all are stored."""
     in_memory, at_servers, by_adding = [], [], []
@@ -101,7 +120,7 @@ def take(steps: list[Step]) -> None:
         each.terms.check()
         if not isinstance(each.table, Table):
             in_memory.append((each.table, each))
-        elif each.sums is None and has_whole_rows(each.table) and each.gradient.size > 0:
+        elif each.sums is None and has_whole_rows(each.table) and _has_numbers(each):
             at_servers.append(each)
         else:
             by_adding.append(each)
@@ -124,12 +143,12 @@ def _take_in_memory(array: NDArray[Any], step: Step) -> None:
 
 
 def _take_at_servers(steps: list[Step]) -> None:
-    described = [each.for_c() for each in steps]
+    described = [each.with_bags_for_c() for each in steps]
     for each in steps:  # A spare row's state would keep the step, so that needs the length first.
         if each.state is not None and isinstance(each.table, Table):
             each.table._require_rows(int(each.ids.max(initial=-1)) + 1, has_written=False)
     try:
-        check(lib.ff_step_rows(b"".join(map(bytes, described)), len(steps)))
+        check(lib.ff_step_bags(*(b"".join(map(bytes, x)) for x in zip(*described)), len(steps)))
     except Error as error:
         if error.status == Status.INVALID:
             require_finite(steps)
@@ -158,7 +177,7 @@ def _adding(steps: list[Step]) -> list[Write]:
     narrow = []
     for at, each in enumerate(steps):
         if each.sums is None:
-            each = each._replace(gradient=each.gradient.copy())
+            each = each._replace(numbers=each.gradient.copy())
         step, squares = each.for_c(), np.asarray(so_far.get(at, ()), real_of(each.table))
         kernels.changes_of_steps(ctypes.byref(step), squares.ctypes.data)
         if each.sums is not None:

@@ -137,6 +137,7 @@ for _call, _result, _arguments in (
     (lib.ff_find_state, c_int, [c_void_p, c_void_p]),
     (lib.ff_get_states, c_int, [c_void_p]),
     (lib.ff_step_rows, c_int, [c_void_p, c_size_t]),
+    (lib.ff_step_bags, c_int, [c_void_p, c_void_p, c_size_t]),
     (lib.ff_set_states, c_int, [c_void_p, c_size_t]),
     (kernels.step_in_memory, None, [c_void_p, c_void_p, ctypes.c_ssize_t, c_void_p]),
     (kernels.changes_of_steps, None, [c_void_p, c_void_p]),

@@ -60,11 +60,11 @@ class Ranks(NamedTuple):
         ranks = self.group.size()
         sent: list[list[Any]] = [[] for _ in range(ranks)]
         for place, gradients in enumerate(found):
-            for rule, ids, values in gradients:
-                owners, means = ids % ranks, as_array(values / ranks)
+            for each in gradients:
+                owners, means = each.ids % ranks, as_array(each.values / ranks)
                 for rank, parts in enumerate(sent):
                     chosen = np.flatnonzero(owners == rank)
-                    parts.append((place, rule.key, ids[chosen], means[chosen]))
+                    parts.append((place, each.rule.key, each.ids[chosen], means[chosen]))
         overflows = [each[~each.isfinite()].tolist() for each in map(extremes_of, found)]
         reports = self._exchange([(set(by_key), overflows, each) for each in sent])
         require_agreement([keys for keys, _, _ in reports])

@@ -18,14 +18,14 @@ from fairfetch._torch import ranks as _ranks
 from fairfetch._torch import scaling as _scaling
 from fairfetch._torch.piles import Pile
 from fairfetch._torch.stand_ins import is_in_functional_call, stands_for
-from fairfetch._torch.steps import Gradient, Rule, take_steps
+from fairfetch._torch.steps import Gradient, Numbers, Rule, take_steps
 from fairfetch._torch.switch_gradients import RowsGradient, note_use, pile_in
 from fairfetch._torch.switches import SHAPE, Switch, unwatched
 from fairfetch._torch.trainers import note_spent, trainers_of
 from fairfetch.table import Table
 
 # A table's place in its module, distinct ids, and their gradient in 32 bits or more.
-Part = tuple[int, Ids, torch.Tensor]
+Part = tuple[int, Ids, Numbers]
 
 
 def is_sealed(table: Any) -> bool:

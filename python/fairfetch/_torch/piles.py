@@ -1,15 +1,13 @@
 """The gradients of a module's rows, from the backward passes that find them until a step."""
 
 import copy
-from typing import Callable, Optional
+from typing import Optional
 
 import torch
 
 from fairfetch._core.weak import WeakSet
 from fairfetch._torch.joint_steps import Ranks, Share
-from fairfetch._torch.steps import Gradient, extremes_of, summed
-
-Change = Callable[[torch.Tensor], torch.Tensor]
+from fairfetch._torch.steps import Change, Gradient, extremes_of, summed
 
 
 class Pile:
@@ -66,19 +64,18 @@ class Pile:
         own = self.gradients()[:len(self.own)]
         return torch.cat([extremes_of(own), self._overflows, torch.zeros(1)])
 
-    def change(self, change: Change) -> None:
+    def change(self, change: Change, is_linear: bool) -> None:
         """It must leave zero as it is, since most rows aren't here."""
         self.gradients()
         self.own, self.share = (
-            [each._replace(values=change(each.values)) for each in part]
-            for part in (self.own, self.share)
+            [each.changed(change, is_linear) for each in part] for part in (self.own, self.share)
         )
         self._overflows = change(self._overflows)
 
     def zero(self) -> None:
         """As in PyTorch, a step by a gradient of zero still counts."""
         def emptied(part: list[Gradient]) -> list[Gradient]:
-            return [Gradient(rule, ids[:0].copy(), rows[:0].clone()) for rule, ids, rows in part]
+            return [each.emptied() for each in part]
 
         zeros = Pile() if self.is_held or self.ranks is not None else Pile(*emptied(self.own))
         zeros.share, zeros.ranks = emptied(self.share), self.ranks

@@ -1,24 +1,24 @@
 """Looks bags of ids up in many tables with one compiled call, and sums their rows' gradients."""
 
 import dataclasses
-import importlib.util
 import weakref
 from typing import Any, Callable, Iterable, NamedTuple, Optional, Sequence
 
 import numpy as np
 import torch
-from numpy.typing import NDArray
 from torch.autograd.graph import saved_tensors_hooks
 from torch.nn import functional
 
-from fairfetch._core.abi import NUMPY_API, PREFIX, check
+from fairfetch._core.abi import NUMPY_API, check
 from fairfetch._interop.compiling import outside_graphs
 from fairfetch._interop.tensors import as_array, dtype_of, unguarded_tensor
+from fairfetch._tables.bag_gradients import BagGradients, native as _bags
 from fairfetch._tables.kernels import Ids, Rows, number_ids
 from fairfetch._torch.bag_inputs import (
     Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays
 )
 from fairfetch._torch.learning import Learn, Part, can_learn, is_sealed
+from fairfetch._torch.steps import Numbers
 from fairfetch.region import as_integers
 from fairfetch.table import Table
 
@@ -34,15 +34,6 @@ class Pooling(NamedTuple):
     mode: str
     has_last_offset: bool
     padding: Optional[int]
-
-
-def _load() -> Any:
-    spec = importlib.util.spec_from_file_location("_bags", PREFIX / "lib/fairfetch/_rows.abi3.so")
-    assert spec
-    return importlib.util.module_from_spec(spec)
-
-
-_bags = _load()
 
 
 def checked_table(table: Any) -> Rows:
@@ -79,18 +70,20 @@ class _Lookup:
         if len(gradients) != len(self.kept):  # The results were joined.
             gradients = gradients[0].split([table.shape[1] for table in self.pooler.tables], 1)
         return [
-            (place, *self._summed(place, gradient.to_dense()))
+            (place, *self._of_rows(place, gradient.to_dense()))
             for place, gradient in enumerate(gradients)
             if gradient is not None and self.pooler.can_learn(place)
         ]
 
-    def _summed(self, place: int, gradient: torch.Tensor) -> tuple[Ids, torch.Tensor]:
+    def _of_rows(self, place: int, gradient: torch.Tensor) -> tuple[Ids, Numbers]:
         ids, bags = self.kept[place]
         of_bags = as_array(gradient.to(_wide(self.pooler.dtypes[place])))
         if of_bags.strides[1] != of_bags.itemsize:
             of_bags = np.ascontiguousarray(of_bags)
-        of_rows: NDArray[Any] = np.empty((len(ids), of_bags.shape[1]), of_bags.dtype)
-        _bags.sum_gradients(NUMPY_API, bags, of_bags, of_rows)
+        gradients = BagGradients(bags, len(ids), of_bags)
+        if isinstance(self.pooler.tables[place], Table) and (kept := gradients.kept()):
+            return ids, kept
+        of_rows = gradients.of_rows
         if self.padding is not None and not (learns := ids != self.padding).all():
             ids, of_rows = ids[learns], of_rows[learns]
         return ids, torch.from_numpy(of_rows)
@@ -264,8 +257,11 @@ class Pooler:
         None if the inputs must be checked, which also finds the rows that a table has gained.
         """
         how = _POOLINGS[mode], -1 if padding is None else padding, learning is not None, joins
+        keeps_order = torch.are_deterministic_algorithms_enabled()
         try:
-            found: Optional[list[Any]] = _bags.pool(NUMPY_API, check, sources, arrays, *how)
+            found: Optional[list[Any]] = _bags.pool(
+                NUMPY_API, check, sources, arrays, *how, keeps_order
+            )
         except IndexError:
             return None
         return found

@@ -1,12 +1,14 @@
 """The gradients of looked-up rows, and the steps that modules with an `lr` take by them."""
 
+import dataclasses
 import functools
-from typing import Iterable, NamedTuple, Optional
+from typing import Callable, Iterable, NamedTuple, Optional, Union
 
 import numpy as np
 import torch
 
 from fairfetch._interop.tensors import as_array
+from fairfetch._tables.bag_gradients import BagGradients
 from fairfetch._tables.kernels import Ids, Rows, number_ids
 from fairfetch._tables.row_steps import Step, require_finite, tables_of, take, write_as_one
 from fairfetch._tables.state import identity
@@ -15,6 +17,9 @@ from fairfetch._torch.state_tensors import note_change
 from fairfetch.table import Table
 
 ADAGRAD_EPSILON = 1e-10
+
+Numbers = Union[torch.Tensor, BagGradients]
+Change = Callable[[torch.Tensor], torch.Tensor]
 
 
 class Rule(NamedTuple):
@@ -33,7 +38,27 @@ class Rule(NamedTuple):
 class Gradient(NamedTuple):
     rule: Rule
     ids: Ids  # Distinct.
-    values: torch.Tensor  # Of 32 bits or more.
+    numbers: Numbers  # Of 32 bits or more.
+
+    @property
+    def values(self) -> torch.Tensor:
+        """A vector for each id."""
+        numbers = self.numbers
+        return torch.from_numpy(numbers.of_rows) if isinstance(numbers, BagGradients) else numbers
+
+    def __reduce__(self) -> tuple[type["Gradient"], tuple[Rule, Ids, torch.Tensor]]:
+        return Gradient, (self.rule, self.ids, self.values)
+
+    def changed(self, change: Change, is_linear: bool) -> "Gradient":
+        if not is_linear or not isinstance(bags := self.numbers, BagGradients):
+            return self._replace(numbers=change(self.values))
+        of_bags = as_array(change(torch.from_numpy(bags.of_bags)))
+        return self._replace(numbers=dataclasses.replace(bags, of_bags=of_bags))
+
+    def emptied(self) -> "Gradient":
+        numbers = self.numbers
+        like = torch.from_numpy(numbers.of_bags) if isinstance(numbers, BagGradients) else numbers
+        return Gradient(self.rule, self.ids[:0].copy(), like[:0].clone())
 
     def step(self) -> Step:
         """By its rule."""
@@ -42,7 +67,9 @@ class Gradient(NamedTuple):
         if sums is not None:
             method = Method.ROW_WISE_ADAGRAD if sums.shape[1] == 1 else Method.ADAGRAD
         terms = Terms(method, lr or 0.0, ADAGRAD_EPSILON)
-        return Step(table, self.ids, as_array(self.values), terms, sums=sums)
+        if isinstance(self.numbers, BagGradients):
+            return Step(table, self.ids, self.numbers, terms, sums=sums)
+        return Step(table, self.ids, as_array(self.numbers), terms, sums=sums)
 
 
 def _sum(gradients: list[Gradient]) -> Gradient:

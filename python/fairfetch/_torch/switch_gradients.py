@@ -203,10 +203,11 @@ def _change(kind: Any, gradient: RowsGradient, *operands: Any, **options: Any) -
     # A factor that isn't finite passes: it leaves no row finite, so there will be no step.
     if change(torch.zeros(1)).nan_to_num().any():
         _refuse(kind)
-    if pure not in (aten.mul, aten.div, aten.neg, aten.abs) or any(options.values()):
+    is_linear = pure in (aten.mul, aten.div, aten.neg) and not any(options.values())
+    if not is_linear and pure is not aten.abs:
         _require_whole_rows(gradient.pile)
     result = _target(kind, gradient)
-    result.pile.change(change)
+    result.pile.change(change, is_linear)
     return result
 
 

@@ -17,17 +17,25 @@ struct StepLedger {
   using Row = std::array<float, kTerms.columns>;
   static constexpr Row kGradient{1, 1};
 
+  static void step(Row& row, float& state) {
+    step_row(kTerms, std::as_bytes(std::span(kGradient)).data(),
+             std::as_writable_bytes(std::span(row)).data(),
+             std::as_writable_bytes(std::span(&state, 1)).data());
+  }
   // How many steps give this weight. Empty if no number up to `most` does.
   static std::optional<std::uint32_t> steps_to(const Row& weight, std::uint32_t most) {
     Row row{};
     float state = 0;
-    for (std::uint32_t steps = 0; steps <= most; ++steps) {
+    for (std::uint32_t steps = 0; steps <= most; ++steps, step(row, state)) {
       if (row == weight) return steps;
-      step_row(kTerms, std::as_bytes(std::span(kGradient)).data(),
-               std::as_writable_bytes(std::span(row)).data(),
-               std::as_writable_bytes(std::span(&state, 1)).data());
     }
     return std::nullopt;
+  }
+  // It falls with each step.
+  static float weight_after(std::uint32_t steps) {
+    Row row{};
+    for (float state = 0; steps > 0; --steps) step(row, state);
+    return row[0];
   }
 
   RegionInfo table;

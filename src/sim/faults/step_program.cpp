@@ -87,10 +87,14 @@ void StepProgram::advance(Nanos now) {
   if (now < due_) return;
   think();
   if (doing_) due_ = now + kPollNs;
-  if (doing_ && !job_->agent_is_alive()) complete(0, FF_WRITE_UNKNOWN, {});
+  if (doing_ && doing_->kind != Task::Kind::kReadSums && !job_->agent_is_alive()) {
+    complete(0, FF_WRITE_UNKNOWN, {});
+  }
   if (doing_ || !node_.host().is_running()) return;
   if (!job_ || !job_->agent_is_alive()) {
+    library_.reset();
     job_ = std::make_unique<Attachment>(node_, 1, 8, FF_PREFETCH_OFF, *this);
+    library_ = std::make_unique<Library>(node_, *job_);
     job_->open(stage_.steps->table);
     job_->open(stage_.steps->state);
   }
@@ -102,9 +106,10 @@ void StepProgram::advance(Nanos now) {
     if (!is_winding_down_) begin({Task::Kind::kReadState, *row});
   } else if (!is_winding_down_) {
     using enum Task::Kind;
-    const Task::Kind kind = one_of(random_, {kStep, kStep, kReadRow, kReadState});
-    begin({kind, static_cast<std::uint32_t>(kind == kStep ? random_.between(1, kAllRows)
-                                                          : random_.below(kRows))});
+    const Task::Kind kind = one_of(random_, {kStep, kStep, kReadRow, kReadState, kReadSums});
+    const bool is_of_many = kind == kStep || kind == kReadSums;
+    begin({kind, static_cast<std::uint32_t>(is_of_many ? random_.between(1, kAllRows)
+                                                       : random_.below(kRows))});
   }
 }
 
@@ -113,16 +118,32 @@ void StepProgram::begin(const Task& task) {
   const Nanos most = stage_.habits.timeout_ns;
   const Nanos timeout_ns = task.is_audit ? kPatientNs : spread(random_, most / 8, most);
   if (task.kind == Task::Kind::kStep) return step(task.rows, timeout_ns);
+  if (task.kind == Task::Kind::kReadSums) return read_sums(task.rows, timeout_ns);
   const StepLedger& ledger = *stage_.steps;
   least_steps_ = std::max(ledger.acknowledged[task.rows], ledger.seen[task.rows]);
   const bool is_row = task.kind == Task::Kind::kReadRow;
   job_->read(0, (is_row ? row_place : state_place)(ledger, task.rows).key, timeout_ns);
 }
 
+std::vector<std::byte> StepProgram::draw_vectors(std::vector<std::vector<VectorNumber>>& lists) {
+  constexpr std::array kValues{1.0F, 0.5F, 3.0F, -2.0F};
+  const std::size_t turn = random_.below(kValues.size());
+  const auto number = [&](std::size_t at) -> VectorNumber { return (at + turn) % kValues.size(); };
+  lists = {{number(0)}, {number(1), number(1)}, {number(2), number(3)}};
+  std::array<StepLedger::Row, kValues.size()> vectors{};
+  for (std::size_t at = 0; at < kValues.size(); ++at) vectors[number(at)].fill(kValues[at]);
+  std::vector<std::byte> bytes;
+  append_head(bytes, vectors);
+  append_head(bytes, vectors_checksum(bytes));
+  return bytes;
+}
+
 void StepProgram::step(std::uint32_t rows, Nanos timeout_ns) {
   StepLedger& ledger = *stage_.steps;
-  const Bytes gradient = std::as_bytes(std::span(StepLedger::kGradient));
-  std::vector<std::byte> patches;
+  std::vector<std::vector<VectorNumber>> lists;
+  const auto vectors = one_in(random_, 2) ? draw_vectors(lists) : std::vector<std::byte>();
+  // Sections that share vectors also share their sending.
+  std::vector<std::vector<std::byte>> piles(vectors.empty() ? 1 : 2);
   const std::uint32_t block_rows = ledger.table.block_bytes / sizeof(StepLedger::Row);
   for (std::uint32_t first = 0; first < kRows; first += block_rows) {
     const BlockKey key = row_place(ledger, first).key;
@@ -131,20 +152,83 @@ void StepProgram::step(std::uint32_t rows, Nanos timeout_ns) {
       if ((rows >> row & 1) == 0) continue;
       ++ledger.begun[row];
       const std::uint16_t offset = row_place(ledger, row).offset;
-      append_head(own, PatchHead{offset, sizeof(StepLedger::Row),
+      const Bytes gradient = lists.empty()
+                                 ? Bytes(std::as_bytes(std::span(StepLedger::kGradient)))
+                                 : std::as_bytes(std::span(lists[random_.below(lists.size())]));
+      append_head(own, PatchHead{offset, static_cast<std::uint16_t>(gradient.size()),
                                  patch_checksum(key, PatchOp::kStep, offset, gradient)});
       own.insert(own.end(), gradient.begin(), gradient.end());
     }
     const BlockHead head{.block = key.block, .bytes = static_cast<std::uint16_t>(own.size())};
-    if (!own.empty()) BlockPatches{head, own}.append_to(patches);
+    if (!own.empty()) BlockPatches{head, own}.append_to(piles[key.block % piles.size()]);
   }
-  const Section section{{.region = ledger.table.id,
+  const SectionHead head{.region = ledger.table.id,
                          .op = PatchOp::kStep,
+                         .role = vectors.empty() ? SectionRole::kPlain : SectionRole::kUsesVectors,
                          .state = ledger.state.full_id(),
-                         .terms = StepLedger::kTerms},
-                        patches};
+                         .terms = StepLedger::kTerms};
+  std::vector<Section> sections;
+  for (const Bytes pile : piles) {
+    if (!pile.empty()) sections.push_back({head, pile, vectors});
+  }
   const Nanos clock = node_.host().clock();
-  batches_.write(*job_, {.deadline = clock + timeout_ns}, {&section, 1}, clock);
+  batches_.write(*job_, {.deadline = clock + timeout_ns}, sections, clock);
+}
+
+// The first bag has all the rows, and the second some of them.
+void StepProgram::read_sums(std::uint32_t rows, Nanos timeout_ns) {
+  const StepLedger& ledger = *stage_.steps;
+  sums_ = {};
+  for (std::uint32_t row = 0; row < kRows; ++row) {
+    if ((rows >> row & 1) == 0) continue;
+    sums_.places.push_back(sums_.rows.size());
+    sums_.rows.push_back(row);
+    sums_.ids.push_back(row_offset(ledger.table, row));
+    sums_.least_steps.push_back(std::max(ledger.acknowledged[row], ledger.seen[row]));
+  }
+  sums_.starts[1] = sums_.places.size();
+  for (std::uint32_t place = 0; place < sums_.rows.size(); ++place) {
+    if (one_in(random_, 4)) sums_.places.push_back(place);
+  }
+  sums_.starts[2] = sums_.places.size();
+  sums_.places.resize(sums_.places.size() + kRowsAhead);
+  const BagPart bags{
+      {.region = &ledger.table,
+       .row_bytes = sizeof(StepLedger::Row),
+       .ids = sums_.ids,
+       .is_uncached = one_in(random_, 2)},
+      {.places = sums_.places.data(),
+       .starts = sums_.starts.data(),
+       .bags = sums_.found.size(),
+       .width = StepLedger::kTerms.columns},
+      FF_FLOAT32,
+      {std::as_writable_bytes(std::span(sums_.found)).data(), sizeof(StepLedger::Row)}};
+  const auto on_sums = [this](ff_status status, const BagReading& reading) {
+    stage_.marks["rows added up at servers"] += reading.summed_rows();
+    if (status == FF_OK && !reading.has_declined()) check_sums();
+    complete(0, status, {});
+  };
+  library_->read({.timeout_ns = timeout_ns,
+                  .preemption = [this] { return stage_.preemption(random_); },
+                  .bags = {bags},
+                  .on_sums = on_sums});
+}
+
+// One step of a row moves a sum by far more than its rounding.
+void StepProgram::check_sums() {
+  constexpr double kRounding = 1e-3;
+  for (std::size_t bag = 0; bag < sums_.found.size(); ++bag) {
+    double highest = kRounding;
+    double lowest = -kRounding;
+    for (std::uint32_t at = sums_.starts[bag]; at < sums_.starts[bag + 1]; ++at) {
+      highest += StepLedger::weight_after(sums_.least_steps[sums_.places[at]]);
+      lowest += StepLedger::weight_after(stage_.steps->begun[sums_.rows[sums_.places[at]]]);
+    }
+    for (const float sum : sums_.found[bag]) {
+      if (sum >= lowest && sum <= highest) continue;
+      fail(FF_INTERNAL, "a sum of rows is {}, and not from {} to {}", sum, lowest, highest);
+    }
+  }
 }
 
 void StepProgram::check(const Task& task, Bytes block) {
@@ -186,7 +270,7 @@ void StepProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes data
     for (std::uint32_t row = 0; row < kRows && status == FF_OK; ++row) {
       stage_.steps->acknowledged[row] += task.rows >> row & 1;
     }
-  } else if (status == FF_OK) {
+  } else if (status == FF_OK && task.kind != Task::Kind::kReadSums) {
     check(task, data);
   }
   think();

@@ -3,6 +3,7 @@
 
 #include "sim/batches.h"
 #include "sim/faults/stage.h"
+#include "sim/library.h"
 
 namespace ff::sim {
 
@@ -23,22 +24,38 @@ class StepProgram final : public JobPort {
 
  private:
   struct Task {
-    enum class Kind : std::uint8_t { kStep, kReadRow, kReadState };
+    enum class Kind : std::uint8_t { kStep, kReadRow, kReadState, kReadSums };
 
     Kind kind = Kind::kStep;
-    std::uint32_t rows = 0;  // For a step, a bit for each. Else the row's number.
+    std::uint32_t rows = 0;  // For a step or sums, a bit for each. Else the row's number.
     bool is_audit = false;
+  };
+
+  // Two bags of rows that are being added up.
+  struct Sums {
+    std::vector<std::uint32_t> rows;
+    std::vector<std::uint64_t> ids;  // These two are for each of those.
+    std::vector<std::uint32_t> least_steps;
+    std::vector<std::uint32_t> places;
+    std::array<std::uint32_t, 3> starts{};
+    std::array<StepLedger::Row, 2> found{};
   };
 
   void begin(const Task& task);
   void step(std::uint32_t rows, Nanos timeout_ns);
+  // Vectors that differ from step to step, and lists of them that each add up to the gradient.
+  std::vector<std::byte> draw_vectors(std::vector<std::vector<VectorNumber>>& lists);
+  void read_sums(std::uint32_t rows, Nanos timeout_ns);
   void check(const Task& task, Bytes block);
+  void check_sums();
   void think();
 
   Stage& stage_;
   NodeHost& node_;
   Random random_;
   std::unique_ptr<Attachment> job_;
+  std::unique_ptr<Library> library_;
+  Sums sums_;
   Batches batches_;
   std::optional<Task> doing_;
   std::deque<Task> audits_;

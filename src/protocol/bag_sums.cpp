@@ -1,6 +1,8 @@
-#include "bag_sums.h"
+#include "protocol/bag_sums.h"
 
+#include <algorithm>
 #include <array>
+#include <cstring>
 #include <type_traits>
 
 #include "base/expect.h"
@@ -15,7 +17,9 @@
 #endif
 #define INLINED __attribute__((always_inline))
 
+namespace ff {
 namespace {
+namespace bag_loops {
 
 constexpr std::size_t kVectorBytes = 32;
 constexpr std::size_t kMostVectors = 8;  // Half of the registers.
@@ -85,12 +89,12 @@ INLINED inline void for_columns(std::size_t width, const Work& work) {
 template <std::size_t kBytes>
 INLINED inline void expect(const std::byte* bytes) {
 #pragma GCC unroll 8
-  for (std::size_t at = 0; at < kBytes; at += ff::kCacheLine) ff::expect_read(bytes + at);
-  ff::expect_read(bytes + kBytes - 1);
+  for (std::size_t at = 0; at < kBytes; at += kCacheLine) expect_read(bytes + at);
+  expect_read(bytes + kBytes - 1);
 }
 
-template <typename Format, bool kIsWeighted>
-INLINED inline void sum_rows_as(const Bags::Lists lists, const Matrix rows, const Matrix out) {
+template <typename Format, bool kIsWeighted, typename Rows>
+INLINED inline void sum_rows_as(const BagLists lists, const Rows rows, const Matrix out) {
   using Sum = Format::Sum;
   constexpr std::size_t kBytes = sizeof(typename Format::Stored);
   for (std::size_t bag = 0; bag < lists.bags; ++bag) {
@@ -119,16 +123,55 @@ INLINED inline void sum_rows_as(const Bags::Lists lists, const Matrix rows, cons
 }
 
 template <typename Format>
-INLINED inline void sum_rows_as(const Bags::Lists& lists, Matrix rows, Matrix out) {
+INLINED inline void sum_rows_as(const BagLists& lists, Matrix rows, Matrix out) {
   if (lists.weights != nullptr) return sum_rows_as<Format, true>(lists, rows, out);
   sum_rows_as<Format, false>(lists, rows, out);
 }
 
+template <typename Format>
+INLINED inline void add_row_as(std::size_t width, const std::byte* row, std::byte* sums) {
+  using Sum = Format::Sum;
+  constexpr std::size_t kBytes = sizeof(typename Format::Stored);
+  const auto add = [&]<std::size_t kLanes, std::size_t kVectors>(std::size_t column) INLINED {
+#pragma GCC unroll 8
+    for (std::size_t each = 0; each < kVectors; ++each) {
+      const std::size_t at = column + each * kLanes;
+      const auto sum = load<Sum, kLanes>(sums + at * sizeof(Sum)) +
+                       Format::template widen<kLanes>(row + at * kBytes);
+      std::memcpy(sums + at * sizeof(Sum), &sum, sizeof sum);
+    }
+  };
+  for_columns<Sum>(width, add);
+}
+
+// Only a number that is too large, or NaN, gives infinity or NaN when it is scaled up.
+template <typename Sum>
+INLINED inline bool have_finite_sums_as(Matrix vectors, std::size_t count, std::size_t width) {
+  constexpr Sum kScale = 0x1p33;
+  bool are_small = true;
+  const auto check = [&]<std::size_t kLanes, std::size_t kVectors>(std::size_t column) INLINED {
+    std::array<Vector<Sum, kLanes>, kVectors> zeros{};
+    for (std::size_t at = 0; at < count; ++at) {
+#pragma GCC unroll 8
+      for (std::size_t each = 0; each < kVectors; ++each) {
+        const auto numbers =
+            load<Sum, kLanes>(vectors[at] + (column + each * kLanes) * sizeof(Sum));
+        zeros[each] += numbers * kScale * 0;
+      }
+    }
+    for (const auto& each : zeros) {
+      for (std::size_t lane = 0; lane < kLanes; ++lane) are_small = are_small && each[lane] == 0;
+    }
+  };
+  for_columns<Sum>(width, check);
+  return are_small;
+}
+
 // A row's first use adds to these in place of the row, so that needs no zeroing and no branch.
-alignas(ff::kCacheLine) constexpr std::array<std::byte, kMostVectors * kVectorBytes> kZeros{};
+alignas(kCacheLine) constexpr std::array<std::byte, kMostVectors * kVectorBytes> kZeros{};
 
 template <typename Sum, bool kIsWeighted>
-INLINED inline void sum_gradients_as(const Bags::Lists lists, const Matrix of_bags,
+INLINED inline void sum_gradients_as(const BagLists lists, const Matrix of_bags,
                                      const Matrix of_rows) {
   std::uint32_t used_rows = 0;
   for (std::size_t bag = 0; bag < lists.bags; ++bag) {
@@ -166,31 +209,72 @@ INLINED inline void sum_gradients_as(const Bags::Lists lists, const Matrix of_ba
 }
 
 template <typename Sum>
-INLINED inline void sum_gradients_as(const Bags::Lists& lists, Matrix of_bags, Matrix of_rows) {
+INLINED inline void sum_gradients_as(const BagLists& lists, Matrix of_bags, Matrix of_rows) {
   if (lists.weights != nullptr) return sum_gradients_as<Sum, true>(lists, of_bags, of_rows);
   sum_gradients_as<Sum, false>(lists, of_bags, of_rows);
 }
 
-FOR_EACH_PROCESSOR void sum_any_rows(const Bags::Lists& lists, ff_element element, Matrix rows,
-                                     Matrix out) {
-  if (element == FF_FLOAT16) return sum_rows_as<Half<false>>(lists, rows, out);
-  if (element == FF_BFLOAT16) return sum_rows_as<Half<true>>(lists, rows, out);
-  if (element == FF_FLOAT32) return sum_rows_as<Plain<float>>(lists, rows, out);
-  sum_rows_as<Plain<double>>(lists, rows, out);
+// Calls work.operator()<Format>().
+template <typename Work>
+INLINED inline void in_format_of(ff_element element, const Work& work) {
+  if (element == FF_FLOAT32) return work.template operator()<Plain<float>>();
+  if (element == FF_FLOAT16) return work.template operator()<Half<false>>();
+  if (element == FF_BFLOAT16) return work.template operator()<Half<true>>();
+  work.template operator()<Plain<double>>();
 }
 
-FOR_EACH_PROCESSOR void sum_any_gradients(const Bags::Lists& lists, bool are_doubles,
-                                          Matrix of_bags, Matrix of_rows) {
+FOR_EACH_PROCESSOR void sum_any_rows(const BagLists& lists, ff_element element, Matrix rows,
+                                     Matrix out) {
+  in_format_of(element, [&]<typename Format>() INLINED { sum_rows_as<Format>(lists, rows, out); });
+}
+
+FOR_EACH_PROCESSOR void sum_scattered_rows(const BagLists& lists, ff_element element,
+                                           const std::byte* const* rows, Matrix out) {
+  in_format_of(element,
+               [&]<typename Format>() INLINED { sum_rows_as<Format, false>(lists, rows, out); });
+}
+
+FOR_EACH_PROCESSOR void add_any_row(ff_element element, std::size_t width, const std::byte* row,
+                                    std::byte* sum) {
+  in_format_of(element, [&]<typename Format>() INLINED { add_row_as<Format>(width, row, sum); });
+}
+
+FOR_EACH_PROCESSOR bool have_any_finite_sums(Matrix vectors, std::size_t count, std::size_t width,
+                                             bool are_doubles) {
+  return are_doubles ? have_finite_sums_as<double>(vectors, count, width)
+                     : have_finite_sums_as<float>(vectors, count, width);
+}
+
+FOR_EACH_PROCESSOR void sum_any_gradients(const BagLists& lists, bool are_doubles, Matrix of_bags,
+                                          Matrix of_rows) {
   if (are_doubles) return sum_gradients_as<double>(lists, of_bags, of_rows);
   sum_gradients_as<float>(lists, of_bags, of_rows);
 }
 
+}  // namespace bag_loops
 }  // namespace
 
-void sum_rows(const Bags::Lists& lists, ff_element element, Matrix rows, Matrix out) {
-  sum_any_rows(lists, element, rows, out);
+void sum_rows(const BagLists& lists, ff_element element, Matrix rows, Matrix out) {
+  bag_loops::sum_any_rows(lists, element, rows, out);
 }
 
-void sum_row_gradients(const Bags::Lists& lists, bool are_doubles, Matrix of_bags, Matrix of_rows) {
-  sum_any_gradients(lists, are_doubles, of_bags, of_rows);
+void sum_rows(const BagLists& lists, ff_element element, const std::byte* const* rows, Matrix out) {
+  bag_loops::sum_scattered_rows(lists, element, rows, out);
 }
+
+void add_row(ff_element element, std::size_t width, const std::byte* row, std::byte* sum) {
+  bag_loops::add_any_row(element, width, row, sum);
+}
+
+void sum_row_gradients(const BagLists& lists, bool are_doubles, Matrix of_bags, Matrix of_rows) {
+  bag_loops::sum_any_gradients(lists, are_doubles, of_bags, of_rows);
+}
+
+bool have_finite_sums(Matrix vectors, std::size_t count, std::size_t width, bool are_doubles) {
+  return bag_loops::have_any_finite_sums(vectors, count, width, are_doubles);
+}
+
+}  // namespace ff
+
+#undef FOR_EACH_PROCESSOR
+#undef INLINED

@@ -1,0 +1,174 @@
+#include "reading/sum_fetch.h"
+
+namespace ff {
+namespace {
+
+// A shorter message costs its two ends more in system calls than in bytes.
+constexpr std::size_t kLeastFlightBytes = 8 * kBlockBytes;
+// An answer lies in the cache of its courier's core.
+constexpr std::size_t kAnswerAheadBytes = 2048;
+
+bool has_come(const std::byte* gaps, std::size_t piece) {
+  return gaps == nullptr || gaps[piece] == std::byte{0};
+}
+
+}  // namespace
+
+void SumFetch::reset(HeldDesk& desk) {
+  desk_ = &desk;
+  tables_.clear();
+  for (Queue& queue : queues_) {
+    queue.sums.clear();
+    queue.members.clear();
+    queue.posted_sums = queue.posted_members = 0;
+  }
+  servers_.clear();
+  flights_.clear();
+  turn_ = flying_bytes_ = arrived_bytes_ = summed_rows_ = 0;
+}
+
+void SumFetch::ask() {
+  while (!servers_.empty() && desk_->has_free_parcel()) {
+    const std::size_t window_bytes = desk_->window_bytes();
+    if (flying_bytes_ >= window_bytes) return;
+    const ServerId server = servers_[turn_ %= servers_.size()];
+    Queue& queue = queues_[server];
+    Flight flight =
+        next_flight(queue, std::max(window_bytes / (2 * servers_.size()), kLeastFlightBytes));
+    const auto room_at = desk_->reserve(flight.bytes());
+    if (!room_at) return;
+    flight.room_at = *room_at;
+    flight.parcel = desk_->take_parcel();
+    post(flights_.emplace_back(flight), server);
+    flying_bytes_ += flight.bytes();
+    queue.posted_members += flight.members.size();
+    queue.posted_sums += flight.sums.size();
+    if (queue.posted_sums == queue.sums.size()) {
+      servers_.erase(servers_.begin() + static_cast<std::ptrdiff_t>(turn_));
+    } else {
+      ++turn_;
+    }
+  }
+}
+
+SumFetch::Flight SumFetch::next_flight(const Queue& queue, std::size_t most_bytes) const {
+  most_bytes =
+      std::min<std::size_t>({most_bytes, most_answer_bytes(Urgency::kBatch),
+                             desk_->agent().leases->routes.advised_bytes(Urgency::kBatch)});
+  const auto rest = std::span(queue.sums).subspan(queue.posted_sums);
+  Flight flight;
+  std::size_t sums = 0;
+  std::size_t members = 0;
+  for (; sums < rest.size(); members += rest[sums++].rows) {
+    const Sum& sum = rest[sums];
+    const bool is_new_part = sums == 0 || sum.table != rest[sums - 1].table;
+    if (sums != 0 && (flight.answer_bytes + bytes_of(sum) > most_bytes ||
+                      members + sum.rows > kMostGatherPieces ||
+                      (is_new_part && flight.parts == kMostGatherParts))) {
+      break;
+    }
+    flight.answer_bytes += bytes_of(sum);
+    flight.parts += is_new_part ? 1 : 0;
+  }
+  flight.sums = rest.first(sums);
+  flight.members = std::span(queue.members).subspan(queue.posted_members, members);
+  return flight;
+}
+
+void SumFetch::post(const Flight& flight, ServerId server) {
+  Desk& desk = desk_->desk();
+  auto* part = reinterpret_cast<ParcelPart*>(&desk.room[flight.parts_at()]) - 1;
+  auto* routed = reinterpret_cast<RoutedPiece*>(&desk.room[flight.pieces_at()]);
+  const Member* member = flight.members.data();
+  for (std::uint32_t last_table = ~0U; const Sum& sum : flight.sums) {
+    if (std::exchange(last_table, sum.table) != sum.table) {
+      const Table& table = tables_[sum.table];
+      *++part = {.region = table.region, .summed_as = static_cast<std::uint8_t>(table.element)};
+    }
+    part->pieces += sum.rows;
+    for (std::uint32_t row = 0; row < sum.rows; ++row, ++member) {
+      const Piece piece = member->piece;
+      *routed++ = {piece.block,
+                   static_cast<std::uint16_t>(piece.offset | (row != 0 ? kJoinsSum : 0)),
+                   piece.length, static_cast<ShardId>(member->lessors.shard)};
+    }
+  }
+  desk.parcels[flight.parcel].head = {.server = server,
+                                      .urgency = Urgency::kBatch,
+                                      .parts = flight.parts,
+                                      .parts_at = flight.parts_at(),
+                                      .pieces = static_cast<std::uint32_t>(flight.members.size()),
+                                      .pieces_at = flight.pieces_at(),
+                                      .answer_bytes = flight.answer_bytes,
+                                      .answer_at = flight.room_at,
+                                      .gaps_at = flight.gaps_at()};
+  desk_->agent().desks->post(desk_->number(), flight.parcel);
+}
+
+void SumFetch::take(LeaseClock clock, LeftOut left_out) {
+  for (std::size_t at = 0; at < flights_.size();) {
+    if (!desk_->desk().parcels[flights_[at].parcel].has_ended()) {
+      ++at;
+      continue;
+    }
+    const Flight flight = std::exchange(flights_[at], flights_.back());
+    flights_.pop_back();
+    flying_bytes_ -= flight.bytes();
+    ask();  // The next leave before this one is added up.
+    take(flight, clock, left_out);
+    desk_->free_parcel(flight.parcel);
+    desk_->free_room(flight.room_at);
+  }
+  ask();
+}
+
+// As for any piece, only leases show that the server was still the primary.
+bool SumFetch::is_good(const Flight& flight, const ParcelEnd& end, const std::byte* gaps,
+                       LeaseClock clock) const {
+  const AgentView& agent = desk_->agent();
+  const std::byte* bytes = &desk_->desk().room[flight.room_at];
+  std::uint32_t check = end.sum;
+  for (std::size_t next = 0; const Sum& sum : flight.sums) {
+    expect_bytes({bytes + kAnswerAheadBytes, bytes_of(sum)});
+    SumCheck own(tables_[sum.table].region);
+    for (const std::size_t last = next + sum.rows; next < last; ++next) {
+      if (has_come(gaps, next)) own.add(flight.members[next].piece);
+    }
+    check -= own.of({std::exchange(bytes, bytes + bytes_of(sum)), bytes_of(sum)});
+  }
+  if (check != 0) {
+    ++agent.desks->counts().corrupt_answers;
+    return false;
+  }
+  const Nanos now = clock();
+  const auto is_leased = [&](const Member& each) {
+    return agent.leases->covers(each.lessors, now);
+  };
+  return std::ranges::all_of(flight.members, is_leased);
+}
+
+void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
+  Desk& desk = desk_->desk();
+  const ParcelEnd end = desk.parcels[flight.parcel].end;
+  const std::byte* const gaps = end.has_gaps ? &desk.room[flight.gaps_at()] : nullptr;
+  const bool is_usable = end.status == FF_OK && is_good(flight, end, gaps, clock);
+  const std::byte* bytes = &desk.room[flight.room_at];
+  for (std::size_t next = 0; const Sum& sum : flight.sums) {
+    std::uint32_t rows = sum.rows;
+    for (std::size_t at = next; at < next + sum.rows && (gaps != nullptr || !is_usable); ++at) {
+      if (is_usable && has_come(gaps, at)) continue;
+      left_out(sum.table, sum.bag, flight.members[at].piece);
+      --rows;
+    }
+    if (const Table& table = tables_[sum.table]; rows != 0) {
+      add_row(sum_element(table.element), table.row_bytes / stored_bytes(table.element), bytes,
+              table.out[sum.bag]);
+      arrived_bytes_ += bytes_of(sum);
+      summed_rows_ += rows;
+    }
+    next += sum.rows;
+    bytes += bytes_of(sum);
+  }
+}
+
+}  // namespace ff

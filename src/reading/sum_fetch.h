@@ -1,0 +1,105 @@
+// Asks servers for sums of rows, once. A row that is not in a good sum, for whatever reason, is
+// handed back to be read by itself. So Fetch alone waits, asks again and has damage mended.
+#pragma once
+
+#include "protocol/bag_sums.h"
+#include "reading/fetch.h"
+
+namespace ff {
+
+class SumFetch {
+ public:
+  struct Table {
+    RegionId region = 0;
+    ff_element element = FF_FLOAT32;
+    std::uint32_t row_bytes = 0;
+    Matrix out;  // A bag's sums are added to its vector here.
+  };
+  struct Member {
+    Piece piece;
+    Lessors lessors;  // They name its shard even if it is sealed.
+  };
+  using LeftOut = absl::FunctionRef<void(std::uint32_t table, std::uint32_t bag, Piece piece)>;
+
+  // It must be done, or its desk must have been released.
+  void reset(HeldDesk& desk);
+  // All adding comes before the first `advance`. Tables are numbered as they come.
+  void add_table(const Table& table) { tables_.push_back(table); }
+  // Adds a row to the sum of that bag at that server. Tables and their bags come in turn.
+  void add(ServerId server, std::uint32_t table, std::uint32_t bag, Member member) {
+    if (server >= queues_.size()) queues_.resize(server + 1);
+    Queue& queue = queues_[server];
+    if (queue.sums.empty()) servers_.push_back(server);
+    if (queue.sums.empty() || queue.sums.back().bag != bag || queue.sums.back().table != table ||
+        queue.sums.back().rows == kMostSummedPieces) {
+      queue.sums.push_back({table, bag});
+    }
+    ++queue.sums.back().rows;
+    queue.members.push_back(member);
+  }
+
+  // Posts what the desk has room for.
+  void ask();
+  // Takes the answers that have come.
+  void take(LeaseClock clock, LeftOut left_out);
+
+  [[nodiscard]] bool is_done() const { return servers_.empty() && flights_.empty(); }
+  // Whether only the desk's other parcels, by ending, can make room for its own.
+  [[nodiscard]] bool is_stalled() const { return !servers_.empty() && flights_.empty(); }
+  [[nodiscard]] std::size_t arrived_bytes() const { return arrived_bytes_; }
+  [[nodiscard]] std::size_t summed_rows() const { return summed_rows_; }
+
+ private:
+  struct Sum {
+    std::uint32_t table = 0;
+    std::uint32_t bag = 0;
+    std::uint32_t rows = 0;
+  };
+  // What one server is asked for.
+  struct Queue {
+    std::vector<Sum> sums;
+    std::vector<Member> members;
+    std::size_t posted_sums = 0;
+    std::size_t posted_members = 0;
+  };
+  struct Flight {
+    std::span<const Sum> sums;
+    std::span<const Member> members;
+    std::uint32_t answer_bytes = 0;
+    std::uint32_t parts = 0;
+    std::uint32_t room_at = 0;
+    std::uint32_t parcel = 0;
+
+    // Its room has the answer, the parts, the pieces and their gaps' marks.
+    [[nodiscard]] std::uint32_t parts_at() const { return room_at + answer_bytes; }
+    [[nodiscard]] std::uint32_t pieces_at() const {
+      return parts_at() + parts * sizeof(ParcelPart);
+    }
+    [[nodiscard]] std::uint32_t gaps_at() const {
+      return pieces_at() + members.size() * sizeof(RoutedPiece);
+    }
+    [[nodiscard]] std::uint32_t bytes() const { return gaps_at() + members.size() - room_at; }
+  };
+
+  [[nodiscard]] std::uint32_t bytes_of(const Sum& sum) const {
+    return sum_bytes(tables_[sum.table].element, tables_[sum.table].row_bytes);
+  }
+  [[nodiscard]] Flight next_flight(const Queue& queue, std::size_t most_bytes) const;
+  void post(const Flight& flight, ServerId server);
+  // `gaps` may be null.
+  [[nodiscard]] bool is_good(const Flight& flight, const ParcelEnd& end, const std::byte* gaps,
+                             LeaseClock clock) const;
+  void take(const Flight& flight, LeaseClock clock, LeftOut left_out);
+
+  HeldDesk* desk_ = nullptr;
+  std::vector<Table> tables_;
+  std::vector<Queue> queues_;      // By server.
+  std::vector<ServerId> servers_;  // Those with sums to post, which take turns.
+  std::size_t turn_ = 0;
+  std::vector<Flight> flights_;
+  std::size_t flying_bytes_ = 0;
+  std::size_t arrived_bytes_ = 0;
+  std::size_t summed_rows_ = 0;
+};
+
+}  // namespace ff
