@@ -26,7 +26,6 @@ class AgentRuntime {
   [[nodiscard]] JobRef name_of(const AttachedJob& job) const { return {id_, incarnation_, job.id}; }
   [[nodiscard]] NodeId node() const { return id_; }
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
-  [[nodiscard]] bool spins() const { return config_.agent_cpu.spin; }
   [[nodiscard]] const Staff& staff() const { return staff_; }
   [[nodiscard]] NodeLeases& leases() const { return *leases_; }
   [[nodiscard]] Epoch epoch() { return map()->epoch; }

@@ -4,12 +4,11 @@
 
 namespace ff {
 
-// By default, single reads may take a quarter of the node's cores. Four threads keep up with four
-// of a program's, and one courier of batches takes in about 20 Gb/s.
+// One courier of batches takes in about 20 Gb/s.
 Staff staff_for(const CpuOptions& cpu) {
   constexpr int kMostBulk = 4;
   static_assert(kMaxPartitions + kMaxPartitions / 2 + kMostBulk <= kMaxCouriers);
-  const int fitting = std::clamp(static_cast<int>(usable_cores() / 4), 1, 4);
+  const int fitting = partitions_for(usable_cores());
   const auto single = static_cast<std::uint32_t>(cpu.partitions != 0 ? cpu.partitions : fitting);
   return {single, (single + 1) / 2,
           static_cast<std::uint32_t>(std::clamp(cpu.bulk_threads, 1, kMostBulk))};
@@ -32,8 +31,9 @@ CourierCrew::CourierCrew(const ClusterConfig& config, const HostOptions& options
 
 void CourierCrew::start(const CpuOptions& cpu, Host& host, Host::Thread asking_thread) {
   for (CourierThread& thread : threads_) {
-    const bool is_guest = cpu.bulk_threads == 0 && &thread == &threads_.back();
-    is_guest ? thread.lodge_with(host, asking_thread) : thread.start();
+    const bool is_guest = cpu.bulk_threads <= 1 && &thread == &threads_.back();
+    if (is_guest) thread.lodge_with(host, asking_thread);
+    if (!is_guest || cpu.bulk_threads != 0) thread.start();
   }
   connector_.start();
 }

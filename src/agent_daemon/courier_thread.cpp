@@ -4,27 +4,23 @@
 #include <sys/prctl.h>
 
 #include "base/futex.h"
-#include "base/own_core.h"
-#include "base/parallel.h"
-#include "base/precedence.h"
 #include "link/echo.h"
 #include "net/socket.h"
 
 namespace ff {
 namespace {
 
-// Timers fire up to this late, so a thread polls through the last part of an emulated delay.
-constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
-constexpr Nanos kCoreCheckNs = 100 * kMillisecond;  // To give up its core and its precedence.
-// Without it a courier of long answers would sleep between their fragments. Beyond it, only single
-// reads notice the time that a thread takes to wake.
-constexpr Nanos kLingerNs = 100 * kMicrosecond;
+// Parts of a thread's time. The gap between them keeps a guest from moving to and fro.
+constexpr float kOverloaded = 0.8F;
+constexpr float kUnderloaded = 0.25F;
+constexpr Nanos kLeastStayNs = 20 * kMillisecond;
 constexpr int kReceivesPerTurn = 4;  // Of one line.
 constexpr std::size_t kMostUnsentBytes = std::size_t{4} << 20;
 
 constexpr std::array kThreadNames{"ff-demand", "ff-batch", "ff-bulk"};
+constexpr std::array kDuties{Duty::kSingleReads, Duty::kDemand, Duty::kPrefetches};
 
 // A line's tag is its address, which is even.
 void* tag_of(JobId job) { return std::bit_cast<void*>(2 * std::uint64_t{job} + 1); }
@@ -37,19 +33,19 @@ CourierThread::CourierThread(std::uint32_t number, const Shared& shared,
       shared_(shared),
       courier_(number, shared.couriers, shared.leases, std::move(admission), shared.config.timing,
                *this),
-      spins_(shared.config.agent_cpu.spin),
       delay_ns_(shared.config.emulate ? shared.config.delay_ns : 0),
       has_dated_delay_(!shared.config.agent_cpu.spin && delay_ns_ >= kLongDelayNs),
       delay_line_(shared.wire, delay_ns_, has_dated_delay_),
-      window_(spins_, usable_cores()),
       last_line_(number) {}
 
 void CourierThread::start() {
+  may_move_out_ = true;
   thread_ = std::thread([this] { run(); });
 }
 
 void CourierThread::stop() {
-  is_stopping_ = true;
+  place_ = Place::kNowhere;
+  place_.notify_one();
   wake();
   if (thread_.joinable()) thread_.join();
   lines_.clear();
@@ -137,45 +133,97 @@ void CourierThread::on_ended(JobDesks& job, Desk& desk, std::uint32_t flags,
 // ---- The thread ----
 
 void CourierThread::run() {
-  pthread_setname_np(pthread_self(), kThreadNames[static_cast<std::size_t>(courier_.urgency())]);
+  const auto urgency = static_cast<std::size_t>(courier_.urgency());
+  pthread_setname_np(pthread_self(), kThreadNames[urgency]);
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
-  OwnCore core(courier_.urgency() == Urgency::kSingle ? OwnCore::Rank::kSingleReads
-                                                      : OwnCore::Rank::kSpare);
-  Precedence precedence;
-  while (!is_stopping_) {
-    const Nanos now = do_due_work();
-    const bool is_crowded = crowding_.is_crowded(now);
-    const bool needs_core = window_.needs_core(now) && (!is_crowded || stands_ground());
-    if (spins_) core.want(needs_core, now);
-    if (crowding_.take_rival()) core.move_on();
-    precedence.want(is_crowded && stands_ground());
-    should_poll(now) ? spin(now) : sleep(now);
+  polling_.emplace(Polling::Options{.duty = kDuties[urgency],
+                                    .may_claim = shared_.config.agent_cpu.spin,
+                                    .stands_ground = courier_.urgency() == Urgency::kSingle,
+                                    .delay_ns = delay_ns_});
+  while (place_ != Place::kNowhere) {
+    place_.wait(Place::kHostsThread);
+    work_alone();
+    polling_->let_go();
+  }
+  polling_.reset();
+}
+
+void CourierThread::work_alone() {
+  const Nanos stays_until = host_ == nullptr ? kNever : clock_now() + kLeastStayNs;
+  while (place_ == Place::kOwnThread) {
+    const Nanos now = clock_now();
+    polling_->begin_turn(now);
+    do_due_work();
+    if (now >= stays_until && polling_->load(now) < kUnderloaded && move_in()) return;
+    if (should_poll(now)) {
+      look();
+      polling_->end_poll(now);
+    } else {
+      sleep(clock_now());
+    }
   }
 }
 
-Nanos CourierThread::do_due_work() {
+void CourierThread::move_out() {
+  host_->unwatch(hosts_thread_, poller_.descriptor());
+  has_unread_ = false;
+  place_ = Place::kOwnThread;
+  place_.notify_one();
+}
+
+bool CourierThread::move_in() {
+  try {
+    host_->watch(hosts_thread_, poller_.descriptor());
+  } catch (const Error&) {  // The kernel is short of memory.
+    return false;
+  }
+  has_unread_ = true;
+  Place place = Place::kOwnThread;
+  if (place_.compare_exchange_strong(place, Place::kHostsThread)) host_->wake(hosts_thread_);
+  return true;
+}
+
+void CourierThread::note_work(Nanos now) {
+  worked_at_ = now;
+  if (!is_guest()) polling_->note_work();
+}
+
+void CourierThread::do_due_work() {
   std::erase_if(ended_, [](const auto& line) { return line->held_frames == 0; });
   adopted_.drain([&](auto& adopted) { open(adopted.first, std::move(adopted.second)); });
   release_held(clock_now());
   const Nanos now = clock_now();
-  if (courier_.advance(now)) window_.note_work(worked_at_ = now);
+  if (courier_.advance(now)) note_work(now);
   flush();
-  return now;
 }
 
 void CourierThread::lodge_with(Host& host, Host::Thread thread) {
+  place_ = Place::kHostsThread;
+  host_ = &host;
+  hosts_thread_ = thread;
   host.add_source(thread, *this);
   host.watch(thread, poller_.descriptor());
 }
 
+void CourierThread::on_bell(int fd) {
+  if (fd == poller_.descriptor() && is_guest()) has_unread_ = true;
+}
+
 bool CourierThread::poll(Nanos now) {
+  if (!is_guest()) return false;
   if (has_unread_ || courier_.has_flights()) {
     has_unread_ = look();
   } else {
     last_look_.set(now);
   }
   do_due_work();
-  return worked_at_ >= now;
+  if (worked_at_ < now) return false;
+  // Without an idle core, a second thread would only add its wake-ups.
+  if (may_move_out_ && Polling::of_this_thread().load(now) > kOverloaded &&
+      !IdleCores::of_this_process().are_scarce()) {
+    move_out();
+  }
+  return true;
 }
 
 void CourierThread::open(LinkId id, FileDescriptor socket) {
@@ -253,7 +301,7 @@ void CourierThread::deliver(Line& line) {
     const auto& [message, lag] = *arrival;
     if (const auto* fragment = std::get_if<Fragment>(&message)) {
       courier_.on_landed(line.link, *fragment, now, lag.path_ns);
-      window_.note_work(worked_at_ = now);
+      note_work(now);
     } else if (const auto answer = answer_to_echo(message, now - lag.socket_ns)) {
       send(line.link, *answer);
     } else {
@@ -272,56 +320,39 @@ void CourierThread::release_held(Nanos now) {
   }
 }
 
-bool CourierThread::should_poll(Nanos now) const {
-  if (!unflushed_.empty()) return true;
-  if (owes_its_core || has_dated_delay_) return false;
-  if (crowding_.is_crowded(now)) return stands_ground() && window_.is_fresh(now);
-  if (delay_line_.next_due() - now < timer_margin_ns(now)) return true;
-  // With no core left to claim it would poll on another's, and then wait out that one's time slice.
-  if (spins_ && claimed_core == kNoCore) return false;
-  return window_.is_open(now) &&
-         (courier_.urgency() == Urgency::kSingle || now - worked_at_ < kLingerNs);
+bool CourierThread::should_poll(Nanos now) {
+  const bool pays = polling_->should_poll(now, delay_line_.next_due(), courier_.has_flights());
+  return (pays && !has_dated_delay_) || !unflushed_.empty();
 }
 
-// On a shared core, polling through the end of a delay isn't worth it if a late timer hardly shows.
-Nanos CourierThread::timer_margin_ns(Nanos now) const {
-  const bool matters = spins_ || delay_ns_ < 2 * kTimerErrorNs;
-  return matters && !crowding_.is_crowded(now) ? kTimerErrorNs : 0;
+Nanos CourierThread::before_sleep(Nanos now) { return is_guest() ? rest(now) : kNever; }
+
+void CourierThread::after_sleep() {
+  if (is_guest()) end_rest();
 }
 
-void CourierThread::spin(Nanos now) {
-  if (!look()) {
-    window_.note_idle();
-    // With a high priority, it would otherwise starve a program on its core and never notice.
-    const bool may_starve = stands_ground() && !window_.is_fresh(now);
-    if (claimed_core == kNoCore || may_starve) std::this_thread::yield();
-  }
-  crowding_.note_step(now, clock_now());
-}
-
-Nanos CourierThread::before_sleep(Nanos now) {
+Nanos CourierThread::rest(Nanos now) {
   is_asleep_ = true;
   last_look_.before_sleep();
   Nanos until = courier_.rest(now);
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
-    until = std::min(until, due - timer_margin_ns(now));
+    until = std::min(until, due - Polling::of_this_thread().timer_margin_ns(now));
   }
   return is_woken_.exchange(false) || has_unread_ || !unflushed_.empty() ? now : until;
 }
 
-void CourierThread::after_sleep() {
+void CourierThread::end_rest() {
   is_asleep_ = false;
   last_look_.after_sleep();
 }
 
 void CourierThread::sleep(Nanos now) {
-  window_.note_idle();
-  owes_its_core = false;
-  const bool holds_any = window_.needs_core(now) || crowding_.is_crowded(now);
-  const Nanos until = std::min(before_sleep(now), holds_any ? now + kCoreCheckNs : kNever);
+  const Nanos until = std::min(
+      {rest(now), polling_->before_sleep(now), host_ == nullptr ? kNever : now + kLeastStayNs});
   const auto events = poller_.wait(until == kNever ? kNever : until - now);
-  after_sleep();
+  end_rest();
   const Nanos woken_at = clock_now();
+  polling_->after_sleep(woken_at);
   handle(events);
   last_look_.set(woken_at);
 }

@@ -1,13 +1,15 @@
 // Runs one Courier on sockets of its own, and on a thread of its own or as a guest of a host's.
+//
+// A guest's work passes between no threads, and wakes none. One that has a thread too moves there
+// while the host's has too much work, and comes back when its own has little.
 #pragma once
 
 #include <map>
 
 #include "agent_daemon/line.h"
 #include "agent_daemon/tenant_meter.h"
-#include "base/crowding.h"
+#include "base/polling.h"
 #include "net/connector.h"
-#include "net/poll_window.h"
 
 namespace ff {
 
@@ -27,9 +29,9 @@ class CourierThread final : private CourierHost, private WorkSource {
   CourierThread(std::uint32_t number, const Shared& shared, std::unique_ptr<Admission> admission);
   ~CourierThread() override { stop(); }
 
-  // One of these two, the second before the host starts.
-  void start();
+  // One of these two or both, in this order, before the host starts.
   void lodge_with(Host& host, Host::Thread thread);
+  void start();
   void stop();
 
   // These are thread-safe.
@@ -54,10 +56,21 @@ class CourierThread final : private CourierHost, private WorkSource {
   bool poll(Nanos now) override;
   Nanos before_sleep(Nanos now) override;
   void after_sleep() override;
-  void on_bell(int fd) override { has_unread_ |= fd == poller_.descriptor(); }
+  void on_bell(int fd) override;
+  [[nodiscard]] bool expects_answer() const override {
+    return is_guest() && courier_.has_flights();
+  }
+
+  [[nodiscard]] bool is_guest() const { return place_ == Place::kHostsThread; }
+  // Each is the last that its thread does with the courier.
+  void move_out();
+  bool move_in();
 
   void run();
-  Nanos do_due_work();
+  void work_alone();
+  Nanos rest(Nanos now);
+  void end_rest();
+  void do_due_work();
   void open(LinkId id, FileDescriptor socket);
   void flush();
   // Polls, and handles what has come. False if nothing has.
@@ -66,28 +79,21 @@ class CourierThread final : private CourierHost, private WorkSource {
   void receive(Line& line);
   void deliver(Line& line);
   void release_held(Nanos now);
-  // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
-  [[nodiscard]] bool stands_ground() const {
-    return spins_ && courier_.urgency() == Urgency::kSingle;
-  }
-  [[nodiscard]] bool should_poll(Nanos now) const;
-  [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
-  void spin(Nanos now);
+  void note_work(Nanos now);
+  [[nodiscard]] bool should_poll(Nanos now);
   void sleep(Nanos now);
 
   const std::uint32_t number_;
   const Shared shared_;
   Courier courier_;
-  const bool spins_;  // While it is busy, it polls on a core that it claims.
   const Nanos delay_ns_;
   const bool has_dated_delay_;  // See DelayLine.
   net::Poller poller_;
   net::DelayLine delay_line_;
-  net::PollWindow window_;
+  std::optional<Polling> polling_;  // While a thread of its own runs.
   Nanos worked_at_ = 0;
   net::LastLook last_look_;
   bool has_unread_ = false;  // Only a guest's: its poller may have events.
-  Crowding crowding_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Line>> lines_;
   std::vector<std::unique_ptr<Line>> ended_;  // Kept while events or held frames may point at them.
   std::vector<Line*> unflushed_;
@@ -101,7 +107,12 @@ class CourierThread final : private CourierHost, private WorkSource {
   Chute<std::pair<LinkId, FileDescriptor>> adopted_;
   alignas(kCacheLine) std::atomic<bool> is_asleep_ = false;
   std::atomic<bool> is_woken_ = false;
-  std::atomic<bool> is_stopping_ = false;
+  // Only the thread that it names touches the courier and its lines.
+  enum class Place : std::uint8_t { kOwnThread, kHostsThread, kNowhere };
+  std::atomic<Place> place_ = Place::kOwnThread;
+  Host* host_ = nullptr;
+  Host::Thread hosts_thread_ = 0;
+  bool may_move_out_ = false;
   std::thread thread_;
 };
 

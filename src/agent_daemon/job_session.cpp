@@ -97,8 +97,7 @@ class JobSession {
                            node_.roll.heirs_file(tenant_.id),
                            job_.desk_keeper.file()};
     for (const FileDescriptor& bell : job_.desk_keeper.bells()) files.push_back(bell.get());
-    const JobReply greeting{.spin = node_.runtime.spins(),
-                            .job = {name_.incarnation, name_.job, name_.key},
+    const JobReply greeting{.job = {name_.incarnation, name_.job, name_.key},
                             .member = member_.id(),
                             .staff = node_.runtime.staff()};
     return socket.send(pack(greeting), files);

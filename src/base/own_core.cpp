@@ -11,6 +11,8 @@ namespace {
 constexpr Nanos kLookAgainNs = 20 * kMillisecond;  // A look takes a system call for each core.
 constexpr Nanos kIdleLookNs = 100 * kMillisecond;
 constexpr int kCoresPerSpare = 4;
+// A daemon has more threads than this, and on so few cores they must be able to move.
+constexpr int kLeastSpare = 4;
 // Confined to a smaller part of the cores than this, the threads that have none would starve.
 constexpr int kCoresPerShared = 8;
 
@@ -50,7 +52,6 @@ void avoid_claimed_cores() {
 }
 
 void OwnCore::want(bool wanted, Nanos now) {
-  wanted &= rank_ != Rank::kNoClaim;
   // A look would delay a read.
   if (rank_ == Rank::kSingleReads && (!wanted || !is_wanted_ || is_held())) return want(wanted);
   if (std::exchange(is_wanted_, wanted) == wanted && now < look_again_at_) return;
@@ -67,7 +68,8 @@ void OwnCore::want(bool wanted, Nanos now) {
 }
 
 bool OwnCore::may_claim_one_of(int unclaimed) const {
-  return kCoresPerSpare * unclaimed > (rank_ == Rank::kSingleReads ? 0 : count(allowed_));
+  if (rank_ == Rank::kSingleReads) return unclaimed > 0;
+  return unclaimed > kLeastSpare && kCoresPerSpare * unclaimed > count(allowed_);
 }
 
 bool OwnCore::share(const cpu_set_t& cores) {

@@ -26,8 +26,7 @@ class OwnCore {
  public:
   enum class Rank : std::uint8_t {
     kSingleReads,  // It claims any free core, and threads of the other ranks keep off that.
-    kSpare,        // It leaves the last quarter of the cores free, and shares those.
-    kNoClaim,
+    kSpare,        // It leaves a quarter of the cores free, and at least four, and shares those.
   };
 
   explicit OwnCore(Rank rank = Rank::kSingleReads) : rank_(rank) {}

@@ -31,12 +31,19 @@ void schedule(const Attributes& attributes) {
 }  // namespace
 
 // On Linux, process 0 is the calling thread.
+Precedence::Precedence(bool keeps_short_slices)
+    : keeps_short_slices_(keeps_short_slices), usual_nice_(getpriority(PRIO_PROCESS, 0)) {
+  if (keeps_short_slices) give_back();
+}
+
 void Precedence::take() {
   usual_nice_ = getpriority(PRIO_PROCESS, 0);
   schedule({.nice = usual_nice_, .slice_ns = kShortSliceNs});
   setpriority(PRIO_PROCESS, 0, PRIO_MIN);
 }
 
-void Precedence::give_back() const { schedule({.nice = usual_nice_}); }
+void Precedence::give_back() const {
+  schedule({.nice = usual_nice_, .slice_ns = keeps_short_slices_ ? kShortSliceNs : 0});
+}
 
 }  // namespace ff

@@ -11,7 +11,8 @@ namespace ff {
 // and leaves a thread alone that an operator has given another scheduling policy.
 class Precedence {
  public:
-  Precedence() = default;
+  // It may ask for the short slices for good: they take no more than its share from anybody.
+  explicit Precedence(bool keeps_short_slices = false);
   Precedence(const Precedence&) = delete;
   Precedence& operator=(const Precedence&) = delete;
   ~Precedence() { want(false); }
@@ -25,6 +26,7 @@ class Precedence {
   void take();
   void give_back() const;
 
+  const bool keeps_short_slices_;
   bool is_wanted_ = false;
   int usual_nice_ = 0;
 };

@@ -11,7 +11,6 @@
 #include "client/job_identity.h"
 #include "client/reattachment.h"
 #include "client/stalls.h"
-#include "client/waiter.h"
 
 namespace ff {
 
@@ -26,8 +25,6 @@ class AgentLink {
   [[nodiscard]] const JobIdentity& identity() const { return identity_; }
   // Of a public call that starts now, however often it must ask the agent.
   [[nodiscard]] Nanos call_deadline() const;
-
-  [[nodiscard]] Waiter::Count& waiters() { return waiters_; }
 
   // ---- Calls, which throw the agent's refusal ----
 
@@ -107,8 +104,6 @@ class AgentLink {
   HandleId last_handle_ = 0;
   std::shared_ptr<const HeirsFile> heirs_;
   std::map<HandleId, MemoryMap> inherited_locks_;  // Until it has attached.
-
-  alignas(kCacheLine) Waiter::Count waiters_ = 0;
 };
 
 }  // namespace ff

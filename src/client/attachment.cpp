@@ -22,7 +22,6 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       cache_blocks_(call.cache_blocks),
       timeout_ns_(call.timeout_ms * kMillisecond),
       policy_(static_cast<ff_prefetch>(call.prefetch)),
-      may_spin_(greeting.spin),
       files_(std::move(files)),
       heirs_(std::make_shared<HeirsFile>(std::move(files_[kHeirsFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),

@@ -84,7 +84,6 @@ class Attachment {
 
   [[nodiscard]] Nanos timeout_ns() const { return timeout_ns_; }
   [[nodiscard]] ff_prefetch policy() const { return policy_; }
-  [[nodiscard]] bool may_spin() const { return may_spin_; }
 
  private:
   void ring(std::atomic<Listener>& listener, JobFile bell) const;
@@ -99,7 +98,6 @@ class Attachment {
   std::size_t cache_blocks_;
   Nanos timeout_ns_;
   ff_prefetch policy_;
-  bool may_spin_;
   std::atomic<bool> has_dropped_cache_ = false;
   std::atomic<bool> is_retired_ = false;
   std::vector<FileDescriptor> files_;

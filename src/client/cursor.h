@@ -5,7 +5,6 @@
 
 #include <optional>
 
-#include "base/crowding.h"
 #include "client/agent_clock.h"
 #include "client/agent_link.h"
 #include "client/density.h"
@@ -217,7 +216,6 @@ class Cursor {
   void set_deadlines(ff_ticket ticket, Nanos now);
   bool poll_read(ff_ticket ticket, bool waits);
   void finish(ff_ticket ticket, Status status);
-  void spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere);
   Status check_agent(ff_ticket ticket, Nanos now);
   bool extend(ff_ticket ticket, Nanos now);
   // Whether the agent has turned it down for having come too late. See Channel::write_ends.
@@ -279,7 +277,6 @@ class Cursor {
   std::unique_ptr<RowReads> rows_;
   std::unique_ptr<PendingReads> reads_;
   std::optional<Density> density_;
-  Crowding crowding_;
   Counts counts_;
   std::array<Ticket, kTickets> tickets_;
 };

@@ -6,7 +6,7 @@
 #include "base/clock.h"
 #include "base/futex.h"
 #include "base/own_core.h"
-#include "base/relax_cpu.h"
+#include "client/agent_wait.h"
 #include "client/cursor.h"
 #include "client/pending_reads.h"
 #include "client/refusals.h"
@@ -14,7 +14,6 @@
 namespace ff {
 namespace {
 
-constexpr Nanos kSpinLimit = 500 * kMicrosecond;
 // The agent enforces the deadline. This is for when it is paused.
 constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
 
@@ -123,34 +122,18 @@ void Cursor::wait(ff_ticket ticket) {
     return void(poll_read(ticket, /*waits=*/true));
   if (poll(ticket)) return;
   const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
-  const bool is_in_the_way = agent_core != kNoCore && agent_core == sched_getcpu();
-  const Waiter waiter(link_.waiters());
-  if (!is_in_the_way && waiter.may_spin()) {
-    spin_while_pending(channel_->tickets[ticket], agent_core != kNoCore);
-  }
-  const std::uint32_t asleep = is_in_the_way ? kTicketMakingWay : kTicketAsleep;
+  Whereabouts agent = agent_core == kNoCore ? Whereabouts::kRoaming : Whereabouts::kElsewhere;
+  if (agent_core != kNoCore && agent_core == sched_getcpu()) agent = Whereabouts::kOnThisCore;
+  std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
+  Nanos now = clock_now();
+  const AgentWait wait(AgentWait::For::kWrite, now);
+  wait.poll(agent, now, kNever,
+            [&] { return state.load(std::memory_order_relaxed) != FF_PENDING; });
+  const std::uint32_t asleep = agent == Whereabouts::kOnThisCore ? kTicketMakingWay : kTicketAsleep;
   while (!poll(ticket, kAgentCheckPeriod)) {
-    std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
     std::uint32_t pending = FF_PENDING;
     state.compare_exchange_strong(pending, asleep, std::memory_order_relaxed);
     futex_wait(state, asleep, kAgentCheckPeriod);
-  }
-}
-
-// If the agent is on another core, spinning holds nothing up. A crowded thread that slept would
-// then wait for its core again after each miss, and not only at the end of a time slice.
-void Cursor::spin_while_pending(const std::atomic<std::uint32_t>& state, bool is_agent_elsewhere) {
-  Nanos now = clock_now();
-  const Nanos until = now + kSpinLimit;
-  while (state.load(std::memory_order_relaxed) == FF_PENDING && now < until &&
-         (is_agent_elsewhere || !crowding_.is_crowded(now))) {
-    if (agent_->may_spin()) {
-      relax_cpu();
-    } else {
-      std::this_thread::yield();
-    }
-    const Nanos before = std::exchange(now, clock_now());
-    crowding_.note_step(before, now);
   }
 }
 

@@ -55,47 +55,23 @@ void check(const LocalOptions& options) {
 }  // namespace
 
 CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
-  constexpr CpuOptions kTwoOfEach{.bulk_threads = 2, .demand_threads = 2};
-  constexpr std::array<CpuPlan, 12> kSpinning{{
-      {kTwoOfEach, {2, 1}},
-      {kTwoOfEach, {1, 1}},
-      {{2, 0}, {1, 1}},
-      {kTwoOfEach, {1, 0}},
-      {{2, 0}, {1, 0}},
-      {{1, 0}, {2, 1}},
-      {{1, 0}, {1, 1}},
-      {{1, 0}, {1, 0}},
-      {kTwoOfEach, {0, 0}},
-      {{2, 0}, {0, 0}},
-      {{1, 0}, {0, 0}},
-      {{0, 0}, {0, 0}},
-  }};
-  const auto threads = [](const CpuOptions& cpu) {
-    return static_cast<std::size_t>(cpu.bulk_threads) + cpu.planner_threads + cpu.demand_threads;
-  };
-  for (const CpuPlan& plan : kSpinning) {
+  // A server keeps a core busy when it is read from, and an agent two.
+  const std::size_t least = options.servers + 2 * options.nodes + options.job_threads;
+  CpuPlan plan;
+  if (cores < least) {
+    plan.server = plan.agent = {.bulk_threads = 0, .spin = false};
+  } else if (options.nodes > options.servers) {
     // One bulk thread sends about what one node takes in.
-    if (plan.server.bulk_threads > 1 && options.nodes <= options.servers) continue;
-    CpuPlan chosen{options.server_cpu.value_or(plan.server),
-                   options.agent_cpu.value_or(plan.agent)};
-    // An agent has a thread for single reads besides those.
-    const std::size_t needed = options.servers * threads(chosen.server) +
-                               options.nodes * (threads(chosen.agent) + 1) + options.job_threads;
-    if (needed > cores) continue;
-    const std::size_t spare = (cores - needed) / std::max<std::size_t>(options.nodes, 1);
-    if (chosen.agent.partitions == 0) {
-      // Where single reads are many, the bulk threads' cores are free at both ends.
-      const std::size_t most =
-          std::max(chosen.agent.bulk_threads, 1) + spare +
-          options.servers * chosen.server.bulk_threads / std::max<std::size_t>(options.nodes, 1);
-      chosen.agent.partitions = static_cast<int>(std::bit_floor(std::min<std::size_t>(most, 4)));
-    }
-    return chosen;
+    const std::size_t spare_each = (cores - least) / options.servers;
+    if (spare_each >= 2) plan.server.bulk_threads = 2;
+    if (spare_each >= 3) plan.server.demand_threads = 2;
   }
-  constexpr CpuOptions kSleeping{.bulk_threads = 0, .spin = false};
-  CpuPlan crowded{options.server_cpu.value_or(kSleeping), options.agent_cpu.value_or(kSleeping)};
-  crowded.agent.partitions = std::max(crowded.agent.partitions, 1);
-  return crowded;
+  plan = {options.server_cpu.value_or(plan.server), options.agent_cpu.value_or(plan.agent)};
+  if (plan.agent.partitions == 0) {
+    plan.agent.partitions =
+        partitions_for((cores - std::min(cores, options.servers)) / options.nodes);
+  }
+  return plan;
 }
 
 ClusterConfig plan_cluster(const LocalOptions& options, const std::filesystem::path& directory,

@@ -6,7 +6,8 @@
 
 namespace ff {
 
-// The most threads that `cores` can carry. They spin only if each has a core of its own.
+// As for daemons on hosts of their own, each with its part of `cores`. They claim cores only if
+// there are enough for all.
 struct CpuPlan {
   CpuOptions server;
   CpuOptions agent;

@@ -1,6 +1,7 @@
 // The cluster file that every daemon reads.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -35,10 +36,11 @@ struct NodeConfig {
 
 // How a daemon uses the processor.
 struct CpuOptions {
-  // Threads that carry prefetches. With none, the daemon's main thread does.
+  // Threads that carry prefetches. With none, the daemon's main thread does. So does an agent's
+  // with one, until it has too much work.
   int bulk_threads = 1;
   int planner_threads = 0;  // Agents only. With none, the main thread runs the predictors.
-  // Busy threads poll instead of sleeping, each on a core that it claims.
+  // Threads with steady work claim a core each, and those that programs wait for take precedence.
   bool spin = true;
   int demand_threads = 1;  // Servers only. They divide the demand connections between them.
   // Agents only: into how many parts their threads for single reads divide the servers. Batches
@@ -47,6 +49,11 @@ struct CpuOptions {
 };
 
 inline constexpr int kMaxPartitions = 8;
+
+// Single reads may take a quarter of a node's cores. Four threads keep up with four of a program's.
+constexpr int partitions_for(std::size_t cores) {
+  return static_cast<int>(std::clamp<std::size_t>(cores / 4, 1, 4));
+}
 
 // What a server needs to fill 25 Gb/s towards many nodes, and keep its demand reads from queueing.
 inline constexpr CpuOptions kFullRateServer{.bulk_threads = 3, .demand_threads = 2};

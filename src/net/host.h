@@ -28,6 +28,8 @@ class WorkSource {
   virtual void on_bell(int /*fd*/) {}
   // Whether programs on this host wait for it, and compete with it for cores.
   [[nodiscard]] virtual bool serves_programs() const { return false; }
+  // Whether it has asked another host for something, which has yet to answer.
+  [[nodiscard]] virtual bool expects_answer() const { return false; }
 };
 
 // Answers a request without the lock, on any thread. Null if that request needs the machine.

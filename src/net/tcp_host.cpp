@@ -33,23 +33,20 @@ class TcpHost final : public Host {
     demand.is_urgent = true;
     demand.bypass = options.bypass;
     demand.takes_in_first = options.only_serves_reads;
-    if (options.only_serves_reads) demand.rank = OwnCore::Rank::kSingleReads;
-    demand.only_writes = demand_lines_to_ != nullptr || cpu.planner_threads > 0;
+    if (options.only_serves_reads) demand.duty = Duty::kSingleReads;
     demand.hands_over_bulk = cpu.bulk_threads > 0;
     if (!bulk_threads_work && cpu.planner_threads == 0) demand.lanes.push_back(Lane::kBulk);
     demand_readers_.push_back(add_worker(demand));
 
     Worker::Options bulk = carrier;
     bulk.name = options.thread_names[1];
-    bulk.naps = bulk_threads_work && cpu.spin;
-    // Where one thread can't fill a link with prefetches, several do so only on a core each.
-    const bool share_prefetches = demand_lines_to_ != nullptr && cpu.bulk_threads > 1;
-    if (bulk.naps && !share_prefetches) bulk.rank = OwnCore::Rank::kNoClaim;
+    if (!options.only_serves_reads) bulk.duty = Duty::kPrefetches;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 
     Worker::Options planner = carrier;
     planner.name = "ff-planner";
+    planner.duty = Duty::kPrefetches;
     planner.hands_over_bulk = demand.hands_over_bulk;
     if (!bulk_threads_work) planner.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.planner_threads; ++i) {

@@ -5,9 +5,6 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
-#include "base/own_core.h"
-#include "base/parallel.h"
-#include "base/precedence.h"
 #include "link/echo.h"
 #include "net/memory_reserve.h"
 #include "net/socket.h"
@@ -15,9 +12,6 @@
 namespace ff::net {
 namespace {
 
-// Timers fire up to this late, so a thread polls through the last part of an emulated delay.
-constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;
-constexpr Nanos kLingerNs = 20 * kMicrosecond;  // About what it costs to sleep and be woken.
 constexpr std::size_t kMessagesPerHold = 32;
 // A delay this long is dated. Real transit is too small a part of it to be missed.
 constexpr Nanos kLongDelayNs = 200 * kMicrosecond;
@@ -29,12 +23,6 @@ constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
 constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
-
-bool is_part_of_a_write(const Message& message) {
-  return std::holds_alternative<Write>(message) || std::holds_alternative<BagGradients>(message) ||
-         std::holds_alternative<ReplicatePatches>(message) ||
-         std::holds_alternative<Replicated>(message);
-}
 
 // An echo is stamped here, since neither its wait for this thread nor for the lock is the path's.
 Message take_message(Connection& connection) {
@@ -57,18 +45,13 @@ Worker::Worker(Options options, Switchboard& board, Wire& wire,
       wake_others_(std::move(wake_others)),
       may_doze_(!options_.spin && options_.delay_ns >= kLongDelayNs),
       poller_(may_doze_),
-      delay_line_(wire, options_.delay_ns, may_doze_),
-      window_(options_.spin && !options_.only_writes, usable_cores()),
-      writes_window_(false, usable_cores()) {}
+      delay_line_(wire, options_.delay_ns, may_doze_) {}
 
 Worker* Worker::current(const Switchboard& board) {
   return this_worker != nullptr && &this_worker->board_ == &board ? this_worker : nullptr;
 }
 
-void Worker::add_source(WorkSource& source) {
-  sources_.push_back(&source);
-  stands_ground_ |= options_.spin && source.serves_programs();
-}
+void Worker::add_source(WorkSource& source) { sources_.push_back(&source); }
 
 void Worker::start() {
   thread_ = std::thread([this] { run(); });
@@ -117,7 +100,7 @@ void Worker::take_flushes() {
     std::ranges::move(flushes_, std::back_inserter(errands_.flushes));
     flushes_.clear();
   }
-  window_.note_work(clock_now());  // Else the demand thread would pay to wake it for each.
+  polling_->note_work();  // Else the demand thread would pay to wake it for each.
   do_errands();
 }
 
@@ -142,18 +125,17 @@ void Worker::run() {
   this_worker = this;
   pthread_setname_np(pthread_self(), options_.name.c_str());
   prctl(PR_SET_TIMERSLACK, kMicrosecond);
-  OwnCore core(options_.rank);
-  Precedence precedence;
+  polling_.emplace(
+      Polling::Options{.duty = options_.duty,
+                       .may_claim = options_.spin,
+                       .stands_ground = std::ranges::any_of(sources_, &WorkSource::serves_programs),
+                       .delay_ns = options_.delay_ns});
   while (!stopping_) {
     if (has_adopted_) take_adopted();
-    take_flushes();
     Nanos now = clock_now();
-    const bool is_crowded = crowding_.is_crowded(now);
-    const bool needs_core = window_.needs_core(now) && (!is_crowded || stands_ground_);
-    if (options_.spin) core.want(needs_core, now);
-    if (crowding_.take_rival()) core.move_on();
-    precedence.want(is_crowded && stands_ground_);
-    spin_limit_ns = core.is_held() && !is_crowded ? kOwnCoreSpinNs : kSharedCoreSpinNs;
+    polling_->begin_turn(now);
+    take_flushes();
+    spin_limit_ns = polling_->has_core_to_itself(now) ? kOwnCoreSpinNs : kSharedCoreSpinNs;
     poll_sources(now);
     release_held(now);
     send_due(now);
@@ -162,17 +144,20 @@ void Worker::run() {
     } else {
       flush_idly(true, now);
       const auto events = sleep(now);
-      now = clock_now();
+      polling_->after_sleep(now = clock_now());
       handle(events);
       last_look_.set(now);
     }
     if (!ended_.empty()) forget_ended();
   }
+  polling_.reset();
 }
 
 void Worker::poll_sources(Nanos& now) {
   for (WorkSource* source : sources_) {
-    if (source->poll(now)) window_.note_work(now = clock_now());
+    if (!source->poll(now)) continue;
+    polling_->note_work();
+    now = clock_now();
   }
 }
 
@@ -189,19 +174,9 @@ void Worker::poll(Nanos now) {
   if (looks) looked_at_ = now;
   const auto events = looks ? poller_.wait(0) : std::span<const epoll_event>();
   flush_idly(events.empty(), now);
-  if (events.empty()) note_idle();
-  // With a high priority, it would otherwise starve a program on its core and never notice.
-  const bool is_polite = !options_.spin || options_.naps || options_.only_writes ||
-                         (stands_ground_ && !window_.is_fresh(now));
-  if (events.empty() && is_polite) std::this_thread::yield();
   handle(events);
   last_look_.set(now);
-  crowding_.note_step(now, clock_now());
-}
-
-void Worker::note_idle() {
-  window_.note_idle();
-  writes_window_.note_idle();
+  polling_->end_poll(now);
 }
 
 void Worker::flush_idly(bool is_idle, Nanos now) {
@@ -255,7 +230,7 @@ void Worker::handle(std::span<const epoll_event> events) {
 void Worker::receive(Connection& connection, bool more_follow) {
   connection.lag.note_readable(last_look_.at());
   // The kernel would put this thread to sleep until that write ends. The next poll comes back.
-  if (options_.spin && connection.outbox.is_writing() && !crowding_.is_crowded(clock_now())) return;
+  if (options_.spin && connection.outbox.is_writing() && !polling_->is_crowded(clock_now())) return;
   Inbox& inbox = connection.inbox;
   std::size_t ready = 0;
   try {
@@ -315,7 +290,6 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     const Nanos now = entered_at ? *entered_at : enter();
     taking_since_ = std::min(taking_since_, now);
     for (const Message& message : messages_) {
-      if (options_.naps && is_part_of_a_write(message)) writes_window_.note_work(now);
       board_.deliver(connection, message);
       if (should_give_way()) {
         board_.unlock(errands_);
@@ -381,12 +355,12 @@ void Worker::do_errands() {
   }
   std::partition(flushes.begin(), flushes.end(),
                  [](const auto& each) { return each->lane == Lane::kDemand; });
-  if (std::exchange(errands_.moved_data, false)) window_.note_work(clock_now());
+  if (std::exchange(errands_.moved_data, false)) polling_->note_work();
   std::erase_if(flushes, [&](const ConnectionPtr& connection) { return !connection->flush(); });
   wake_others_(errands_);
   if (errands_.chores.empty()) return;
   board_.do_chores(errands_);
-  window_.note_work(clock_now());
+  polling_->note_work();
   if (errands_.refusals.empty()) return;
   enter();
   board_.unlock(errands_);
@@ -417,31 +391,20 @@ Nanos Worker::machine_due() const {
   return std::max<Nanos>(due, locked_out_until_);
 }
 
-bool Worker::should_poll(Nanos now) const {
-  if (!errands_.flushes.empty()) return true;
-  if (owes_its_core || may_doze_) return false;
-  if (crowding_.is_crowded(now)) return stands_ground_ && window_.is_fresh(now);
-  if (options_.naps) {
-    return window_.idle_ns(now) < kLingerNs || writes_window_.is_open(now) ||
-           std::min(machine_due(), delay_line_.next_due()) - now < kTimerErrorNs;
-  }
-  return window_.is_open(now) || delay_line_.next_due() - now < timer_margin_ns(now);
-}
-
-// On a shared core, polling through the end of a delay isn't worth it if a late timer hardly shows.
-Nanos Worker::timer_margin_ns(Nanos now) const {
-  const bool matters = options_.spin || options_.delay_ns < 2 * kTimerErrorNs;
-  return matters && !crowding_.is_crowded(now) ? kTimerErrorNs : 0;
+bool Worker::should_poll(Nanos now) {
+  const bool keeps_time = options_.spin && !options_.only_helps;
+  const Nanos due = std::min(delay_line_.next_due(), keeps_time ? machine_due() : kNever);
+  const bool expects_answer = std::ranges::any_of(sources_, &WorkSource::expects_answer);
+  return (polling_->should_poll(now, due, expects_answer) && !may_doze_) ||
+         !errands_.flushes.empty();
 }
 
 std::span<const epoll_event> Worker::sleep(Nanos now) {
-  note_idle();
-  owes_its_core = false;
   // Until the time is settled, any sooner work must count as a reason to wake.
   asleep_until_ = kNever;
-  Nanos until = options_.only_helps ? kNever : machine_due();
+  Nanos until = std::min(polling_->before_sleep(now), options_.only_helps ? kNever : machine_due());
   if (const Nanos due = delay_line_.next_due(); due != kNever) {
-    until = std::min(until, due - timer_margin_ns(now));
+    until = std::min(until, due - polling_->timer_margin_ns(now));
   }
   for (WorkSource* source : sources_) until = std::min(until, source->before_sleep(now));
   if (woken_.exchange(false) || !errands_.flushes.empty()) until = now;

@@ -4,10 +4,8 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include "base/crowding.h"
-#include "base/own_core.h"
+#include "base/polling.h"
 #include "net/delay_line.h"
-#include "net/poll_window.h"
 #include "net/switchboard.h"
 
 namespace ff::net {
@@ -21,15 +19,10 @@ class Worker {
     bool hands_over_bulk = false;  // It leaves writing to a bulk connection to its reader.
     bool only_helps = false;       // Another thread has its lanes too, and wakes for their work.
     bool spin = false;
-    // Its work comes in long pieces, which a wake-up hardly adds to. So it sleeps as soon as it is
-    // idle.
-    bool naps = false;
-    // No read waits for it, so it claims no core, and polls only while that usually finds work.
-    bool only_writes = false;
     // It takes in the requests that are at hand before it answers any, so that they go in the
     // scheduler's order and not in that of their sockets.
     bool takes_in_first = true;
-    OwnCore::Rank rank = OwnCore::Rank::kSpare;  // It counts only with `spin`.
+    Duty duty = Duty::kDemand;
     Bypass bypass;
     Nanos delay_ns = 0;
     Nanos lease_ns = 0;
@@ -50,7 +43,6 @@ class Worker {
   void adopt(ConnectionPtr connection, FileDescriptor socket);
   void flush_soon(ConnectionPtr connection);
   void wake();
-  // If it has a core of its own, it acts as if it had just had work.
   void wake_if_work_is_due_sooner();
   Poller& poller() { return poller_; }
 
@@ -63,7 +55,6 @@ class Worker {
   void poll_sources(Nanos& now);
   void send_due(Nanos now);
   void poll(Nanos now);
-  void note_idle();
   void flush_idly(bool is_idle, Nanos now);
   void take_adopted();
   void take_flushes();
@@ -83,8 +74,7 @@ class Worker {
   void forget_ended();
 
   [[nodiscard]] Nanos machine_due() const;
-  [[nodiscard]] bool should_poll(Nanos now) const;
-  [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
+  [[nodiscard]] bool should_poll(Nanos now);
   std::span<const epoll_event> sleep(Nanos now);
 
   const Options options_;
@@ -103,13 +93,7 @@ class Worker {
   std::vector<ConnectionPtr> ended_;  // Kept while events or held frames may point at them.
   std::vector<Message> messages_;
   Errands errands_;
-  PollWindow window_;
-  // A write comes to a primary, a backup and the primary again, and would wake a napping thread
-  // each time.
-  PollWindow writes_window_;
-  Crowding crowding_;
-  // When programs crowd it, it keeps its core, takes precedence, and still polls for a moment.
-  bool stands_ground_ = false;
+  std::optional<Polling> polling_;  // While its thread runs.
 
   static constexpr Nanos kAwake = 0;
   alignas(64) std::atomic<Nanos> asleep_until_ = kAwake;

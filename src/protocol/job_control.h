@@ -179,7 +179,6 @@ struct FetchStats {
 struct JobReply {
   std::uint32_t status = FF_OK;
   std::string message;
-  bool spin = false;  // The node has cores enough for a waiting thread to keep one.
   JobName job;
   std::uint32_t member = 0;
   std::uint32_t start = 0;  // Of the agent, since which it has counted the stats.
@@ -197,7 +196,7 @@ struct JobReply {
   std::uint64_t reserved_bytes = 0;
   std::uint64_t reservable_bytes = 0;
 
-  FF_FIELDS(status, message, spin, job, member, start, staff, region, stats, predictor_ns,
+  FF_FIELDS(status, message, job, member, start, staff, region, stats, predictor_ns,
             predictor_bytes, listed, restored, parts, snapshot, sync, receipts, reserved_bytes,
             reservable_bytes)
 };

@@ -77,12 +77,12 @@ TEST_F(ConfigTest, MistakesNameTheirLine) {
 
 TEST(CpuPlan, ThreadsSpinOnlyWhenEachHasACore) {
   const LocalOptions options{.servers = 2, .nodes = 2, .job_threads = 4};
-  EXPECT_EQ(plan_cpus(16, options).agent.planner_threads, 1);
-  EXPECT_EQ(plan_cpus(15, options).agent.planner_threads, 0);
+  EXPECT_EQ(plan_cpus(64, options).agent.partitions, 4);
+  EXPECT_EQ(plan_cpus(16, options).agent.partitions, 1);
   EXPECT_EQ(plan_cpus(21, {.servers = 2, .nodes = 3}).server.bulk_threads, 2);
-  EXPECT_EQ(plan_cpus(37, {.servers = 2, .nodes = 7, .job_threads = 8}).server.demand_threads, 2);
-  EXPECT_EQ(plan_cpus(36, {.servers = 2, .nodes = 7, .job_threads = 8}).server.demand_threads, 1);
-  EXPECT_EQ(plan_cpus(14, options).server.bulk_threads, 1);
+  EXPECT_EQ(plan_cpus(30, {.servers = 2, .nodes = 7, .job_threads = 8}).server.demand_threads, 2);
+  EXPECT_EQ(plan_cpus(29, {.servers = 2, .nodes = 7, .job_threads = 8}).server.demand_threads, 1);
+  EXPECT_EQ(plan_cpus(64, options).server.bulk_threads, 1);
   EXPECT_TRUE(plan_cpus(10, options).server.spin);
   EXPECT_FALSE(plan_cpus(9, options).server.spin);
 }

@@ -60,8 +60,9 @@ TEST(OwnCore, ThreadsForBatchesLeaveTheLastCoresFreeAndKeepOffTheOthers) {
       sched_setaffinity(0, sizeof all, &all);
       threads.emplace_back(OwnCore::Rank::kSpare).want(true, kSecond);
     }
-    EXPECT_EQ(threads.size() - 1, cores - cores / 4);
-    EXPECT_EQ(usable_cores(), cores / 4);
+    const std::size_t spare = std::max<std::size_t>(cores / 4, 4);
+    EXPECT_EQ(threads.size() - 1, cores - spare);
+    EXPECT_EQ(usable_cores(), spare);
     threads.back().want(false, kSecond);
     EXPECT_EQ(usable_cores(), cores);
     OwnCore for_single_reads;
@@ -87,8 +88,8 @@ TEST(OwnCore, AThreadThatWantsNoCoreKeepsOffThoseForSingleReads) {
     cpu_set_t rest = all;
     CPU_CLR(claimed_core, &rest);
     sched_setaffinity(0, sizeof all, &all);
-    for (const OwnCore::Rank rank : {OwnCore::Rank::kSpare, OwnCore::Rank::kNoClaim}) {
-      OwnCore other(rank);
+    {
+      OwnCore other(OwnCore::Rank::kSpare);
       other.want(true, kSecond);
       other.want(false, 2 * kSecond);
       const cpu_set_t cores = own_cores();

@@ -3,27 +3,11 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
-#include "net/poll_window.h"
 #include "net/socket.h"
 #include "protocol/machine.h"
 
 namespace ff::net {
 namespace {
-
-bool polls_under_steady_work(std::size_t cores) {
-  PollWindow window(false, cores);
-  Nanos now = kSecond;
-  for (int i = 0; i < 100; ++i) {
-    window.note_idle();
-    window.note_work(now += 100 * kMicrosecond);
-  }
-  return window.is_open(now + kMicrosecond);
-}
-
-TEST(PollWindow, StaysShutOnAHostWithOneCore) {
-  EXPECT_TRUE(polls_under_steady_work(2));
-  EXPECT_FALSE(polls_under_steady_work(1));
-}
 
 int tcp_option_at(const Timing& timing, int name) {
   const FileDescriptor socket = listen_on("127.0.0.1:0");

@@ -63,6 +63,13 @@ class Rig {
   [[nodiscard]] std::vector<pid_t> daemons() const {
     return {cluster_.pid(Role::kServer, 0), cluster_.pid(Role::kAgent, 0)};
   }
+  [[nodiscard]] std::vector<pid_t> all_daemons() const {
+    std::vector<pid_t> all = daemons();
+    for (std::size_t id = 1; id < cluster_.config().servers.size(); ++id) {
+      all.push_back(cluster_.pid(Role::kServer, id));
+    }
+    return all;
+  }
 
  private:
   static LocalOptions options(const Settings& settings, std::size_t servers, std::size_t nodes,
@@ -126,6 +133,26 @@ void measure_latency(const Settings& settings) {
   report_latency("miss, shared", time_each(settings, [&] {
                    shared.region.read(shared.scattered(), shared.block());
                  }));
+}
+
+// A reader that sleeps between its misses. The cores are those of both servers and the agent.
+void measure_sparse(const Settings& settings) {
+  Rig rig(settings, 2, 1);
+  Reader reader{rig.open(kSealed, 0, 1024)};
+  for (const Nanos rate : {1000, 5000}) {
+    std::vector<Nanos> samples;
+    const Throughput got = run_threads(settings, 1, rig.all_daemons(), [&](std::size_t /*i*/) {
+      const Nanos gap_ns = kSecond / rate;
+      std::this_thread::sleep_for(std::chrono::nanoseconds(gap_ns - clock_now() % gap_ns));
+      const Nanos start = clock_now();
+      reader.region.read(reader.scattered(), reader.block());
+      samples.push_back(clock_now() - start);
+      return 1;
+    });
+    const std::string name = fmt::format("{} misses a second", rate);
+    report(name + ", daemons", std::reduce(got.cores.begin(), got.cores.end()), "cores");
+    report_latency(name, std::move(samples));
+  }
 }
 
 // Another node writes 20,000 blocks a second to memory that the servers have never used.

@@ -15,7 +15,8 @@ int run(int argc, char** argv) {
       {"hits", measure_hits},           {"writes", measure_writes},
       {"scan", measure_scan},           {"server", measure_server},
       {"demand", measure_demand},       {"idle", measure_idle},
-      {"crowd", measure_crowd},         {"slices", measure_slices}};
+      {"crowd", measure_crowd},         {"slices", measure_slices},
+      {"sparse", measure_sparse}};
   std::vector<std::string> chosen;
   double seconds = 1;
   Settings settings;

@@ -25,6 +25,7 @@ void measure_bare_tcp(const Settings& settings);
 void measure_transport(const Settings& settings);
 void measure_memcached(const Settings& settings);
 void measure_latency(const Settings& settings);
+void measure_sparse(const Settings& settings);
 void measure_busy_node(const Settings& settings);
 void measure_growth(const Settings& settings);
 void measure_hits(const Settings& settings);

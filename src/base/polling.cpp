@@ -1,0 +1,114 @@
+#include "base/polling.h"
+
+#include <thread>
+
+#include "base/clock.h"
+#include "base/parallel.h"
+
+namespace ff {
+namespace {
+
+constexpr Nanos kTimerErrorNs = 40 * kMicrosecond;  // Timers fire up to this late.
+// Within this of its last work, the answer or a reader's next miss may be a moment away.
+constexpr Nanos kFreshNs = 50 * kMicrosecond;
+// Work is steady if lulls took less than half of such a period.
+constexpr Nanos kPeriodNs = 4 * kMillisecond;
+// It keeps its core for this long afterwards, since claiming one may mean moving to it.
+constexpr Nanos kLongestLullNs = 100 * kMillisecond;
+
+thread_local const Polling* this_threads = nullptr;
+
+}  // namespace
+
+Polling::Polling(const Options& options)
+    : options_(options),
+      has_one_core_(usable_cores() == 1),
+      core_(options.duty == Duty::kSingleReads ? OwnCore::Rank::kSingleReads
+                                               : OwnCore::Rank::kSpare),
+      precedence_(options.may_claim && options.duty != Duty::kPrefetches) {
+  this_threads = this;
+}
+
+const Polling& Polling::of_this_thread() { return *this_threads; }
+
+void Polling::begin_turn(Nanos now) {
+  turn_began_ = now;
+  has_worked_ = false;
+  const bool is_exempt = options_.duty == Duty::kSingleReads;
+  if (!is_exempt) idle_cores_.look(now);  // Others wake often enough, if only to renew leases.
+  if (!options_.may_claim) return;
+  const bool stands_ground = options_.stands_ground && is_crowded(now);
+  const bool is_spare = is_exempt || !idle_cores_.are_scarce();
+  core_.want(now < steady_until_ && is_spare && (!is_crowded(now) || stands_ground), now);
+  if (crowding_.take_rival()) core_.move_on();
+  precedence_.want(stands_ground);
+}
+
+void Polling::note_work() {
+  const Nanos now = turn_began_;
+  has_worked_ = true;
+  if (PollWindow* window = std::exchange(waiting_in_, nullptr)) {
+    const Nanos wait_ns = std::max<Nanos>(now - waiting_since_, 0);
+    window->note_wait(wait_ns);
+    waits_ns_ += wait_ns;
+    if (wait_ns > kIdleCoreWorthNs) lulls_ns_ += wait_ns;
+  }
+  if (now - period_began_ < kPeriodNs) return;
+  if (2 * std::exchange(lulls_ns_, 0) < now - period_began_) steady_until_ = now + kLongestLullNs;
+  load_ =
+      1 - static_cast<float>(std::exchange(waits_ns_, 0)) / static_cast<float>(now - period_began_);
+  period_began_ = now;
+}
+
+float Polling::load(Nanos now) const { return now - period_began_ < 2 * kPeriodNs ? load_ : 0; }
+
+void Polling::let_go() {
+  core_.want(false);
+  precedence_.want(false);
+}
+
+// A host with one core needs it for the packets themselves, and may be stopped for using all of it.
+Nanos Polling::worth_ns() const {
+  if (has_one_core_) return 0;
+  const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
+  return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();
+}
+
+bool Polling::is_fresh(Nanos now) const { return now - waiting_since_ < kFreshNs; }
+
+bool Polling::should_poll(Nanos now, Nanos due, bool expects_answer) {
+  if (has_worked_) return !owes_its_core;
+  if (waiting_in_ == nullptr) {
+    waiting_in_ = &windows_[static_cast<std::size_t>(expects_answer)];
+    waiting_since_ = now;
+    polls_until_ = now + waiting_in_->length_ns(worth_ns());
+  }
+  if (owes_its_core) return false;
+  if (is_crowded(now)) return options_.may_claim && options_.stands_ground && is_fresh(now);
+  return now < polls_until_ || due - now < timer_margin_ns(now);
+}
+
+// The kernel often wakes a thread on its waker's core, though others are idle. Where none is, a
+// yield would give a busy program its whole time slice, and the window is short anyway. With a high
+// priority it would starve a program on its own core, and never notice.
+void Polling::end_poll(Nanos start) {
+  const bool may_be_in_the_way = core_.is_held() ? options_.stands_ground && !is_fresh(start)
+                                                 : !options_.may_claim || !idle_cores_.are_scarce();
+  if (!has_worked_ && may_be_in_the_way) std::this_thread::yield();
+  crowding_.note_step(start, clock_now());
+}
+
+Nanos Polling::before_sleep(Nanos now) {
+  owes_its_core = false;
+  const bool holds_any = options_.may_claim && (now < steady_until_ || is_crowded(now));
+  return holds_any ? now + kLongestLullNs : kNever;
+}
+
+// Among many daemons, polling through the end of a delay isn't worth it if a late timer hardly
+// shows.
+Nanos Polling::timer_margin_ns(Nanos now) const {
+  const bool matters = options_.may_claim || options_.delay_ns < 2 * kTimerErrorNs;
+  return matters && !is_crowded(now) ? kTimerErrorNs : 0;
+}
+
+}  // namespace ff

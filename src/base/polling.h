@@ -1,0 +1,82 @@
+// What a daemon's thread does when it has run out of work: the one rule for all of them.
+//
+// It polls for as long as that has lately paid (PollWindow), and less while its host has no idle
+// core (IdleCores). Only while work comes steadily does it claim a core (OwnCore). If it keeps
+// losing its core, it sleeps (Crowding).
+#pragma once
+
+#include "base/crowding.h"
+#include "base/idle_cores.h"
+#include "base/own_core.h"
+#include "base/precedence.h"
+
+namespace ff {
+
+// Who waits for a thread's work. A sleeping thread that a program waits for runs as soon as it is
+// woken. One for single reads also polls the same whatever prefetching takes of the other cores.
+enum class Duty : std::uint8_t { kSingleReads, kDemand, kPrefetches };
+
+// For the thread that made it.
+class Polling {
+ public:
+  struct Options {
+    Duty duty = Duty::kPrefetches;
+    bool may_claim = false;  // A core, and precedence over other threads.
+    // Programs on this host wait for it. When they crowd it, it keeps its core, raises its
+    // priority, and still polls for a moment.
+    bool stands_ground = false;
+    Nanos delay_ns = 0;  // Of an emulated wire.
+  };
+
+  explicit Polling(const Options& options);
+  // Only for a thread that has one.
+  static const Polling& of_this_thread();
+
+  // Takes or gives up its core and its priority. Call it on each turn of the thread's loop.
+  void begin_turn(Nanos now);
+  void after_sleep(Nanos now) { turn_began_ = now; }
+  // What it found since one of those two has ended its wait.
+  void note_work();
+  // Waits for an answer are far shorter than others, so it learns the two apart. A timer at `due`
+  // would fire too late if that is a moment away.
+  [[nodiscard]] bool should_poll(Nanos now, Nanos due, bool expects_answer);
+  // A poll that began at `start` is over, and so is any work that it found.
+  void end_poll(Nanos start);
+  // Returns when it must wake at the latest, to give up what it holds.
+  Nanos before_sleep(Nanos now);
+  // Gives up its core and its priority now.
+  void let_go();
+
+  // The part of the last few milliseconds in which it had work.
+  [[nodiscard]] float load(Nanos now) const;
+  // How long before the end of an emulated delay it must be awake.
+  [[nodiscard]] Nanos timer_margin_ns(Nanos now) const;
+  [[nodiscard]] bool is_crowded(Nanos now) const { return crowding_.is_crowded(now); }
+  [[nodiscard]] bool has_core_to_itself(Nanos now) const {
+    return core_.is_held() && !is_crowded(now);
+  }
+
+ private:
+  [[nodiscard]] Nanos worth_ns() const;
+  [[nodiscard]] bool is_fresh(Nanos now) const;
+
+  const Options options_;
+  const bool has_one_core_;
+  IdleCores& idle_cores_ = IdleCores::of_this_process();
+  OwnCore core_;
+  Precedence precedence_;
+  Crowding crowding_;
+  std::array<PollWindow, 2> windows_;  // By whether it expects an answer.
+  PollWindow* waiting_in_ = nullptr;   // Null from work until it next asks whether to poll.
+  Nanos turn_began_ = 0;
+  bool has_worked_ = false;  // In this turn.
+  Nanos waiting_since_ = 0;
+  Nanos polls_until_ = 0;
+  Nanos period_began_ = 0;
+  Nanos waits_ns_ = 0;  // In this period.
+  Nanos lulls_ns_ = 0;  // Those that were too long to poll through.
+  float load_ = 0;      // In the last period.
+  Nanos steady_until_ = 0;
+};
+
+}  // namespace ff
