@@ -93,6 +93,11 @@ class _Reading(NamedTuple):
     time_ns: int
 
 
+def rounds_of(name: str, scale: float) -> int:
+    """Fewer at a smaller scale, where a round can't shrink as the data does."""
+    return max(round(ROUNDS[name] * min(scale / SCALE, 1)), 2)
+
+
 def _waits(log: Array, began: int, ended: int) -> Array:
     """In seconds, of the probe's reads that were due in that time."""
     due, answered = log[(log[:, 0] >= began) & (log[:, 0] < ended)].T
@@ -113,6 +118,8 @@ class _Stage:
         hosts = make_hosts(job.layout.cores(sorted(os.sched_getaffinity(0))), job.gbps, folder)
         os.sched_setaffinity(0, hosts[0].cores)
         cluster = self._cluster = Cluster(hosts, job.layout.servers, job.gbps, folder)
+        cluster.start(hosts, psutil.virtual_memory().total // max(job.layout.servers, 2))
+        cluster.wait_until_ready()
         self._tenants = {name: Tenancy(cluster, name, node) for node, name in enumerate(job.names)}
         probe = len(job.names)
         self._roles = {
@@ -209,9 +216,7 @@ class MainJob:
 
     @property
     def rounds(self) -> dict[str, int]:
-        """Fewer at a smaller scale, where a round can't shrink as the data does."""
-        part = min(self.settings.scale / SCALE, 1)
-        return {name: max(round(ROUNDS[name] * part), 2) for name in self.names}
+        return {name: rounds_of(name, self.settings.scale) for name in self.names}
 
     def run(self, cases: list[Case], describe: Callable[[Outcome], str]) -> Outcomes:
         """Those cases that have any of the programs, in turn. Prints each as it ends."""

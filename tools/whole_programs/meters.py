@@ -5,6 +5,7 @@ One process reads the kernel's own counters five times a second, so nothing that
 
 import collections
 import contextlib
+import functools
 import hashlib
 import os
 import re
@@ -12,7 +13,7 @@ import subprocess
 import time
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Callable, NamedTuple, Sequence
+from typing import Callable, NamedTuple, Optional, Sequence
 
 import psutil
 from isolation import enter_network
@@ -141,40 +142,47 @@ class _Meter:
         return Record(host.role, host.address, len(host.cores), samples, peers, _test_seconds())
 
 
-def _sample_all(meters: list[_Meter]) -> None:
+@functools.cache
+def _meter_of(pid: int, meters: tuple[_Meter, ...]) -> Optional[_Meter]:
+    """The kernel's many threads have none. They count among the cores' busy seconds."""
+    with contextlib.suppress(*_GONE, PermissionError):
+        if Path(f"/proc/{pid}/cmdline").read_bytes():
+            return next((meter for meter in meters if meter.has(pid)), None)
+    return None
+
+
+def _sample_all(meters: tuple[_Meter, ...]) -> None:
     lines = re.findall(r"^cpu(\d+) (.*)", Path("/proc/stat").read_text(), re.MULTILINE)
     now, tick = time.monotonic(), 1 / os.sysconf("SC_CLK_TCK")
     cores = {int(core): [tick * int(line.split()[at]) for at in (3, 4, 7)] for core, line in lines}
-    pids: dict[_Meter, list[int]] = {meter: [] for meter in meters}
-    for pid in psutil.pids():
-        with contextlib.suppress(*_GONE, PermissionError, StopIteration):
-            pids[next(meter for meter in meters if meter.has(pid))].append(pid)
+    pids = psutil.pids()
     for meter in meters:
-        meter.sample(now, cores, pids[meter])
+        meter.sample(now, cores, [pid for pid in pids if _meter_of(pid, meters) is meter])
 
 
 def _watch(hosts: list[Watched], caller: Connection) -> None:
     Path("/proc/self/comm").write_text("meters")
     with open("/proc/self/ns/net") as home:
-        meters = list(map(_Meter, hosts))
+        meters = tuple(map(_Meter, hosts))
         enter_network(Path(f"/proc/self/fd/{home.fileno()}"))
     _sample_all(meters)  # Learns the threads' names, which takes longest.
     caller.send(None)
     caller.recv()
     start, is_last = time.monotonic(), False
     _sample_all(meters)
+    caller.send(None)
     while not is_last:
         is_last = caller.poll(PERIOD_SECONDS)
         _sample_all(meters)
     caller.send([meter.record(start) for meter in meters])
 
 
-def prepare(hosts: list[Watched]) -> tuple[Callable[[], None], Callable[[], list[Record]]]:
+def prepare(hosts: list[Watched]) -> tuple[Callable[[], object], Callable[[], list[Record]]]:
     """Gives one call for the programs' start, and one for their end. Needs root."""
     if not hosts:
-        return lambda: None, list
+        return list, list
     ours, theirs = FORK.Pipe()
     FORK.Process(target=_watch, args=(hosts, theirs), daemon=True).start()
     theirs.close()
     hear_from_all([ours])
-    return lambda: ours.send(None), lambda: list(resume([ours])[0])
+    return lambda: resume([ours]), lambda: list(resume([ours])[0])

@@ -3,6 +3,7 @@
 They are made under `run_isolated`, which also removes them.
 """
 
+import dataclasses
 import json
 import operator
 import os
@@ -81,7 +82,13 @@ def _set_up(device: str, number: int, numbers: range) -> list[str]:
     ]
 
 
-class Host:
+@dataclasses.dataclass(unsafe_hash=True)
+class Machine:
+    address: str
+    launcher: Sequence[str] = dataclasses.field(default=(), compare=False)  # Runs a command there.
+
+
+class Host(Machine):
     def __init__(self, number: int, numbers: range, cores: Sequence[int], folder: Path) -> None:
         self.address, self.cores = _address(number), cores
         self.namespace, self._port = folder / f"host-{number}", f"port{number}"

@@ -1,6 +1,7 @@
 """One fairfetch cluster across the main job's hosts, and each tenant's view of those hosts."""
 
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -9,10 +10,9 @@ import subprocess
 import time
 import urllib.request
 from pathlib import Path
-from typing import NamedTuple, Sequence
+from typing import Any, Generic, NamedTuple, Sequence, TypeVar
 
-import psutil
-from network import Host
+from network import Machine
 from testbed import COMMAND, START_SECONDS, Testbed
 
 from fairfetch import BLOCK_SIZE
@@ -20,49 +20,64 @@ from fairfetch import BLOCK_SIZE
 PORT, ADMIN_PORT = 7400, 7401
 FIRST_STORE_PORT = 8000  # Each node's tenant has ten, for its other stores' servers.
 
+Host = TypeVar("Host", bound=Machine)
 
-class Cluster:
-    """Its daemons end with the caller's namespaces."""
 
+class Cluster(Generic[Host]):
     def __init__(self, hosts: list[Host], servers: int, gbps: float, folder: Path) -> None:
         """The first host has the controller. The servers follow, and the rest are nodes."""
         self.control, self.servers, self.nodes = hosts[0], hosts[1:1 + servers], hosts[1 + servers:]
         self.gbps, self.directory = gbps, folder / "cluster"
         self.daemons: list["subprocess.Popen[bytes]"] = []
+
+    def start(self, hosts: list[Host], memory_bytes: int, secret: bytes = b"") -> None:
+        """The daemons of those hosts. The memory is each one's. With no secret, it makes one."""
         self.directory.mkdir(0o700)
-        (self.directory / "cluster.toml").write_text(self._cluster_file())
-        self.call("secret", str(self.directory / "secret"))
-        self._metrics_token = self.call("metrics-token")
-        self._start_etcd()
+        (self.directory / "cluster.toml").write_text(self._cluster_file(memory_bytes))
+        if secret:
+            (self.directory / "secret").touch(0o600)
+            (self.directory / "secret").write_bytes(secret)
+        else:
+            self.call("secret", str(self.directory / "secret"))
+        if self.control in hosts:
+            self._start_etcd()
         roles = {"controller": [self.control], "server": self.servers, "agent": self.nodes}
         for role, own in roles.items():
             for number, host in enumerate(own):
-                words = [COMMAND, role, "--config", "cluster.toml", "--id", str(number)]
-                self._start(f"{role}-{number}", host, words)
-        self._wait_until_ready()
+                if host in hosts:
+                    words = [COMMAND, role, "--config", "cluster.toml", "--id", str(number)]
+                    self._start(f"{role}-{number}", host, words)
 
-    def _cluster_file(self) -> str:
+    def stop(self) -> None:
+        """Without saving. In namespaces of their own, the daemons end with those."""
+        for daemon in self.daemons:
+            daemon.kill()
+            daemon.wait()
+
+    @functools.cached_property
+    def _metrics_token(self) -> str:
+        return self.call("metrics-token")
+
+    def _cluster_file(self, memory_bytes: int) -> str:
         """It describes the hosts and the links, and leaves all else to the defaults."""
-        memory = psutil.virtual_memory().total
 
         def entries(hosts: list[Host], more: str) -> str:
             entry = f'{{admin = "HOST:{ADMIN_PORT}", {more}}}'
             return f"[{', '.join(entry.replace('HOST', host.address) for host in hosts)}]"
 
-        address = f'address = "HOST:{PORT}"'
-        capacity = f'capacity = "{memory // len(self.servers) >> 20}MiB"'
+        address, memory = f'address = "HOST:{PORT}"', f'"{memory_bytes >> 20}MiB"'
         return f"""
             secret_file = "secret"
             etcd = [{{endpoint = "unix:{self.directory}/etcd:0"}}]
             link = {{gbps = {self.gbps}}}
             controller = {entries([self.control], address)}
-            server = {entries(self.servers, f"{address}, {capacity}")}
-            node = {entries(self.nodes, f'cache_limit = "{memory >> 21}MiB"')}
+            server = {entries(self.servers, f"{address}, capacity = {memory}")}
+            node = {entries(self.nodes, f"cache_limit = {memory}")}
         """
 
     def _start(self, name: str, host: Host, words: list[str]) -> None:
         with open(self.directory / f"{name}.log", "wb") as log:
-            words = host.launcher + words
+            words = [*host.launcher, *words]
             self.daemons.append(subprocess.Popen(words, cwd=self.directory, stdout=log, stderr=log))
 
     def _start_etcd(self) -> None:
@@ -73,12 +88,13 @@ class Cluster:
             f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}",
         ])
 
-    def _wait_until_ready(self) -> None:
+    def wait_until_ready(self) -> None:
+        """On the controller's machine."""
         deadline, said = time.monotonic() + START_SECONDS, ""
         while time.monotonic() < deadline:
             try:
                 status = json.loads(said := self.call("status", "--json"))
-                daemons = 1 + len(self.servers) + len(self.nodes)
+                daemons = len(self.daemons) - 1  # Those that were started here, but for etcd.
                 if status.get("balanced") and len(status["processes"]) == daemons:
                     return
             except RuntimeError as error:
@@ -118,7 +134,7 @@ class Tenancy(Testbed):
 
     has_links = True
 
-    def __init__(self, cluster: Cluster, name: str, node: int, weight: float = 1) -> None:
+    def __init__(self, cluster: Cluster[Any], name: str, node: int, weight: float = 1) -> None:
         folder = cluster.directory.parent / name
         super().__init__(len(cluster.servers), folder, contextlib.ExitStack())
         self.folder.mkdir()

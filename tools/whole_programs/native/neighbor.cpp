@@ -1,6 +1,6 @@
 // The main job's flooder and probe, on fairfetch or on parameter servers. neighbors.py runs it.
 //
-//   neighbor load|flood|probe|light-probe fairfetch NODE SERVERS
+//   neighbor load|flood|probe|light-probe fairfetch NODE SERVER...
 //   neighbor load|flood|probe|light-probe tcp HOST PORT [HOST PORT]...
 //
 // `load` gives each server the blocks that the others read. Those run until their input ends.
@@ -125,9 +125,10 @@ class HintedScan {
 
 class OnFairfetch {
  public:
-  OnFairfetch(std::uint32_t node, std::uint32_t servers) : node_(node), servers_(servers) {}
+  OnFairfetch(std::uint32_t node, std::span<const std::string> servers)
+      : node_(node), servers_(servers) {}
 
-  std::size_t servers() const { return servers_; }
+  std::size_t servers() const { return servers_.size(); }
 
   // Not sealed, since either copy would then answer, and no block's link would be known.
   void load() const {
@@ -135,9 +136,10 @@ class OnFairfetch {
     std::vector<std::uint64_t> numbers(kBlocks);
     std::vector<Block> blocks(kBlocks);
     for (Id number = 0; number < kBlocks; ++number) blocks[number].fill(numbers[number] = number);
-    for (std::uint32_t server = 0; server < servers_; ++server) {
+    for (const std::string& server : servers_) {
+      const std::uint32_t id = std::stoi(server);
       const fairfetch::Region region =
-          job.create(name_of(server), {kBlocks * sizeof(Block), FF_REGION_SHARED, 0, 1, server});
+          job.create(name_of(server), {kBlocks * sizeof(Block), FF_REGION_SHARED, 0, 1, id});
       region.write(numbers, std::as_bytes(std::span(blocks)));
     }
   }
@@ -164,21 +166,21 @@ class OnFairfetch {
   }
 
  private:
-  static std::string name_of(std::uint32_t server) { return "on-" + std::to_string(server); }
+  static std::string name_of(const std::string& server) { return "on-" + server; }
 
   // Each in a job of its own, since a job's hints are one list, which is read in order.
   std::vector<fairfetch::Region> open(std::uint64_t cache_blocks) const {
     std::vector<fairfetch::Region> regions;
-    while (regions.size() < servers_) {
+    for (const std::string& server : servers_) {
       const fairfetch::Job job(
           {.node = node_, .cache_blocks = cache_blocks, .prefetch = FF_PREFETCH_OFF});
-      regions.push_back(job.open(name_of(regions.size())));
+      regions.push_back(job.open(name_of(server)));
     }
     return regions;
   }
 
   std::uint32_t node_;
-  std::uint32_t servers_;
+  std::span<const std::string> servers_;
   std::vector<fairfetch::Region> probed_;
 };
 
@@ -324,12 +326,12 @@ void act(const std::string& role, Store store) {
 int main(int argc, char** argv) {
   using namespace whole_programs;
   const std::vector<std::string> words(argv + 1, argv + argc);
-  if (words.size() < 4 || words.size() % 2 != 0) {
-    std::cerr << "usage: neighbor ROLE (fairfetch NODE SERVERS | tcp HOST PORT...)\n";
+  if (words.size() < 4 || (words[1] != "fairfetch" && words.size() % 2 != 0)) {
+    std::cerr << "usage: neighbor ROLE (fairfetch NODE SERVER... | tcp HOST PORT...)\n";
     return 2;
   }
   if (words[1] == "fairfetch") {
-    act(words[0], OnFairfetch(std::stoi(words[2]), std::stoi(words[3])));
+    act(words[0], OnFairfetch(std::stoi(words[2]), std::span(words).subspan(3)));
   } else {
     act(words[0], OnParameterServers(std::span(words).subspan(2)));
   }
