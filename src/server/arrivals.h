@@ -33,6 +33,11 @@ class Arrivals {
     const Set& set = sets_[set_of(key)];
     return set.entries[set.place_of(key)].last_of_others(key, program);
   }
+  // The same for all programs.
+  [[nodiscard]] Nanos last(BlockKey key) const {
+    const Set& set = sets_[set_of(key)];
+    return set.entries[set.place_of(key)].any;
+  }
 
  private:
   struct Entry {

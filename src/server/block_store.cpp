@@ -110,7 +110,7 @@ std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const
 
 template <typename Write>
 bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
-                        std::optional<SectorSums::Sectors> touched, const Write& write,
+                        Touched touched, const Write& write,
                         std::optional<FramePool::Id> borrowed) {
   if (!block.written() && room() == 0) {
     if (!is_sweeping()) short_.insert(shard);
@@ -129,8 +129,8 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
     ++shards_[shard].blocks;
   }
   BlockState state = block.state;
-  // A row that is updated is soon read again, which would otherwise check and sum its whole block.
-  const bool keeps_sums = state.has_sums != 0 && touched && match_sums(key, block, *touched) &&
+  const bool keeps_sums = state.has_sums != 0 && touched.keeps_sums &&
+                          (touched.unchecked == 0 || match_sums(key, block, touched.unchecked)) &&
                           (frame == old || sums_.move(old, *frame));
   state.is_changing = 1;
   ++state.changes;
@@ -141,13 +141,13 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   const std::span<std::byte> after = frames_.resize(*frame, bytes);
   block.frame.store(*frame, std::memory_order_relaxed);
   block.crc.store(write(before, after), std::memory_order_relaxed);
-  if (keeps_sums) sums_.derive(*frame, key, after, *touched);
+  if (keeps_sums) sums_.derive(*frame, key, after, touched.sectors);
 
   state.is_changing = 0;
   state.has_sums = keeps_sums ? 1 : 0;
   state.borrows = borrowed ? 1 : 0;
   state.is_suspect = block.is_suspect() ? 1 : 0;
-  state.unsettled |= touched.value_or(kAllSectors);
+  state.unsettled |= touched.sectors;
   block.state.store(state, std::memory_order_release);
   block.is_lent = borrowed.has_value();
   if (frame != old || borrowed) release_replaced(old);
@@ -171,17 +171,21 @@ void BlockStore::note_next_version(Block& block, const BlockHead& head, WriteLog
 }
 
 bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
-                       WriteLog::Record& record) {
+                       WriteLog::Record& record, SumsAfter sums) {
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
   const std::size_t size = frames_.at(block.frame).size();
   const bool is_whole = patches.replaces_block(op, size);
-  SectorSums::Sectors touched = 0;
+  Touched touched{0, !is_whole && sums != SumsAfter::kDropped};
   patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
-    touched |= SectorSums::covering(patch.offset, patch.length);
+    const SectorSums::Sectors sectors = SectorSums::covering(patch.offset, patch.length);
+    const bool sets_sectors =
+        op == PatchOp::kSet && (patch.offset | patch.length) % kSectorBytes == 0;
+    touched.sectors |= sectors;
+    if (sums == SumsAfter::kKeptIfSound && !sets_sectors) touched.unchecked |= sectors;
   });
   if (!marks_.empty()) {
-    marks_.before_change(head.shard, key, block, frames_.at(block.frame), touched, room());
+    marks_.before_change(head.shard, key, block, frames_.at(block.frame), touched.sectors, room());
   }
   const auto write = [&](Bytes old, std::span<std::byte> bytes) {
     std::uint32_t crc = block.crc;
@@ -190,16 +194,14 @@ bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
         std::memcpy(bytes.data(), old.data(), old.size());
       } else {
         std::ranges::fill(bytes, std::byte{});
-        crc = checksum(key, bytes);
+        crc = shift_checksum(checksum_seed(key), bytes.size());
       }
     }
     crc = apply_patches(key, patches, op, bytes, crc);
     if (block.is_damaged) block.is_damaged = checksum(key, bytes) != crc;
     return crc;
   };
-  if (!change(head.shard, key, block, size, is_whole ? std::nullopt : std::optional(touched),
-              write))
-    return false;
+  if (!change(head.shard, key, block, size, is_whole ? Touched{} : touched, write)) return false;
   note_next_version(block, head, record);
   return true;
 }
@@ -226,7 +228,7 @@ bool BlockStore::borrow(Block& block, const BlockHead& head, const FrameShare& s
   };
   marks_.before_change(head.shard, key, block, frames_.at(block.frame), kAllSectors, room());
   const std::size_t size = frames_.at(share.frame).size();
-  if (!change(head.shard, key, block, size, std::nullopt, write, share.frame)) return false;
+  if (!change(head.shard, key, block, size, {}, write, share.frame)) return false;
   note_next_version(block, head, record);
   return true;
 }
@@ -236,7 +238,7 @@ void BlockStore::stop_borrowing(ShardId shard, BlockKey key, Block& block) {
     std::copy_n(old.data(), old.size(), bytes.data());
     return block.crc.load();
   };
-  change(shard, key, block, frames_.at(block.frame).size(), SectorSums::Sectors{}, write);
+  change(shard, key, block, frames_.at(block.frame).size(), {0, /*keeps_sums=*/true}, write);
 }
 
 bool BlockStore::overwrite(ShardId shard, Block& block, const BlockCopy& copy) {
@@ -247,7 +249,7 @@ bool BlockStore::overwrite(ShardId shard, Block& block, const BlockCopy& copy) {
   };
   // A sealed block may be sent again whole, while the kernel has its page.
   if (frames_.is_frozen(block.frame)) block.is_lent = true;
-  return change(shard, copy.key, block, copy.data.size(), std::nullopt, write);
+  return change(shard, copy.key, block, copy.data.size(), {}, write);
 }
 
 bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {

@@ -13,6 +13,14 @@
 
 namespace ff {
 
+// What becomes of a block's sums when it is patched. A row that is updated is soon read again,
+// which without them would check and sum its whole block.
+enum class SumsAfter : std::uint8_t {
+  kKeptIfSound,  // Sums of damaged bytes would let them pass for sound.
+  kKept,         // The caller has just checked the sectors that change.
+  kDropped,      // Nobody reads a backup's copy of a writable block.
+};
+
 // Only the calls that say so may be made without the machine's lock.
 class BlockStore {
  public:
@@ -67,7 +75,8 @@ class BlockStore {
   // False if it has no sums.
   bool match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) const;
   // Makes the block's next version from intact patches. False only if there is no room for it.
-  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record);
+  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record,
+             SumsAfter sums = SumsAfter::kKeptIfSound);
   // Of a written block. Null if too many are held.
   FrameHold hold_frame(Block& block);
   // Makes the block's next version from a frame that is held, or whose block is lent. False only if
@@ -123,6 +132,13 @@ class BlockStore {
     std::uint32_t blocks = 0;
   };
 
+  // The sectors of a change. By default all is replaced.
+  struct Touched {
+    SectorSums::Sectors sectors = ~SectorSums::Sectors{0};
+    bool keeps_sums = false;
+    SectorSums::Sectors unchecked = 0;  // The sums are kept only if these match theirs.
+  };
+
   Shard& open(ShardId shard);
   [[nodiscard]] bool has_index(ShardId shard) const {
     return shard < shards_.size() && shards_[shard].extents;
@@ -132,11 +148,10 @@ class BlockStore {
   }
   // The one place where a block's bytes change. `write` is given the old bytes and the place for
   // the new, which may be the same, and returns their checksum. It must leave a `borrowed` frame
-  // alone. Without `touched`, all is replaced. False if there is no room.
+  // alone. False if there is no room.
   template <typename Write>
-  bool change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
-              std::optional<SectorSums::Sectors> touched, const Write& write,
-              std::optional<FramePool::Id> borrowed = {});
+  bool change(ShardId shard, BlockKey key, Block& block, std::size_t bytes, Touched touched,
+              const Write& write, std::optional<FramePool::Id> borrowed = {});
   void note_next_version(Block& block, const BlockHead& head, WriteLog::Record& record);
   bool overwrite(ShardId shard, Block& block, const BlockCopy& copy);
   void release_replaced(FramePool::Id frame);

@@ -58,8 +58,17 @@ ServerId Commits::add(Block& block, const BlockHead& head, Version base, bool ne
   ++commit.undone;
   block.commit = making_;
   block.doubtful = true;
-  replica_.sessions.note_changed(block, {commits_[making_].region, head.block});
   return backup;
+}
+
+// A reader adds itself and then looks at the marks, so one fence does for all the blocks.
+void Commits::take_sharers() {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  const Commit& commit = commits_[making_];
+  for (const Entry& entry : commit.entries) {
+    if (entry.block->sharers.load() == Sharers{}) continue;
+    replica_.sessions.note_changed(*entry.block, {commit.region, entry.number});
+  }
 }
 
 Commits::Outlet& Commits::outlet_to(ServerId backup) {

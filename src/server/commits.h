@@ -76,6 +76,8 @@ class Commits {
   void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane, Bytes debts);
   // One that must be settled as it stands. If it is doubtful, the commit seeds it too.
   void add_unchanged(Block& block, const BlockHead& head);
+  // Comes after the last block, and before `launch`.
+  void take_sharers();
   // The commit's block, if it has one only, was patched, and waits for no earlier commit. Else
   // null.
   [[nodiscard]] Block* lone_block() const;

@@ -4,6 +4,8 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kRegionSets = 256;
+// A region's overwrites ask needlessly once in so long at most.
+constexpr Nanos kLatelyNs = 100 * kMillisecond;
 // 4 bytes for each block, and 4 MiB at most. That is room for 131,072 blocks, which is far more
 // than a server changes while one write is on its way.
 constexpr std::uint64_t kBlocksPerSet = 32;
@@ -14,6 +16,8 @@ constexpr std::uint64_t kMostBlockSets = 1 << 15;
 LateWrites::LateWrites(std::uint64_t capacity_blocks, Wake wake)
     : wake_(std::move(wake)),
       regions_(kRegionSets),
+      overwritten_(kRegionSets),
+      covered_(kRegionSets),
       blocks_(std::clamp<std::uint64_t>(capacity_blocks / kBlocksPerSet, 1, kMostBlockSets)) {}
 
 LateWrites::Writer LateWrites::writer_of(std::uint64_t task, LinkId link, const Write& write,
@@ -45,6 +49,12 @@ void LateWrites::begin(Writer& writer) {
   const BlockKey key{writer.region, 0};
   writer.has_company = regions_.last_of_others(key, writer.program) >= writer.alive_at;
   regions_.note(key, writer.program, writer.arrived_at);
+  if (writer.overwrites) {
+    writer.is_covered = covered_.last_of_others(key, writer.program) >= writer.alive_at;
+    return overwritten_.note(key, writer.program, writer.arrived_at);
+  }
+  writer.notes_blocks = overwritten_.last(key) + kLatelyNs > writer.arrived_at;
+  if (!writer.notes_blocks) covered_.note(key, writer.program, writer.arrived_at);
 }
 
 // An overwrite that waits for another's hold asks at once, so that a hot block's questions overlap.

@@ -6,6 +6,9 @@
 // that come after the question, so that the answer stays good. Adds and steps replace nothing, and
 // are never asked about. They pass a first hold too, and so wait only for an overwrite that they
 // have already made ask twice.
+//
+// A note for each block costs a wait for memory. So in a region that nobody has overwritten lately,
+// adds and steps are noted for the region as a whole, and the next overwrite may ask needlessly.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -26,7 +29,9 @@ class LateWrites {
     std::uint64_t outlived = 0;  // By its agent's answers: all messages below this number.
     RegionId region = 0;
     bool overwrites = false;
-    bool has_company = false;   // Another program has written the region since `alive_at`.
+    bool has_company = false;  // Another program has written the region since `alive_at`.
+    bool is_covered = false;   // One of those writes counts for all the region's blocks.
+    bool notes_blocks = true;
     bool has_question = false;  // One that has yet to be sent.
     std::uint32_t holds = 0;
   };
@@ -42,14 +47,17 @@ class LateWrites {
 
   // Comes before each run of the next calls.
   void begin(Writer& writer);
-  void expect(BlockKey key) const { blocks_.expect(key); }
+  void expect(const Writer& writer, std::uint32_t block) const {
+    if (writer.notes_blocks) blocks_.expect({writer.region, block});
+  }
   // If so, its agent's answer or `wake` follows. `next_task` is the next message's number.
   bool must_wait(Writer& writer, const BlockHead& head, std::uint64_t next_task) {
     const bool is_clear = holds_.empty() && !may_be_late(writer, head);
     return !is_clear && awaits_turn(writer, head, next_task);
   }
   void note_change(const Writer& writer, std::uint32_t block) {
-    blocks_.note({writer.region, block}, writer.program, writer.arrived_at);
+    if (writer.notes_blocks)
+      blocks_.note({writer.region, block}, writer.program, writer.arrived_at);
   }
   // The block has been patched or refused.
   void release(Writer& writer, std::uint32_t block) {
@@ -68,7 +76,7 @@ class LateWrites {
 
   [[nodiscard]] bool may_be_late(const Writer& writer, const BlockHead& head) const {
     return writer.overwrites &&
-           (led_since_[head.shard] >= writer.alive_at ||
+           (writer.is_covered || led_since_[head.shard] >= writer.alive_at ||
             (writer.has_company && blocks_.last_of_others({writer.region, head.block},
                                                           writer.program) >= writer.alive_at));
   }
@@ -79,7 +87,10 @@ class LateWrites {
 
   Wake wake_;
   std::vector<Nanos> led_since_;  // By shard: when its epoch last changed here.
-  Arrivals regions_;              // Under each one's first block.
+  // These three have each region under its first block.
+  Arrivals regions_;
+  Arrivals overwritten_;
+  Arrivals covered_;  // By writes that have no notes in `blocks_`.
   Arrivals blocks_;
   absl::flat_hash_map<BlockKey, std::vector<Hold>> holds_;  // Oldest first.
 };

@@ -9,24 +9,41 @@ namespace ff {
 
 class PatchWalk {
  public:
+  // What the visits will touch. By default that is only the bytes that the patches cover.
+  struct Needs {
+    RegionId region = 0;
+    bool sums = false;
+    std::uint32_t row_bytes = 0;  // Nonzero: each patch stands for a row of this length.
+    std::uint32_t rows_end = 0;
+    InlineStates states;
+
+    // At its primary.
+    static Needs of(const Write& write) {
+      if (write.stepping.empty()) return {write.region, true};
+      const Stepping& stepping = write.stepping.front();
+      return {write.region, true, static_cast<std::uint32_t>(stepping.terms.row_bytes()),
+              write.shape.block_bytes, stepping.inline_states};
+    }
+  };
+
   // Calls visit(patches, block) for each in order. The block is null unless admits(head).
   template <typename Admits, typename Visit>
-  void run(Replica& replica, RegionId region, Bytes write, Admits admits, Visit visit) {
+  void run(Replica& replica, const Needs& needs, Bytes write, Admits admits, Visit visit) {
     targets_.clear();
     for (PatchReader reader(write); auto patches = reader.next();) {
-      replica.store.expect(patches->head.shard, {region, patches->head.block});
+      replica.store.expect(patches->head.shard, {needs.region, patches->head.block});
       targets_.emplace_back().patches = *patches;
     }
     for (auto& [patches, block] : targets_) {
       const BlockHead& head = patches.head;
-      if (admits(head)) block = &replica.store.at(head.shard, {region, head.block});
+      if (admits(head)) block = &replica.store.at(head.shard, {needs.region, head.block});
     }
     for (const Target& target : targets_) {
       if (target.block != nullptr) target.block->expect();
     }
     for (std::size_t at = 0; at < targets_.size() + kAhead; ++at) {
-      if (at % kGroup == 0) expect_pages(replica, at);
-      if (at < targets_.size()) expect(replica, targets_[at]);
+      if (at % kGroup == 0) expect_pages(replica, needs, at);
+      if (at < targets_.size()) expect_lines(replica, needs, targets_[at]);
       if (at >= kAhead) visit(targets_[at - kAhead].patches, targets_[at - kAhead].block);
     }
   }
@@ -34,37 +51,15 @@ class PatchWalk {
  private:
   static constexpr std::size_t kGroup = 32;
   static constexpr std::size_t kAhead = 4;
-  static constexpr int kExpectedPatches = 16;  // Of one block.
 
   struct Target {
     BlockPatches patches;
     Block* block = nullptr;
   };
 
-  // A prefetch holds the processor up until its page has been looked up, and only those that are a
-  // few instructions apart share that wait.
-  void expect_pages(const Replica& replica, std::size_t first) const {
-    for (std::size_t at = first; at < std::min(first + kGroup, targets_.size()); ++at) {
-      const auto& [patches, block] = targets_[at];
-      if (block == nullptr) continue;
-      expect_read(replica.store.frames().at(block->frame).data() +
-                  read_head<PatchHead>(patches.patches).offset);
-    }
-  }
-
-  // The patches have not been checked yet.
-  static void expect(const Replica& replica, const Target& target) {
-    if (target.block == nullptr) return;
-    const Bytes frame = replica.store.frames().at(target.block->frame);
-    Bytes rest = target.patches.patches;
-    for (int count = 0; count < kExpectedPatches && rest.size() > sizeof(PatchHead); ++count) {
-      const auto [offset, length, crc] = read_head<PatchHead>(rest);
-      if (std::size_t{offset} + length > frame.size()) return;
-      expect_bytes(frame.subspan(offset, length));
-      if (target.block->has_sums()) replica.sums.expect(target.block->frame, {.offset = offset});
-      rest = rest.subspan(std::min(sizeof(PatchHead) + length, rest.size()));
-    }
-  }
+  // Neither counts on the patches, which have not been checked yet.
+  void expect_pages(const Replica& replica, const Needs& needs, std::size_t first) const;
+  static void expect_lines(const Replica& replica, const Needs& needs, const Target& target);
 
   std::vector<Target> targets_;
 };

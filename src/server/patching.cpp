@@ -39,7 +39,8 @@ void add_as(std::byte* to, Bytes from) {
 }
 
 void swap_if_equal(std::byte* to, Bytes expected, Bytes desired) {
-  if (std::ranges::equal(expected, Bytes(to, expected.size()))) std::ranges::copy(desired, to);
+  if (std::ranges::equal(expected, Bytes(to, expected.size())))
+    std::copy_n(desired.data(), desired.size(), to);
 }
 
 void apply(PatchOp op, std::byte* to, Bytes from) {
@@ -91,11 +92,16 @@ std::uint32_t apply_patches(BlockKey key, const BlockPatches& patches, PatchOp o
 
 bool sets_all(const BlockPatches& patches, PatchOp op, std::size_t bytes) {
   if (op != PatchOp::kSet || patches.patches.size() < bytes) return false;
-  std::array<bool, kBlockBytes> is_set{};
+  std::size_t end = 0;
+  patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
+    if (patch.offset <= end) end = std::max<std::size_t>(end, patch.offset + patch.length);
+  });
+  if (end >= bytes) return true;
+  std::array<bool, kBlockBytes> is_set{};  // They may be out of order.
   patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
     std::fill_n(is_set.begin() + patch.offset, patch.length, true);
   });
-  return std::ranges::all_of(std::span(is_set).first(bytes), std::identity());
+  return std::memchr(is_set.data(), 0, bytes) == nullptr;
 }
 
 BlockPatches as_whole_block(BlockKey key, const BlockPatches& patches, std::size_t block_bytes,

@@ -163,6 +163,7 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
 // lane. The commit goes on as any other, so the block is read by nobody else until it has ended.
 void PrimaryWrites::launch(Staged& staged, std::vector<std::byte> patches, Nanos now) {
+  commits_.take_sharers();
   Write& write = staged.write;
   Sessions& sessions = replica_.sessions;
   const SessionSlot* writer = write.wants_receipts ? sessions.find(staged.link) : nullptr;
@@ -246,7 +247,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
       all.size() < 2 * kBlockBytes ? Commits::SeedFor::kSmallWrite : Commits::SeedFor::kBatch;
   if (staged.writer) late_.begin(*staged.writer);
   const auto admits = [&](const BlockHead& head) {
-    if (staged.writer) late_.expect({write.region, head.block});
+    if (staged.writer) late_.expect(*staged.writer, head.block);
     return can_commit(head.shard, head.epoch, now);
   };
   const auto visit = [&](const BlockPatches& patches, Block* block) {
@@ -268,7 +269,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
     end_block(staged, head.block, refusal);
   };
   const std::size_t noted = record.blocks.size();
-  walk_.run(replica_, write.region, all, admits, visit);
+  walk_.run(replica_, PatchWalk::Needs::of(write), all, admits, visit);
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.
     replica_.counters.tenants[write.tenant].written_blocks += record.blocks.size() - noted;
@@ -293,25 +294,23 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
   BlockStore& store = replica_.store;
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
-  PatchOp op = staged.write.op;
+  const PatchOp op = staged.write.op;
   const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
   if (is_repeat) return confirm_again(staged.write, block, head);
   const auto share = staged.link == kOwnLink ? FrameShare::in(key.region, patches) : std::nullopt;
   if (share) return make_version(staged.lane, record, block, {.patches = patches, .share = share});
   if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
   const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
-  BlockPatches effective = patches;
-  Bytes debts;
-  std::span<const OwedBlock> owed;
   if (op == PatchOp::kStep) {
     if (const auto objection = objection_to(key, head, block, false)) return objection;
     const Stepper::Outcome outcome = stepper_.step(staged.write, block, patches);
     if (outcome.refusal) return outcome.refusal;
-    effective = outcome.patches;
-    debts = outcome.debts;
-    owed = outcome.owed;
-    op = PatchOp::kSet;
-  } else if (!patches.replaces_block(op, block_bytes)) {
+    return make_version(
+        staged.lane, record, block,
+        {outcome.patches, PatchOp::kSet, outcome.debts, outcome.owed, SumsAfter::kKept});
+  }
+  BlockPatches effective = patches;
+  if (!patches.replaces_block(op, block_bytes)) {
     const std::uint64_t used_bytes = staged.write.shape.bytes_in(key.block);
     const bool is_complete =
         sets_all(patches, op, std::min<std::uint64_t>(block_bytes, used_bytes));
@@ -320,12 +319,12 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
       effective = as_whole_block(key, patches, block_bytes, buffer_);
     }
   }
-  return make_version(staged.lane, record, block, {effective, op, debts, owed});
+  return make_version(staged.lane, record, block, {effective, op});
 }
 
 std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& record, Block& block,
                                                   const Change& change) {
-  const auto& [patches, op, debts, owed, share] = change;
+  const auto& [patches, op, debts, owed, sums, share] = change;
   BlockStore& store = replica_.store;
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
@@ -337,7 +336,7 @@ std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& r
   const Version base = block.version();
   const bool is_unseeded = block.is_damaged && block.epoch != head.epoch;
   if (!(share ? store.borrow(block, head, *share, record)
-              : replica_.patch(block, patches, op, record))) {
+              : store.patch(block, patches, op, record, sums))) {
     // A written block has its room. It can lack a frame only until some readers have finished.
     return block.written() ? Reason::kRetry : Reason::kFull;
   }
@@ -378,6 +377,7 @@ bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nano
   ++replica_.counters.doubts_settled;
   commits_.begin(key.region, 0);
   commits_.add_unchanged(block, {key.block, epoch, shard});
+  commits_.take_sharers();
   commits_.launch({}, {}, {}, now);
   return true;
 }

@@ -105,6 +105,7 @@ class PrimaryWrites {
     PatchOp op = PatchOp::kSet;
     Bytes debts;
     std::span<const OwedBlock> owed;
+    SumsAfter sums = SumsAfter::kKeptIfSound;
     std::optional<FrameShare> share;  // If the patches are one.
   };
   struct Waiter {

@@ -35,9 +35,6 @@ class Replica {
   [[nodiscard]] bool is_intact(RegionId region, PatchOp op, const BlockPatches& patches);
   // For a write that was sent under this map. See WriteLog::open.
   WriteLog::Record& open_record(const WriteId& write, RegionId region, Epoch writer_map_epoch);
-  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record) {
-    return store.patch(block, patches, op, record);
-  }
   // The zeros that stand for an unwritten block, under a version that no write makes.
   [[nodiscard]] BlockCopy blank(BlockKey key, Epoch epoch = 1) const;
   // Takes a block from another copy. False if it has the wrong size or finds no room.

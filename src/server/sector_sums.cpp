@@ -15,12 +15,6 @@ SectorSums::SectorSums(std::uint64_t frames, std::size_t block_bytes)
     : sectors_((block_bytes + kSectorBytes - 1) / kSectorBytes),
       memory_(frames * sectors_ * sizeof(std::uint32_t)) {}
 
-SectorSums::Sectors SectorSums::covering(std::size_t offset, std::size_t length) {
-  static_assert(kBlockBytes / kSectorBytes <= std::numeric_limits<Sectors>::digits);
-  const std::size_t end = (offset + length + kSectorBytes - 1) / kSectorBytes;
-  return (std::uint64_t{1} << end) - (std::uint64_t{1} << offset / kSectorBytes);
-}
-
 void SectorSums::derive(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors) {
   for (; sectors != 0; sectors &= sectors - 1) {
     const std::size_t start = std::countr_zero(sectors) * kSectorBytes;

@@ -16,7 +16,11 @@ class SectorSums {
 
   // A bit for each sector of a block.
   using Sectors = std::uint32_t;
-  static Sectors covering(std::size_t offset, std::size_t length);
+  static Sectors covering(std::size_t offset, std::size_t length) {
+    static_assert(kBlockBytes / kSectorBytes <= std::numeric_limits<Sectors>::digits);
+    const std::size_t end = (offset + length + kSectorBytes - 1) / kSectorBytes;
+    return (std::uint64_t{1} << end) - (std::uint64_t{1} << offset / kSectorBytes);
+  }
 
   // The bytes have just been checked against their writer's checksum.
   void derive(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors);
@@ -38,6 +42,9 @@ class SectorSums {
 
   void expect(FramePool::Id frame, Piece piece) const {
     expect_read(of(frame) + piece.offset / kSectorBytes);
+  }
+  void expect_change(FramePool::Id frame, std::size_t offset) const {
+    expect_write(of(frame) + offset / kSectorBytes);
   }
   // What the piece's sum was when the frame's were derived. Empty if a sector that the piece only
   // partly covers, and that must therefore be read, has changed since.

@@ -122,8 +122,7 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, const Block
         }
         if (!objection)
           objection = objection_to(shard, key, block, SectorSums::covering(start, length));
-        out = std::ranges::copy(replica_.store.frames().at(block.frame).subspan(start, length), out)
-                  .out;
+        out = std::copy_n(&replica_.store.frames().at(block.frame)[start], length, out);
       });
   return objection;
 }
@@ -131,7 +130,8 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, const Block
 std::optional<Reason> Stepper::read_owed(RegionId state, BlockKey key) {
   for (Bytes rest = replica_.store.debts().of(key); const auto debt = take_debt(rest);) {
     if (!debt->is_intact()) return Reason::kCorrupt;
-    if (debt->head.state == state) std::ranges::copy(debt->bytes(), state_at(debt->head.offset));
+    if (debt->head.state == state)
+      std::copy_n(debt->bytes().data(), debt->head.length, state_at(debt->head.offset));
   }
   return std::nullopt;
 }

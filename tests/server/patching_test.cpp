@@ -19,7 +19,8 @@ class Patching : public testing::Test {
     BlockPatches patches = PatchReader(write).next().value();
     patches.head.epoch = 1;
     ASSERT_TRUE(replica_.is_intact(kKey.region, op, patches));
-    ASSERT_TRUE(replica_.patch(block_, patches, op, replica_.open_record({++id_}, kKey.region, 0)));
+    ASSERT_TRUE(
+        replica_.store.patch(block_, patches, op, replica_.open_record({++id_}, kKey.region, 0)));
   }
   std::span<std::byte> frame() { return replica_.store.frames().writable(block_.frame); }
   bool is_intact() { return checksum(kKey, frame()) == block_.crc; }

@@ -25,6 +25,17 @@ class EndedProgram : public testing::Test {
     return successor.read(0).row[0];
   }
 
+  std::uint64_t value_after_a_later_add() {
+    hold_up();
+    first.start_write({0}, {1});
+    cluster.wait(kMillisecond);
+    first.is_killed = true;
+    EXPECT_EQ(successor.add(0, 10), FF_OK);
+    let_arrive();
+    cluster.wait(kSecond);
+    return successor.read(0).row[0];
+  }
+
   // Of 1, by the first program.
   void start_bulk_write() {
     std::vector<std::byte> patches;
@@ -66,14 +77,13 @@ TEST_F(EndedProgram, ItsWriteThatWaitsForALeaseIsNeverSent) { EXPECT_EQ(last_val
 TEST_F(EndedProgram, ItsWriteThatIsOnItsWayReplacesNoLaterOne) { EXPECT_EQ(last_value(0), 2); }
 
 TEST_F(EndedProgram, ItsWriteReplacesNoLaterAdd) {
-  hold_up();
-  first.start_write({0}, {1});
-  cluster.wait(kMillisecond);
-  first.is_killed = true;
-  EXPECT_EQ(successor.add(0, 10), FF_OK);
-  let_arrive();
-  cluster.wait(kSecond);
-  EXPECT_GE(successor.read(0).row[0], 10);
+  cluster.wait(kSecond);  // So that the add is noted for its whole region.
+  EXPECT_GE(value_after_a_later_add(), 10);
+}
+
+TEST_F(EndedProgram, NorOneInARegionThatWasOverwrittenJustBefore) {
+  EXPECT_EQ(first.write(1, {1}), FF_OK);
+  EXPECT_GE(value_after_a_later_add(), 10);
 }
 
 // It was taking a lock, which its successor then frees. So the swap finds what it expects.
