@@ -63,10 +63,19 @@ constexpr std::size_t kShortBytes = 256;
   return crc;
 }
 
-[[gnu::target("sse4.2,pclmul")]] std::uint32_t multiply(std::uint32_t left, std::uint32_t right) {
-  const __m128i wide = _mm_clmulepi64_si128(_mm_cvtsi64_si128(left), _mm_cvtsi64_si128(right), 0);
+[[gnu::target("pclmul"), gnu::always_inline]] inline __m128i shifted(std::uint32_t crc,
+                                                                     std::size_t zeros) {
+  return _mm_clmulepi64_si128(_mm_cvtsi64_si128(crc), _mm_cvtsi64_si128(kShifts[zeros]), 0);
+}
+
+// Takes any sum of those.
+[[gnu::target("sse4.2"), gnu::always_inline]] inline std::uint32_t reduced(__m128i wide) {
   const std::uint64_t product = static_cast<std::uint64_t>(_mm_cvtsi128_si64(wide)) << 1;
   return _mm_crc32_u32(0, product) ^ product >> 32;
+}
+
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t shift_quickly(std::uint32_t crc, std::size_t zeros) {
+  return reduced(shifted(crc, zeros));
 }
 
 // Each instruction waits three cycles for the one before, so four quarters go side by side.
@@ -81,8 +90,9 @@ constexpr std::size_t kShortBytes = 256;
       crcs[part] = _mm_crc32_u64(crcs[part], word);
     }
   }
-  return multiply(crcs[0], kShifts[3 * quarter]) ^ multiply(crcs[1], kShifts[2 * quarter]) ^
-         multiply(crcs[2], kShifts[quarter]) ^ crcs[3];
+  return reduced(shifted(crcs[0], 3 * quarter) ^ shifted(crcs[1], 2 * quarter) ^
+                 shifted(crcs[2], quarter)) ^
+         crcs[3];
 }
 #endif
 
@@ -103,7 +113,7 @@ std::uint32_t extend_checksum(std::uint32_t crc, Bytes data) {
 
 std::uint32_t shift_checksum(std::uint32_t crc, std::size_t zeros) {
 #if defined(__x86_64__)
-  if (__builtin_cpu_supports("pclmul")) return multiply(crc, kShifts[zeros]);
+  if (__builtin_cpu_supports("pclmul")) return shift_quickly(crc, zeros);
 #endif
   const std::uint64_t product = carryless_product(crc, kShifts[zeros]) << 1;
   const auto high_terms = static_cast<std::uint32_t>(product);

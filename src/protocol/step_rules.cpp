@@ -115,11 +115,8 @@ bool are_finite(Bytes numbers) {
                       [](auto number) { return number * 0; }) == 0;
 }
 
-}  // namespace
-
-void step_row(const StepTerms& terms, const std::byte* input, std::byte* row, std::byte* state) {
-  if (terms.sets_state != 0)
-    return static_cast<void>(std::copy_n(input, terms.state_bytes(), state));
+void descend_in_place(const StepTerms& terms, const std::byte* input, std::byte* row,
+                      std::byte* state) {
   switch (terms.element) {
     case PatchOp::kAddFloat16:
       return descend<float, Rounded<Float16>, InPlace<float>>(terms, input, row, state);
@@ -130,6 +127,26 @@ void step_row(const StepTerms& terms, const std::byte* input, std::byte* row, st
     default:
       return descend<float, InPlace<float>, InPlace<float>>(terms, input, row, state);
   }
+}
+
+#if defined(__x86_64__)
+// With no fused multiplication, so every processor gives the same bits.
+[[gnu::target("avx2"), gnu::flatten]] void descend_in_wide_lanes(const StepTerms& terms,
+                                                                 const std::byte* input,
+                                                                 std::byte* row, std::byte* state) {
+  descend_in_place(terms, input, row, state);
+}
+#endif
+
+}  // namespace
+
+void step_row(const StepTerms& terms, const std::byte* input, std::byte* row, std::byte* state) {
+  if (terms.sets_state != 0)
+    return static_cast<void>(std::copy_n(input, terms.state_bytes(), state));
+#if defined(__x86_64__)
+  if (__builtin_cpu_supports("avx2")) return descend_in_wide_lanes(terms, input, row, state);
+#endif
+  descend_in_place(terms, input, row, state);
 }
 
 void changes_of_step(const StepTerms& terms, std::byte* gradient, std::byte* state) {

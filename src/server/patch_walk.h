@@ -28,12 +28,14 @@ class PatchWalk {
 
   // Calls visit(patches, block) for each in order. The block is null unless admits(head).
   template <typename Admits, typename Visit>
-  void run(Replica& replica, const Needs& needs, Bytes write, Admits admits, Visit visit) {
+  void run(Replica& replica, const Needs& needs, Bytes write, WriteLog::Record& record,
+           Admits admits, Visit visit) {
     targets_.clear();
     for (PatchReader reader(write); auto patches = reader.next();) {
       replica.store.expect(patches->head.shard, {needs.region, patches->head.block});
       targets_.emplace_back().patches = *patches;
     }
+    if (record.blocks.empty()) record.blocks.reserve(targets_.size());
     for (auto& [patches, block] : targets_) {
       const BlockHead& head = patches.head;
       if (admits(head)) block = &replica.store.at(head.shard, {needs.region, head.block});

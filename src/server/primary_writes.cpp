@@ -269,7 +269,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, 
     end_block(staged, head.block, refusal);
   };
   const std::size_t noted = record.blocks.size();
-  walk_.run(replica_, PatchWalk::Needs::of(write), all, admits, visit);
+  walk_.run(replica_, PatchWalk::Needs::of(write), all, record, admits, visit);
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.
     replica_.counters.tenants[write.tenant].written_blocks += record.blocks.size() - noted;

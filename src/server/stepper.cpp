@@ -10,7 +10,6 @@ namespace {
 constexpr std::size_t kMuchDebtBytes = std::size_t{32} << 10;
 // Far above one debt for each row and rule.
 constexpr std::size_t kMostDebtBytes = std::size_t{1} << 20;
-constexpr std::size_t kClaimedAheadBytes = 1024;
 
 bool fits(const RegionShape& shape, std::size_t block_bytes) {
   return shape.block_bytes != 0 && shape.block_bytes <= block_bytes &&
@@ -29,6 +28,18 @@ bool are_laid_out_alike(Bytes debts, const Stepping& stepping, const BlockStates
     if (head.state == stepping.state && !is_alike) return false;
   }
   return true;
+}
+
+// Writes a patch that sets these bytes, once `change` has had them. Returns its end.
+std::byte* put_patch(std::byte* out, BlockKey key, std::size_t offset, Bytes old,
+                     const auto& change) {
+  std::byte* const bytes = out + sizeof(PatchHead);
+  std::memcpy(bytes, old.data(), old.size());
+  change(bytes);
+  const PatchHead head{static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(old.size()),
+                       patch_checksum(key, PatchOp::kSet, offset, {bytes, old.size()})};
+  std::memcpy(out, &head, sizeof head);
+  return bytes + old.size();
 }
 
 }  // namespace
@@ -193,15 +204,6 @@ std::optional<Reason> Stepper::find_inline_states(const Write& write, const Bloc
   return fits ? std::nullopt : std::optional(Reason::kInvalid);
 }
 
-void Stepper::add_patch(BlockKey key, std::size_t offset, Bytes old, const auto& change) {
-  append_head(patches_, PatchHead{});
-  std::byte* bytes = &*patches_.insert(patches_.end(), old.begin(), old.end());
-  change(bytes);
-  const PatchHead made{static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(old.size()),
-                       patch_checksum(key, PatchOp::kSet, offset, {bytes, old.size()})};
-  std::memcpy(bytes - sizeof made, &made, sizeof made);
-}
-
 Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatches& gradients) {
   const Stepping& stepping = write.stepping.front();
   const StepTerms& terms = stepping.terms;
@@ -233,18 +235,14 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
   const Bytes rows = replica_.store.frames().at(block.frame);
   for (const Piece run : inline_runs_)
     std::memcpy(state_at(run.offset), &rows[run.offset], run.length);
-  const std::size_t start = patches_.size();
-  // A row is read back as soon as it is copied, which would wait for memory that is not cached.
-  for (std::size_t at = 0; at < sizeof(BlockHead) + gradients.head.bytes; at += kCacheLine)
-    expect_write(patches_.data() + std::min(start + kClaimedAheadBytes + at, patches_.capacity()));
-  BlockHead head = gradients.head;
-  append_head(patches_, head);
+  std::byte* next = made_.data() + sizeof(BlockHead);
   debts_.clear();
   auto offset = offsets_.begin();
   gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
     const std::int64_t state = stepping.state != 0 ? *offset++ : states_begin_;
-    add_patch(key, patch.offset, rows.subspan(patch.offset, length),
-              [&](std::byte* row) { step_row(terms, gradient.data(), row, state_at(state)); });
+    next =
+        put_patch(next, key, patch.offset, rows.subspan(patch.offset, length),
+                  [&](std::byte* row) { step_row(terms, gradient.data(), row, state_at(state)); });
     if (!write.makes_debts()) return;
     owe({.block = key.block,
          .sequence = block.sequence + 1,
@@ -254,10 +252,14 @@ Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatc
          .offset = state});
   });
   for (const Piece run : inline_runs_)
-    add_patch(key, run.offset, {state_at(run.offset), run.length}, [](std::byte* /*bytes*/) {});
-  head.bytes = static_cast<std::uint16_t>(patches_.size() - start - sizeof head);
-  std::memcpy(&patches_[start], &head, sizeof head);
-  return {std::nullopt, {head, Bytes(patches_).last(head.bytes)}, debts_, owed_};
+    next = put_patch(next, key, run.offset, {state_at(run.offset), run.length},
+                     [](std::byte* /*bytes*/) {});
+  const Bytes made(made_.data(), next);
+  BlockHead head = gradients.head;
+  head.bytes = static_cast<std::uint16_t>(made.size() - sizeof head);
+  std::memcpy(made_.data(), &head, sizeof head);
+  patches_.insert(patches_.end(), made.begin(), made.end());
+  return {std::nullopt, {head, made.subspan(sizeof head)}, debts_, owed_};
 }
 
 }  // namespace ff

@@ -49,14 +49,15 @@ class Stepper {
   // False if the block still owes too much to take a step.
   bool trim_debts(BlockKey key, const Block& block);
   void owe(DebtHead head);
-  // Appends a patch that sets these bytes, once `change` has had them.
-  void add_patch(BlockKey key, std::size_t offset, Bytes old, const auto& change);
   std::byte* state_at(std::int64_t offset) { return states_.data() + (offset - states_begin_); }
 
   Replica& replica_;
   Mender& mender_;
   std::vector<std::byte> patches_;
-  // These are of one block.
+  // These are of one block. Its patches are read back at once, so they need memory that is cached.
+  // They have a head for every two of its bytes at most.
+  std::vector<std::byte> made_ =
+      std::vector<std::byte>(sizeof(BlockHead) + kBlockBytes + kBlockBytes / 2 * sizeof(PatchHead));
   std::vector<std::byte> debts_;
   std::vector<OwedBlock> owed_;
   std::optional<OwedBlock> draining_;
