@@ -190,4 +190,24 @@ const std::byte* RowLookup::join(RowPlace place, std::span<std::byte> out) const
   return out.data();
 }
 
+// Whether a piece was found is hard to predict, so nothing branches on it.
+void RowLookup::locate(std::span<const Piece> pieces, const RowPlace* places,
+                       const std::byte* absent, const std::byte** addresses,
+                       std::vector<std::byte>& joined) const {
+  const std::byte* const bytes = cache_->bytes;
+  std::size_t split = 0;
+  for (std::size_t at = 0; at < pieces.size(); ++at) {
+    const RowPlace place = places[at];
+    addresses[at] = std::array{absent, bytes + place.address()}[place.is_found() ? 1 : 0];
+    split += (place.where_ & RowPlace::kSplit) != 0 ? 1 : 0;
+  }
+  if (split == 0) return;
+  const std::size_t length = pieces[0].length;
+  if (joined.size() < split * length) joined.resize(split * length);
+  for (std::size_t at = 0; split != 0; ++at) {
+    if ((places[at].where_ & RowPlace::kSplit) == 0) continue;
+    addresses[at] = join(places[at], std::span(joined).subspan(--split * length, length));
+  }
+}
+
 }  // namespace ff

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "cache/row_cache.h"
 
@@ -19,8 +20,6 @@ class RowPlace {
   [[nodiscard]] bool is_found() const { return (where_ & kFound) != 0; }
   // A hint brought it, and nobody had read it.
   [[nodiscard]] bool is_unread() const { return (where_ & kUnread) != 0; }
-  // It lies in two pages, so `read` hands out a copy, which lasts only for that call of the sink.
-  [[nodiscard]] bool is_split() const { return (where_ & kSplit) != 0; }
   void forget() { where_ = 0; }
 
  private:
@@ -98,6 +97,11 @@ class RowLookup {
     }
   }
 
+  // In place of `read`, for pieces of one length: gives each its address, or `absent`. Those that
+  // lie in two pages are copied to `joined`.
+  void locate(std::span<const Piece> pieces, const RowPlace* places, const std::byte* absent,
+              const std::byte** addresses, std::vector<std::byte>& joined) const;
+
   // Forgets each piece that was found but is no good, and calls lost(index). `now` must be read
   // after the rows were. shard_of(block) is called only while a lease or a term is in doubt.
   template <typename ShardOf, typename Lost>
@@ -110,7 +114,10 @@ class RowLookup {
         !is_leased_ || (now < leases.all_until && stamps.any_term_ended() <= oldest_);
     const bool are_whole = are_all_whole();
     const bool are_unwritten = !is_leased_ || stamps.any_written(region_) == written_;
-    if (are_covered && are_whole && are_unwritten && stamps.dropped(region_) == dropped_) return;
+    if (are_covered && are_unwritten && stamps.dropped(region_) == dropped_) {
+      if (are_whole) return;
+      if (pin_.blocks.empty()) return confirm_pages({places, pieces.size()}, lost);
+    }
     const Stamps::OfBlocks writes = stamps.of_blocks(region_);
     const auto is_covered = [&](std::size_t at) {
       const ShardId shard = shard_of(pieces[at].block);
@@ -151,6 +158,22 @@ class RowLookup {
     return cache_->pages[(place.address() - sizeof(RowHeader)) >> cache_->layout.page_shift()];
   }
 
+  // The usual case in a full cache that others write too. Each page is a wait for memory, and those
+  // overlap only if nothing branches on whether its row was found.
+  template <typename Lost>
+  void confirm_pages(std::span<RowPlace> places, Lost& lost) const {
+    const RowPage* const pages = cache_->pages.data();
+    const int shift = cache_->layout.page_shift();
+    const std::uint64_t reuses = reuses_;
+    for (std::size_t at = 0; at < places.size(); ++at) {
+      const std::uint64_t mask = -static_cast<std::uint64_t>(places[at].is_found());
+      const std::size_t page = ((places[at].address() - sizeof(RowHeader)) >> shift) & mask;
+      if ((pages[page].reused & mask) <= reuses) [[likely]]
+        continue;
+      places[at].forget();
+      lost(at);
+    }
+  }
   [[nodiscard]] bool are_all_whole() const {
     const RowState& state = *cache_->state;
     return (!has_indexed_ || state.reuses == reuses_) &&

@@ -3,7 +3,8 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kFoundAtOnce = 512;
+// After so many, the rows of a bag whose hits keep going are all fetched.
+constexpr int kMostLooks = 4;
 // A server's message of sums must save so many blocks' bytes, which is about what it costs.
 constexpr std::size_t kLeastSavedBlocks = 1;
 // If one miss in so many has its whole block cached, the job reads the table by blocks.
@@ -20,7 +21,7 @@ void BagReading::start(HeldDesk& desk, std::span<const BagPart> parts) {
   desk_ = &desk;
   parts_ = parts;
   stage_ = Stage::kLookingUp;
-  is_second_look_ = false;
+  looks_ = 0;
   urgency_ = Urgency::kBatch;
   failure_ = {};
   if (tables_.size() < parts.size()) tables_.resize(parts.size());
@@ -61,7 +62,9 @@ void BagReading::look_up(ReadingDriver& driver) {
   std::size_t saved_bytes = 0;
   std::size_t reads = 0;
   for (std::size_t at = 0; at < parts_.size(); ++at) {
-    if (!find(parts_[at], tables_[at])) {
+    cut(parts_[at], tables_[at]);
+    find(parts_[at], tables_[at], /*may_hit=*/true);
+    if (belongs_in_blocks(parts_[at], tables_[at])) {
       stage_ = Stage::kDeclined;
       return;
     }
@@ -85,99 +88,144 @@ void BagReading::look_up(ReadingDriver& driver) {
   counts.misses += missed_pieces_;
 }
 
-bool BagReading::find(const BagPart& part, Table& table) {
+void BagReading::cut(const BagPart& part, Table& table) {
+  const RowPart rows = part.rows;  // Copies, which stay in registers across stores.
+  const ByteLayout layout = rows.region->layout();
+  table.lists = part.lists;
+  table.bag_numbers.clear();
+  table.pieces.resize(rows.ids.size());
+  const auto cut_by = [&, pieces = table.pieces.data()](ByteLayout own) {
+    for (std::size_t at = 0; at < rows.ids.size(); ++at) {
+      pieces[at] = piece_at(own, rows.offset(at), rows.row_bytes);
+    }
+  };
+  layout.is_padded() ? cut_by(layout) : cut_by(ByteLayout());
+}
+
+void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
   const AgentView& agent = desk_->agent();
   const RegionInfo& region = *part.rows.region;
-  const std::size_t rows = part.rows.ids.size();
+  const std::span<const Piece> pieces = table.pieces;
   RowLookup& lookup = table.lookup.emplace(*agent.rows, region.id, region.sealed_epoch == 0);
-  table.pieces.resize(rows);
-  table.places.resize(rows);
-  const ByteLayout layout = region.layout();
-  std::size_t used_hint_bytes = 0;
-  for (std::size_t first = 0; first < rows; first += kFoundAtOnce) {
-    const auto pieces =
-        std::span(table.pieces).subspan(first, std::min(kFoundAtOnce, rows - first));
-    for (std::size_t at = 0; at < pieces.size(); ++at) {
-      pieces[at] = piece_at(layout, part.rows.offset(first + at), part.rows.row_bytes);
-    }
-    used_hint_bytes += lookup.find(pieces, &table.places[first], RowLookup::Purpose::kRead);
+  table.places.resize(pieces.size());
+  table.miss_of.resize(pieces.size());
+  table.missed.resize(pieces.size());
+  RowPlace* const places = table.places.data();
+  if (!may_hit) {
+    for (RowPlace& place : table.places) place.forget();
+  } else if (const std::size_t bytes = lookup.find(pieces, places, RowLookup::Purpose::kRead)) {
+    agent.desks->counts().used_prefetch_bytes += bytes;
   }
-  if (used_hint_bytes != 0) agent.desks->counts().used_prefetch_bytes += used_hint_bytes;
-  table.miss_of.resize(rows);
-  table.missed.resize(rows);
+  Piece* const missed = table.missed.data();
+  std::uint32_t* const miss_of = table.miss_of.data();
   std::uint32_t misses = 0;
-  for (std::size_t row = 0; row < rows; ++row) {
-    const bool is_found = table.places[row].is_found();
-    table.missed[misses] = table.pieces[row];
-    table.miss_of[row] = is_found ? kNone : misses;
-    misses += is_found ? 0 : 1;
+  for (std::size_t row = 0; row < pieces.size(); ++row) {
+    const std::uint32_t is_found = places[row].is_found() ? 1 : 0;
+    missed[misses] = pieces[row];
+    miss_of[row] = misses | -is_found;
+    misses += is_found ^ 1;
   }
   table.missed.resize(misses);
-  table.has_hits = misses != rows;
+  table.has_hits = misses != pieces.size();
   missed_pieces_ += misses;
-  if (misses == 0 || part.rows.is_uncached) return true;
-  if (lookup.is_pinned()) return false;
-  const auto has_block = [&](Piece piece) { return agent.has_block({region.id, piece.block}); };
-  return agent.blocks->is_empty() ||
-         std::ranges::count_if(table.missed, has_block) * kMissesPerBlock < misses;
+}
+
+bool BagReading::belongs_in_blocks(const BagPart& part, const Table& table) const {
+  const AgentView& agent = desk_->agent();
+  if (table.missed.empty() || part.rows.is_uncached) return false;
+  const auto has_block = [&](Piece piece) {
+    return agent.has_block({part.rows.region->id, piece.block});
+  };
+  return table.lookup->is_pinned() ||
+         (!agent.blocks->is_empty() &&
+          std::ranges::count_if(table.missed, has_block) * kMissesPerBlock >= table.missed.size());
 }
 
 void BagReading::add_hits(const BagPart& part, Table& table) {
   const std::size_t row_bytes = part.rows.row_bytes;
   if (!table.has_hits) {
-    for (std::size_t bag = 0; bag < part.lists.bags; ++bag) {
-      std::memset(part.out[bag], 0, sum_bytes(part.element, row_bytes));
+    for (std::size_t bag = 0; bag < table.lists.bags; ++bag) {
+      std::memset(part.out[table.number_of(bag)], 0, sum_bytes(part.element, row_bytes));
     }
     return;
   }
-  addresses_.assign(table.pieces.size(), kNoRow.data());
-  const std::size_t split = std::ranges::count_if(table.places, &RowPlace::is_split);
-  if (joined_.size() < split * row_bytes) joined_.resize(split * row_bytes);
-  std::byte* joined = joined_.data();
-  table.lookup->read(table.pieces, table.places.data(), [&](std::size_t row, const std::byte* at) {
-    addresses_[row] = at;
-    if (!table.places[row].is_split()) [[likely]]
-      return;
-    std::memcpy(joined, at, row_bytes);
-    addresses_[row] = std::exchange(joined, joined + row_bytes);
-  });
-  sum_rows(part.lists, part.element, addresses_.data(), part.out);
+  if (addresses_.size() < table.pieces.size()) addresses_.resize(table.pieces.size());
+  table.lookup->locate(table.pieces, table.places.data(), kNoRow.data(), addresses_.data(),
+                       joined_);
+  if (table.bag_numbers.empty()) {
+    return sum_rows(table.lists, part.element, addresses_.data(), part.out);
+  }
+  for (BagLists one = table.lists; const std::uint32_t bag : table.bag_numbers) {
+    one.bags = 1;
+    sum_rows(one, part.element, addresses_.data(), {part.out[bag]});
+    ++one.starts;
+  }
 }
 
-// A hit that proves no good is fetched, and its table's other hits are added up again without it.
-// If one of those then fails too, all of them are fetched.
+// The cache moves the rows that are read most, so the bags of one that has gone are looked up
+// again.
 void BagReading::confirm_hits(ReadingDriver& driver) {
   const AgentView& agent = desk_->agent();
-  const bool is_last_look = std::exchange(is_second_look_, true);
+  const bool is_last_look = ++looks_ == kMostLooks;
   const Nanos now = driver.now();
   stage_ = Stage::kFetching;
   for (std::uint32_t number = 0; number < parts_.size(); ++number) {
     const BagPart& part = parts_[number];
     Table& table = tables_[number];
     if (!table.has_hits) continue;
-    table.missed.clear();
-    const auto lose = [&](std::size_t row) {
-      if (table.missed.empty()) std::ranges::fill(table.miss_of, kNone);
-      table.miss_of[row] = table.missed.size();
-      table.missed.push_back(table.pieces[row]);
-    };
+    bool has_lost = false;
     const auto shard_of = [&](std::uint32_t block) {
       return part.rows.region->shard_of(block, std::max(agent.leases->routes.shard_count(), 1U));
     };
-    table.lookup->confirm(table.pieces, table.places.data(), *agent.leases, now, shard_of, lose);
-    const bool loses_all = !driver.may_hit() || (is_last_look && !table.missed.empty());
-    for (std::size_t row = 0; loses_all && row < table.places.size(); ++row) {
-      if (table.places[row].is_found()) lose(row);
-      table.places[row].forget();
-    }
-    table.has_hits = !table.missed.empty() && !loses_all;
-    if (table.missed.empty()) continue;
-    missed_pieces_ += table.missed.size();
+    table.lookup->confirm(table.pieces, table.places.data(), *agent.leases, now, shard_of,
+                          [&](std::size_t /*row*/) { has_lost = true; });
+    const bool may_hit = driver.may_hit();
+    table.has_hits = false;
+    if (!has_lost && may_hit) continue;
+    keep_spoilt_bags(table, !may_hit);
+    find(part, table, may_hit && !is_last_look);
     list_misses(part, table);
     order(number, table, /*takes_sums=*/false);
     add_hits(part, table);
     if (table.has_hits) stage_ = Stage::kConfirming;
   }
+}
+
+void BagReading::keep_spoilt_bags(Table& table, bool keeps_all) {
+  const auto was_hit = [&](std::uint32_t row) { return table.miss_of[row] == kNone; };
+  const auto is_lost = [&](std::uint32_t row) {
+    return was_hit(row) & !table.places[row].is_found();
+  };
+  Table& kept = spare_table_;
+  kept.pieces.clear();
+  kept.bag_numbers.clear();
+  kept.own_places.clear();
+  kept.own_starts.assign(1, 0);
+  std::vector<std::uint32_t>& new_rows = counts_;
+  new_rows.assign(table.pieces.size(), kNone);
+  for (std::uint32_t bag = 0; bag < table.lists.bags; ++bag) {
+    const std::span rows(table.lists.places + table.lists.starts[bag],
+                         table.lists.places + table.lists.starts[bag + 1]);
+    if (!keeps_all && std::ranges::none_of(rows, is_lost)) continue;
+    for (const std::uint32_t row : rows) {
+      if (!was_hit(row)) continue;
+      if (new_rows[row] == kNone) {
+        new_rows[row] = kept.pieces.size();
+        kept.pieces.push_back(table.pieces[row]);
+      }
+      kept.own_places.push_back(new_rows[row]);
+    }
+    kept.bag_numbers.push_back(table.number_of(bag));
+    kept.own_starts.push_back(kept.own_places.size());
+  }
+  kept.own_places.resize(kept.own_places.size() + kRowsAhead);
+  table.pieces.assign(kept.pieces.begin(), kept.pieces.end());
+  table.bag_numbers.swap(kept.bag_numbers);
+  table.own_places.swap(kept.own_places);
+  table.own_starts.swap(kept.own_starts);
+  table.lists.places = table.own_places.data();
+  table.lists.starts = table.own_starts.data();
+  table.lists.bags = table.bag_numbers.size();
 }
 
 // ---- Answers ----

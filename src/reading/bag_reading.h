@@ -45,8 +45,16 @@ class BagReading {
   enum class Stage : std::uint8_t { kLookingUp, kConfirming, kFetching, kDone, kDeclined };
   static constexpr std::uint32_t kNone = ~0U;
 
-  // What it knows of one part. Rows are numbered as its ids are, and misses as they come.
+  // The bags of one part that are being looked up: at first all, and then those to be done again.
   struct Table {
+    [[nodiscard]] std::uint32_t number_of(std::uint32_t bag) const {
+      return bag_numbers.empty() ? bag : bag_numbers[bag];
+    }
+
+    BagLists lists;                          // Its places are indexes of `pieces`.
+    std::vector<std::uint32_t> bag_numbers;  // In the part. These three are unused at first.
+    std::vector<std::uint32_t> own_places;
+    std::vector<std::uint32_t> own_starts;
     std::optional<RowLookup> lookup;
     std::vector<Piece> pieces;
     std::vector<RowPlace> places;
@@ -78,10 +86,13 @@ class BagReading {
 
   // bag_reading.cpp
   void look_up(ReadingDriver& driver);
-  // False if it must decline.
-  bool find(const BagPart& part, Table& table);
+  static void cut(const BagPart& part, Table& table);
+  void find(const BagPart& part, Table& table, bool may_hit);
+  [[nodiscard]] bool belongs_in_blocks(const BagPart& part, const Table& table) const;
   void add_hits(const BagPart& part, Table& table);
   void confirm_hits(ReadingDriver& driver);
+  // Leaves only the bags that have lost a hit, and of those only the rows that were hits.
+  void keep_spoilt_bags(Table& table, bool keeps_all);
   void want(std::uint32_t single, std::uint32_t bag) {
     const auto next = static_cast<std::uint32_t>(wanting_.size());
     wanting_.push_back({bag, std::exchange(singles_[single].first_bag, next)});
@@ -102,7 +113,7 @@ class BagReading {
   HeldDesk* desk_ = nullptr;
   std::span<const BagPart> parts_;
   Stage stage_ = Stage::kDone;
-  bool is_second_look_ = false;
+  int looks_ = 0;
   Urgency urgency_ = Urgency::kBatch;
   ReadFailure failure_;
   std::vector<Table> tables_;  // Those beyond the parts only keep their memory.
@@ -126,6 +137,7 @@ class BagReading {
   std::vector<std::array<Way, 2>> ways_;  // By shard: for writable regions, and for sealed ones.
   std::vector<ServerId> asked_;           // Those that the ways lead to.
   // Scratch space.
+  Table spare_table_;
   std::vector<RowUse> listed_;
   std::vector<const std::byte*> addresses_;
   std::vector<std::byte> joined_;

@@ -20,14 +20,15 @@ void BagReading::list_misses(const BagPart& part, Table& table) {
   if (!part.rows.is_uncached) {
     desk_->choose(part.rows.region->id, table.missed, table.is_cached.data());
   }
-  const BagLists lists = part.lists;
+  const BagLists lists = table.lists;
   if (listed_.size() <= lists.starts[lists.bags]) listed_.resize(lists.starts[lists.bags] + 1);
   RowUse* next = listed_.data();
   const std::uint32_t* const miss_of = table.miss_of.data();
   for (std::uint32_t bag = 0; bag < lists.bags; ++bag) {
+    const std::uint32_t number = table.number_of(bag);
     for (std::uint32_t at = lists.starts[bag], end = lists.starts[bag + 1]; at < end; ++at) {
       const std::uint32_t miss = miss_of[lists.places[at]];
-      next->bag = bag;
+      next->bag = number;
       next->row = miss;
       next += miss != kNone ? 1 : 0;
     }
