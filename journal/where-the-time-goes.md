@@ -1,0 +1,126 @@
+# Where the time goes
+
+Repeat this before choosing what to speed up, and after each big change. [benchmarks.md](../docs/benchmarks.md#where-the-time-goes) has the commands, and says how each figure is counted.
+
+## One machine
+
+The product of 0.5.0 (59c6b787), real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The tables come from separate runs, so their times differ a little.
+
+| seconds | fairfetch | alternative | all data local | the link's limit | the cores' limit | over the limit |
+|---|---|---|---|---|---|---|
+| training | 32.9 | 9.5 | 2.1 | **7.6** | 2.0 | 4.3 |
+| serving | 13.0 | 11.3 | 1.9 | **2.9** | 1.8 | 4.4 |
+| graph | 15.6 | 10.0 | 2.6 | **1.9** | 1.8 | 8.4 |
+| columnar | 14.8 | 11.0 | 3.2 | 1.3 | **2.7** | 5.4 |
+
+The link's limit is the least bytes that must reach the node, as whole rows or chunks, at 0.5 GB/s. Pooling at the servers can go below it. The cores' limit is the program's CPU seconds with all its data local, over its four cores.
+That is lower than the floor in [main-job.md](main-job.md#rooflines), which includes the alternative's client.
+
+| phase, on fairfetch | half had finished | 90%, and the last | seconds inside | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|---|
+| **training** | 37.2 | 38.4 | 37.5 | 9.3 | | |
+| forward | 36.5 | 37.0 | 0.8 | 2.6 | 8, 138 | 37, 171 |
+| backward | 36.6 | 37.0 | 1.4 | 6.6, with its step | 22, 51 | 111, 145 |
+| step | 37.0 | 37.2 | **34.9** | | 478, 1,009 | |
+| checkpoint | 37.2 | 38.4 | 0.3 | 0.0 | | |
+| **serving** | 14.6 | 15.2 | 14.7 | 11.3 | 5.7, 32 | 3.7, 21 |
+| **graph**, one process | | 18.2 | 18.2 | 10.7 | | |
+| sampling | | 10.5 | **10.5** | 4.1 | | |
+| uniform walks | | 10.6 | 0.2 | 0.5 | | |
+| weighted walks | | 14.1 | 3.4 | 2.1 | | |
+| node2vec | | 17.4 | 3.3 | 2.8 | | |
+| BFS and PageRank | | 18.2 | 0.8 | 1.2 | | |
+| **columnar**, one process | | 17.1 | 17.1 | 11.3 | | |
+| scans | | 16.2 | **9.9** | 6.0 | 209, 1,612 | 58, 1,101 |
+| joins | | 16.6 | 3.7 | 3.1 | 249, 638 | 181, 509 |
+| point queries | | 16.8 | 1.3 | 1.0 | 70, 103 | 57, 96 |
+| written results | | 17.1 | 2.2 | 1.2 | 342, 541 | 210, 255 |
+
+**There is no tail.** The last process ended 3 to 4% after the median one, with about the same CPU seconds.
+
+| up to the 90% | cores busy | link out, in | held back by | on the alternatives |
+|---|---|---|---|---|
+| servers | 88% | 52%, 16% | their cores 70%, messages 30% | their links 98%, with cores 44% busy |
+| training | 57% | 27%, 23% | a server's cores 90% | its link 82%, a server's 18% |
+| serving | 67% | 2%, 32% | a server's cores 100% | a server's link 98% |
+| graph | 50% | 2%, 31% | a server's cores 97% | a server's link 79%, one thread 15% |
+| columnar | 77% | 0%, 19% | a server's cores 66%, its own 34% | a server's link 96% |
+
+No host waited for a disk.
+
+| host | cores that each thread used + waited for |
+|---|---|
+| a server | `ff-demand` 0.73 + 0.01, `ff-bulk` 0.65 + 0.34, `ff-batch` 0.21 + **0.44**, `ff-server` 0.14 + **0.18** |
+| training | the program 0.79 + 0.42, `ff-agent` 0.80 + 0.02, `ff-bulk` 0.40 + 0.05, `ff-batch` 0.25 + 0.12 |
+| serving | the program 2.19 + 0.39, `ff-batch` 0.38 + 0.25, `ff-demand` 0.11 + 0.07 |
+| graph | the program 1.26 + 0.28, `ff-batch` 0.34 + 0.10, `ff-agent` 0.16 + 0.08 |
+| columnar | the engines 1.25 + 1.84, the mount 0.86 + **2.71**, the agent's threads 0.95 + 0.53 |
+
+### What it says to fix first
+
+1. **The servers are busy, so give them less to do.** The threads that serve the programs' rows and steps wait for a core longer than they run, behind one that carries little but the probe and mostly polls.
+2. **Training's step** is 93% of its time. Once it is cheap, only fewer bytes help, since the alternative is within 1.25 of the link's limit.
+3. **The alternatives wait for the servers' links,** which the flooder fills. With cores to spare, putting demand first is what can win there.
+4. **The nodes' own work:** serving takes 27 CPU seconds where the alternative takes 18 and local memory 7, and the mount and the agent take more than the engines.
+
+### The meters
+
+A first idea was to sample where each thread sleeps, but most of them sleep on a futex, which doesn't say for what. So each fifth of a second goes to whatever was full just then. That can't tell polling from work, which is why the threads are listed too.
+Three metered runs took 32.9 to 38.4 s for training and 12.3 to 15.2 for serving, and one without meters 35.9 and 14.2. The alternatives took 9.3 to 9.5 and 11.3 to 11.7, and without meters 9.8 and 11.9. So no cost shows.
+On a machine of its own the meter took 0.06 of a core, until it left the kernel's threads out.
+
+## Separate machines
+
+The question: one machine plays four servers and four tenants, with one group, one clock and no real network. Does the main job keep its times when 120 servers in 15 groups serve over a hundred tenants at once?
+Or do placement, the controller, or servers that are falsely suspected add a tail that four servers can't show?
+
+**This is a third of that size,** since no more machines could be had: 87 separate virtual machines. There were 40 servers of 2 cores in five groups, 36 nodes of 4 cores with nine tenants of each program, 10 flooders of 2 cores, and a controller.
+Token buckets held each link to 1.5 Gb/s. Four TCP streams got 1.2 to 1.4 Gb/s through it, and a round trip took 1.7 to 3.2 ms, which is far longer than Tarnwell's. The network took 0.1 to 0.3 of a core on each machine, and the machines' speeds differ.
+The product is f00bfa5a, which has neither pooling at the servers, nor the one rule for polling, nor reading ahead by Parquet's footers. Each side ran once, with seeds from 2027 on.
+
+| median seconds | fairfetch | alternative | ratio | the link's limit | the cores' limit | over the limit |
+|---|---|---|---|---|---|---|
+| training | 66.5 | 22.8 | 2.9 | **20.4** | 2.2 | 3.3 |
+| serving | 47.0 | 25.5 | 1.8 | **7.9** | 4.2 | 6.0 |
+| graph | 26.0 | 19.7 | 1.3 | **5.0** | 2.6 | 5.2 |
+| columnar | 28.4 | 17.2 | 1.7 | 3.5 | **4.7** | 6.0 |
+
+The geometric mean is 1.85. The cores' limit is here the fewer CPU seconds of the two sides, as local memory was not run. The flooders got 52% of their links on fairfetch, and 99% on the alternatives.
+On fairfetch, seven of the nine serving nodes were still preparing at the start, and began 12 to 27 s late. Their times count from their own start, and training has only the seven tenants whose check could finish.
+
+| phase, on fairfetch | half | 90% | last | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|---|
+| **training** | 65.2 | 80.7 | 82.8 | 22.3, 27.7, 28.3 | | |
+| steps | 50.7 | 75.4 | 80.7 | 21.6, 26.1, 27.5 | 743, 1,335 | 332, 943, in the next lookup |
+| **serving** | 43.6 | 49.5 | 54.8 | 25.3, 34.2, 34.4 | 17.7, 75 | 10.8, 52 |
+| **graph** | 26.0 | 29.2 | 29.2 | 19.7, 27.7, 27.7 | | |
+| sampling | 23.9 | 26.8 | 26.8 | 8.8, 11.2, 11.2 | | |
+| walks | 25.4 | 28.3 | 28.3 | 18.7, 26.8, 26.8 | | |
+| **columnar** | 28.4 | 38.4 | 38.4 | 17.2, 29.6, 29.6 | | |
+| scans | 27.0 | 36.5 | 36.5 | 16.1, 28.1, 28.1 | 363, 3,577 | 59, 3,095 |
+| point queries | 27.9 | 37.8 | 37.8 | 16.9, 29.3, 29.3 | 122, 462 | 71, 326 |
+
+With nine tenants of one process, the 90% is the last.
+
+| up to the 90% | cores busy | link out, in | waiting for messages | had finished | on the alternatives, a link was full | why the last was last, on fairfetch |
+|---|---|---|---|---|---|---|
+| servers | 56% | 35%, 16% | 100% | | 12% | |
+| training | 41% | 29%, 26% | 82% | 17% | 79% | 1.27 times the median's time, with 1.15 times its CPU seconds: waiting |
+| serving | 51% | 1%, 23% | 92% | 8% | 33% | 1.26, with 1.24: a slower machine |
+| graph | 40% | 1%, 22% | 85% | 12% | 40% | 1.13: no tail |
+| columnar | 46% | 0%, 21% | 72% | 23% | 36% | 1.35, with 1.33: more work, or a slower machine |
+
+Disks held no host back for more than 2% of the time. The fixed task that tells slow machines is noisy: it took 0.65 to 2.2 times its median on nodes whose programs took the usual CPU seconds.
+
+### What it says to fix first
+
+**The machines mostly waited, so change how they coordinate.** On fairfetch no link and no host's cores were full for more than 2% of the time, while the parameter server kept training's link full.
+One machine hides this, because its round trip is some tens of microseconds.
+
+1. **Too little is in flight for a long round trip.** The graph's sampling fills 25% of its link, where the alternative's fills 84%, and training 41% against all of it. Which windows or serial exchanges cause that was not traced.
+2. **The servers' threads wait for a core though the cores are 56% busy:** `ff-batch` ran 0.09 and waited 0.36. Every request pays that wait.
+3. **A group filled while the cluster had room.** Two trainers could not restore their checkpoints: a snapshot failed with "server 6 is full", though 38 of 94 GB were reserved, and that server used 2.6 of its 5 GiB. The other groups' servers used 1.4 to 1.7.
+4. **A live server was suspected** once while the data was loaded, and was back 0.1 s later. Its 64 shards were degraded for 1.2 s. The same happened once among four such servers, and took 4.8 s to mend.
+   Agents also logged 448 lapsed leases, 324 of them in the ten seconds around the start. Neither was traced.
+
+No answer was wrong. With only four servers, links of 1 Gb/s and the product of c228172b, training had not ended after 110 s.
