@@ -120,6 +120,13 @@ def test_a_writable_graph_is_sampled_in_the_batchs_turn(job):
         indices[0] = number + 1
 
 
+def test_a_view_keeps_its_batchs_memory_from_later_ones(job):
+    batches = GRAPH.batches(seeds(20), [5, 5], [job.table("features")])
+    kept = [(sample, rows[::2, 3]) for sample, (rows,) in itertools.islice(batches, 0, None, 3)]
+    for sample, view in kept:
+        assert np.array_equal(view, FEATURES[sample.vertices[::2], 3])
+
+
 def test_a_seed_fixes_the_samples(job):
     def vertices(features):
         batches = GRAPH.batches(seeds(6), [5, 5], [features], rng=4)
@@ -137,6 +144,19 @@ def test_a_failed_read_spoils_no_later_batch(job, monkeypatch):
     monkeypatch.setattr(row_stream, "_start_reading", fail_some)
     for sample, (rows,) in GRAPH.batches(seeds(30), [5, 5], [job.table("features")]):
         assert np.array_equal(rows, FEATURES[sample.vertices])
+
+
+def test_no_row_is_lost_while_no_thread_can_start(job, monkeypatch):
+    def refuse(thread):
+        raise RuntimeError("can't start new thread")
+
+    start = threading.Thread.start
+    monkeypatch.setattr(threading.Thread, "start", refuse)
+    batches = GRAPH.batches(seeds(16), [5, 5], [job.table("features")])
+    for number, (sample, (rows,)) in enumerate(batches):
+        assert np.array_equal(rows, FEATURES[sample.vertices])
+        if number == 7:
+            monkeypatch.setattr(threading.Thread, "start", start)
 
 
 def test_an_error_comes_after_the_batches_before_it(job):

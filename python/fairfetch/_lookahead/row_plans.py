@@ -9,12 +9,13 @@ Belady's rule, in the form that needs no future beyond the batch (OPTgen, by Jai
 import collections
 import ctypes
 from ctypes import c_bool, c_int64, c_void_p
-from typing import Any, NamedTuple, Optional
+from typing import Any, Callable, NamedTuple, Optional
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fairfetch._core.reservation import Reservation
+from fairfetch._lookahead.buffers import Buffers
 from fairfetch._tables.kernels import LIBRARY, MOST_CELLS_PER_ID, MOST_IDS, Ids
 from fairfetch.table import Table
 
@@ -38,49 +39,100 @@ class _Transfer(NamedTuple):
 
 
 class Lookup:
-    """One table's rows for one batch. They are whole once none is lacking, whatever has failed."""
+    """One table's rows for one batch. They are whole once none is lacking, whatever has failed.
 
-    def __init__(self, table: Table, ids: Ids) -> None:
+    If some are copied, the others arrive apart from them. The program never sees those, so they are
+    passed on after it has got the batch, and the copied ones while it waits for the network.
+    """
+
+    def __init__(self, table: Table, ids: Ids, buffers: tuple[Buffers, Buffers]) -> None:
+        self._for_rows, self._for_arrivals = buffers
         self.table, self.ids, self.lacking = table, ids, len(ids)
         self.missing: Optional[Ids] = None  # The places that are read, unless all are.
         self.following: Optional[Lookup] = None
-        self.transfers: list[_Transfer] = []
-        self.kept: list[tuple[Ids, NDArray[Any]]] = []  # For it, from earlier batches.
         self.kept_rows = 0  # For all later batches, once this one has passed its rows on.
+        self._kept: list[tuple[Ids, NDArray[Any]]] = []  # For it, from earlier batches.
+        self._from_rows: list[_Transfer] = []
+        self._from_arrivals: list[_Transfer] = []
+        self._arrival_of = np.empty(0, np.int32)  # Each place's index in `missing`, or -1.
         self._rows: Optional[NDArray[Any]] = None
+        self._arrivals: Optional[NDArray[Any]] = None
 
-    @property
-    def rows(self) -> NDArray[Any]:
-        if self._rows is None:
-            self._rows = self.room_for(len(self.ids))
-        return self._rows
+    # ---- Planning ----
+
+    def leave_out(self, copied: Ids) -> None:
+        is_missing = np.ones(len(self.ids), bool)
+        is_missing[copied] = False
+        self.missing = np.flatnonzero(is_missing)
+        self._arrival_of = np.full(len(self.ids), -1, np.int32)
+        self._arrival_of[self.missing] = np.arange(len(self.missing), dtype=np.int32)
+
+    def promise(self, target: "Lookup", to: Ids, origins: Ids) -> None:
+        if self.missing is None:
+            return self._from_rows.append(_Transfer(target, to, origins))
+        arrivals = self._arrival_of.take(origins)
+        read, copied = np.flatnonzero(arrivals >= 0), np.flatnonzero(arrivals < 0)
+        self._from_rows.append(_Transfer(target, to[copied], origins[copied]))
+        self._from_arrivals.append(_Transfer(target, to[read], arrivals[read].astype(np.int64)))
+
+    # ---- Reading ----
 
     @property
     def missing_bytes(self) -> int:
         return len(self.ids if self.missing is None else self.missing) * self.table._row_bytes
 
+    def begin_read(self) -> tuple[Ids, NDArray[Any]]:
+        """The ids to read, and the room for their rows."""
+        if self.missing is None:
+            return self.ids, self._own_rows()
+        self._arrivals = self._room_for(len(self.missing), self._for_arrivals.empty)
+        return self.ids[self.missing], self._arrivals
+
+    def before_arrivals(self) -> None:
+        while self.following is not None and self.following._kept:
+            self.following._put(*self.following._kept.pop())
+        if self.missing is not None and self.lacking == len(self.missing):
+            self._pass_on(self._from_rows, self._own_rows())
+
+    def take_arrivals(self, part: slice) -> None:
+        if self.missing is None or self._arrivals is None:
+            self.lacking -= part.stop - part.start
+        else:
+            self._put(self.missing[part], self._arrivals[part])
+
+    def before_turn(self) -> None:
+        if self.lacking == 0:
+            self._pass_on(self._from_rows, self._own_rows())
+
     def give_rows(self) -> NDArray[Any]:
-        rows, self._rows = self.rows, None
+        rows, self._rows = self._own_rows(), None
         return rows
 
-    def room_for(self, count: int) -> NDArray[Any]:
-        return np.empty((count, *self.table.shape[1:]), self.table.dtype)
+    def after_turn(self) -> None:
+        arrivals, self._arrivals = self._arrivals, None
+        if self.lacking == 0 and arrivals is not None:
+            self._pass_on(self._from_arrivals, arrivals)
 
-    def put(self, to: Ids, source: NDArray[Any], origins: Optional[Ids] = None) -> None:
-        self._copy(self.rows, to, source, origins, len(to))
+    def _own_rows(self) -> NDArray[Any]:
+        if self._rows is None:
+            self._rows = self._room_for(len(self.ids), self._for_rows.empty)
+        return self._rows
+
+    def _room_for(self, count: int, empty: Callable[..., NDArray[Any]] = np.empty) -> NDArray[Any]:
+        return empty((count, *self.table.shape[1:]), self.table.dtype)
+
+    def _put(self, to: Ids, source: NDArray[Any], origins: Optional[Ids] = None) -> None:
+        self._copy(self._own_rows(), to, source, origins, len(to))
         self.lacking -= len(to)
 
-    def take_kept(self) -> None:
-        while self.kept:
-            self.put(*self.kept.pop())
-
-    def pass_on(self) -> None:
-        for target, to, origins in self.transfers:
+    def _pass_on(self, transfers: list[_Transfer], source: NDArray[Any]) -> None:
+        while transfers:
+            target, to, origins = transfers.pop()
             if target is self.following:
-                target.put(to, self.rows, origins)
+                target._put(to, source, origins)
             else:
-                self._copy(kept := self.room_for(len(to)), None, self.rows, origins, len(to))
-                target.kept.append((to, kept))
+                self._copy(kept := self._room_for(len(to)), None, source, origins, len(to))
+                target._kept.append((to, kept))
 
     def _copy(
         self,
@@ -141,16 +193,14 @@ class Planner:
         left = sum(taken)
         if left < _LEAST_COPIED_SHARE * count:
             return
-        is_missing = np.ones(count, bool)
-        is_missing[to[:left]] = False
-        lookup.missing = np.flatnonzero(is_missing)
+        lookup.leave_out(to[:left])
         has_room = True
         for number, (earlier, own) in enumerate(zip(self._earlier, taken)):
             if number > 0:
                 earlier.kept_rows += left
                 has_room &= earlier.kept_rows < room
             if own > 0:
-                earlier.transfers.append(_Transfer(lookup, to[:own], origins[:own]))
+                earlier.promise(lookup, to[:own], origins[:own])
             origins, to, left = origins[own:], to[own:], left - own
         if has_room and len(taken) == self._horizon and taken[-1] >= _LEAST_FARTHEST_SHARE * count:
             self._horizon = min(self._horizon + 1, _MOST_HORIZON)

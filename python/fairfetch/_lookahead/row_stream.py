@@ -17,10 +17,11 @@ from numpy.typing import NDArray
 
 from fairfetch._core.abi import Error, RowsPart, check, lib
 from fairfetch._core.reading import Reading
+from fairfetch._lookahead.buffers import Buffers
 from fairfetch._lookahead.row_plans import Lookup, Planner, is_worth_planning
 from fairfetch._lookahead.staging import start_on
 from fairfetch._tables.kernels import Ids
-from fairfetch.table import Table
+from fairfetch.table import Table, is_writable_table
 
 Item = TypeVar("Item")
 Found = dict[Any, tuple[Table, NDArray[Any]]]
@@ -31,28 +32,38 @@ _LEAST_SLICE_BYTES, _MOST_SLICES = 4 << 20, 4
 _LOOK_MS = 50  # After so long, the thread looks whether the loop has ended.
 
 
-class _Filler(NamedTuple):
-    thread: ThreadPoolExecutor
-    turn: threading.Lock  # The program's thread fills a batch itself if the other can't start.
-    has_ended: threading.Event
+class _Filler:
+    """A thread that does one piece of work at a time. Whoever waits does it, if that can't start."""
+
+    def __init__(self) -> None:
+        self._thread, self._turn = ThreadPoolExecutor(1, "fairfetch"), threading.Lock()
+        self._has_ended = threading.Event()
+
+    def start(self, work: Callable[[threading.Event], None]) -> Callable[[], None]:
+        def in_turn() -> None:
+            with self._turn:
+                if not self._has_ended.is_set():
+                    work(self._has_ended)
+
+        return start_on(self._thread, in_turn)
+
+    def close(self) -> None:
+        self._has_ended.set()
+        self._thread.shutdown()
 
 
 class _Slice(NamedTuple):
     lookup: Lookup
     ids: Ids
     rows: NDArray[Any]
-    to: Optional[Ids]  # None if `rows` are the lookup's own.
+    part: slice  # Of the rows that the lookup reads.
 
 
 def _slices(lookup: Lookup, count: int) -> Iterator[_Slice]:
-    to = lookup.missing
-    ids = lookup.ids if to is None else lookup.ids[to]
+    ids, rows = lookup.begin_read()
     for number in range(count):
-        own = slice(len(ids) * number // count, len(ids) * (number + 1) // count)
-        if to is None:
-            yield _Slice(lookup, ids[own], lookup.rows[own], None)
-        else:
-            yield _Slice(lookup, ids[own], lookup.room_for(own.stop - own.start), to[own])
+        part = slice(len(ids) * number // count, len(ids) * (number + 1) // count)
+        yield _Slice(lookup, ids[part], rows[part], part)
 
 
 def _start_reading(slices: tuple[_Slice, ...]) -> Reading:
@@ -71,14 +82,10 @@ def _start_reading(slices: tuple[_Slice, ...]) -> Reading:
 
 
 class Batch(Generic[Item]):
-    def __init__(self, item: Item, lookups: Mapping[Any, tuple[Table, Ids]]) -> None:
-        self.item = item
-        self.hinted = [each for each in lookups.values() if not each[0].region._is_frozen]
-        self.lookups = {
-            key: Lookup(table, ids)
-            for key, (table, ids) in lookups.items()
-            if table.region._is_frozen and len(ids) * table._row_bytes > 0
-        }
+    def __init__(
+        self, item: Item, lookups: dict[Any, Lookup], hinted: list[tuple[Table, Ids]]
+    ) -> None:
+        self.item, self.lookups, self.hinted = item, lookups, hinted
         self.planners: dict[Any, Planner] = {}
         self.reach = 0  # So many of the batches up to this one may yet be asked for rows.
         self._readings: Optional[collections.deque[tuple[Reading, tuple[_Slice, ...]]]] = None
@@ -101,12 +108,9 @@ class Batch(Generic[Item]):
                     self._readings.append((_start_reading(slices), slices))
 
     def start_filling(self, filler: _Filler) -> None:
-        def fill() -> None:
-            with filler.turn:
-                self._fill(filler.has_ended)
-
         if self._await_filling is None and self.planners:
-            self._await_filling = start_on(filler.thread, fill)
+            self._await_filling = filler.start(self._fill)
+            filler.start(self._pass_arrivals_on)
 
     def hurry(self) -> None:
         """The program waits for it, though maybe not yet in `finish`."""
@@ -115,24 +119,25 @@ class Batch(Generic[Item]):
                 reading.hurry()
 
     def finish(self) -> Found:
-        if self._await_filling is None:
-            self._take_readings(None)
-        else:
+        if self._await_filling is not None:
             self._await_filling()
             self._await_filling = None
+        else:
+            self._take_readings(None)
         whole = {key: each for key, each in self.lookups.items() if each.lacking == 0}
         return {key: (each.table, each.give_rows()) for key, each in whole.items()}
 
     def _fill(self, has_ended: threading.Event) -> None:
-        for lookup in self.lookups.values():
-            if lookup.following is not None and not has_ended.is_set():
-                lookup.following.take_kept()
+        for key in self.planners:
+            self.lookups[key].before_arrivals()
         self._take_readings(has_ended)
         for key, planner in self.planners.items():
-            if self.lookups[key].lacking > 0:
-                planner.must_restart = True
-            elif not has_ended.is_set():
-                self.lookups[key].pass_on()
+            self.lookups[key].before_turn()
+            planner.must_restart |= self.lookups[key].lacking > 0
+
+    def _pass_arrivals_on(self, _: threading.Event) -> None:
+        for key in self.planners:
+            self.lookups[key].after_turn()
 
     def _take_readings(self, has_ended: Optional[threading.Event]) -> None:
         """With an event, this thread is not the program's, and so hurries nothing."""
@@ -141,11 +146,8 @@ class Batch(Generic[Item]):
             while has_ended is not None and not reading.ends_within(_LOOK_MS):
                 if has_ended.is_set():
                     return
-            for lookup, ids, rows, to in slices if reading.exception() is None else ():
-                if to is None:
-                    lookup.lacking -= len(ids)
-                else:
-                    lookup.put(to, rows)
+            for each in slices if reading.exception() is None else ():
+                each.lookup.take_arrivals(each.part)
             self._readings.popleft()
 
 
@@ -154,10 +156,18 @@ class RowStream:
 
     def __init__(self) -> None:
         self._planners: dict[Any, Planner] = {}
+        self._buffers: dict[Any, tuple[Buffers, Buffers]]
+        self._buffers = collections.defaultdict(lambda: (Buffers(), Buffers()))
 
     def plan(self, item: Item, lookups: Mapping[Any, tuple[Table, Ids]]) -> Batch[Item]:
         """The ids are contiguous, and within their tables. Writable tables are only hinted."""
-        batch = Batch(item, lookups)
+        sealed = {
+            key: Lookup(table, ids, self._buffers[key])
+            for key, (table, ids) in lookups.items()
+            if table.region._is_frozen and len(ids) * table._row_bytes > 0
+        }
+        hinted = [each for each in lookups.values() if is_writable_table(each[0])]
+        batch = Batch(item, sealed, hinted)
         for key, lookup in batch.lookups.items():
             if not is_worth_planning(lookup):
                 continue
@@ -175,24 +185,24 @@ class RowStream:
     def rows_of(self, batches: Iterator[Batch[Item]]) -> Iterator[tuple[Item, Found]]:
         coming: collections.deque[Batch[Item]] = collections.deque()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
-        filler = _Filler(ThreadPoolExecutor(1, "fairfetch"), threading.Lock(), threading.Event())
-        with filler.thread, contextlib.ExitStack() as ending:
-            ending.callback(filler.has_ended.set)
+        with contextlib.closing(_Filler()) as filler:
             while coming or not failures:
-                for batch in itertools.islice(coming, _BEGUN):
+                settled = len(coming) - (coming[-1].reach if coming and not failures else 0)
+                for number, batch in enumerate(itertools.islice(coming, _BEGUN)):
                     batch.start_reading()
+                    if number < settled:
+                        batch.start_filling(filler)
                 if coming:
                     coming[0].hurry()
-                if not failures and (not coming or len(coming) < _BEGUN + coming[-1].reach):
+                if not failures and settled < _BEGUN:
                     try:
                         coming.append(next(batches))
                     except Exception as error:  # It comes in its turn, after the batches before it.
                         failures.append(error)
                     continue
-                for batch in itertools.islice(coming, _BEGUN):
-                    batch.start_filling(filler)
                 yield coming[0].item, coming.popleft().finish()
         self._planners.clear()
+        self._buffers.clear()
         if not isinstance(failures[0], StopIteration):
             raise failures.pop()
         failures.clear()
