@@ -39,9 +39,7 @@ bool is_dense(const RowPart& part, int sixteenths) {
 
 bool may_use_blocks(const Cursor& cursor, const RowParts& rows) {
   if (rows.parts.size() != 1 || rows.parts.front().is_uncached) return false;
-  const RowPart& part = rows.parts.front();
-  const std::size_t pinned = cursor.agent().rows().pinned(part.region->id).size();
-  return pinned == 0 || part.region->layout().block_of(part.offset(0)) >= pinned;
+  return !begins_in_pin(cursor, rows.parts.front());
 }
 
 // The first few of scattered rows are enough to show that they are.

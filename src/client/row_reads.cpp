@@ -12,7 +12,18 @@ namespace {
 constexpr std::size_t kMostObservedRanges = 8;
 constexpr std::size_t kMostKeptFromBlocks = 4096;
 
+// The predictors would fetch its blocks again, into the block cache. But they follow an index.
+bool is_pinned_table(const Cursor& cursor, const RowParts& rows) {
+  return rows.parts.size() == 1 && !rows.handles.front()->is_index &&
+         begins_in_pin(cursor, rows.parts.front());
+}
+
 }  // namespace
+
+bool begins_in_pin(const Cursor& cursor, const RowPart& part) {
+  const std::size_t pinned = cursor.agent().rows().pinned(part.region->id).size();
+  return pinned != 0 && part.region->layout().block_of(part.offset(0)) < pinned;
+}
 
 const AgentView& RowReads::agent() {
   ReadSite& site = call_.site();
@@ -23,7 +34,8 @@ const AgentView& RowReads::agent() {
 void RowReads::read(Fetching fetching) {
   fetching_ = fetching;
   const bool is_predictable = parts_.ranges <= kMostObservedRanges &&
-                              std::ranges::none_of(parts_.parts, &RowPart::is_uncached);
+                              std::ranges::none_of(parts_.parts, &RowPart::is_uncached) &&
+                              !is_pinned_table(cursor_, parts_);
   is_observed_ = is_predictable || cursor_.is_tracing();
   from_blocks_.clear();
   note_pieces();

@@ -74,4 +74,6 @@ class RowReads final : private ReadingDriver {
   std::vector<FromBlock> from_blocks_;
 };
 
+bool begins_in_pin(const Cursor& cursor, const RowPart& part);
+
 }  // namespace ff

@@ -15,7 +15,7 @@ constexpr std::size_t kLegBytesPerServer = 8 * kBlockBytes;
 constexpr std::size_t kLeastLegServers = 4;
 // Enough for a short round trip. Above it, windows shrink with the square of the number.
 constexpr std::size_t kAmpleWindowBytes = 3 * kLeastWindowBytes;
-// A long read's window grows to this part of what it has brought.
+// A long read's window grows to this part of what it has brought, or will.
 constexpr std::size_t kArrivedPerWindow = 8;
 // So many desks keep their pages between calls, or more beside a large cache.
 constexpr std::size_t kLeastKeptDesks = 16;

@@ -38,8 +38,8 @@ class HeldDesk {
   // How many bytes of answers its reads should have under way. The higher a desk's number, the more
   // reads the job has at once, and the less each gets.
   std::size_t window_bytes();
-  // A read that has brought so much may have a wider window until the desk is released. That is
-  // little memory beside the caller's own.
+  // A read that has brought or will bring so much may have a wider window until the desk is
+  // released. That is little memory beside the caller's own.
   void widen_for(std::size_t arrived_bytes);
   // How many to ask for at once, if they will go to about so many servers.
   std::size_t leg_bytes(std::size_t servers);

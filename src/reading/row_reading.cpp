@@ -13,6 +13,8 @@ constexpr std::size_t kRunPieces = 512;
 constexpr std::size_t kCacheBytesPerMiss = 2048;
 constexpr std::size_t kMostMisses = 65536;
 constexpr std::size_t kReadsPerReport = 4096;
+// With so many still to come, a wider window repays its pages at once.
+constexpr std::size_t kLongReadBytes = 4 << 20;
 
 // A write would end a whole block of a kept table, so only sealed ones are.
 void note_misses(const AgentView& agent, const RowPart& part, std::span<const Piece> pieces,
@@ -41,8 +43,10 @@ void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_a
   missed_pieces_ = missed_bytes_ = unsent_bytes_ = flying_bytes_ = 0;
   arrived_bytes_ = prefetched_bytes_ = refused_hits_ = retried_pieces_ = 0;
 
+  ranges_ = passed_ranges_ = 0;
   std::size_t most_pieces = 0;
   for (const RowPart& part : parts) {
+    ranges_ += part.ids.size();
     most_pieces += part.ids.size() * (2 + part.row_bytes / kBlockBytes);
     if (part.stops != nullptr) most_pieces += kPiecesAtOnce;
   }
@@ -115,6 +119,7 @@ bool RowReading::may_look_up() const {
 
 void RowReading::pass_finished_parts() {
   while (!is_all_looked_up() && cutter_.is_done() && ++part_ != parts_.size()) {
+    passed_ranges_ += parts_[part_ - 1].ids.size();
     cutter_ = Cutter(parts_[part_], desk_->agent().block_bytes());
   }
 }
@@ -281,6 +286,13 @@ Nanos RowReading::advance(Leg& leg, ReadingDriver& driver, RowSink& sink) {
   return due;
 }
 
+// It takes the ranges that have yet to be looked up to miss as much as the others did.
+std::size_t RowReading::bytes_to_come() const {
+  const std::size_t done = is_all_looked_up() ? ranges_ : passed_ranges_ + cutter_.ranges_done();
+  const std::size_t unknown = done == 0 ? 0 : missed_bytes_ / done * (ranges_ - done);
+  return unsent_bytes_ + flying_bytes_ + unknown;
+}
+
 Nanos RowReading::advance_legs(ReadingDriver& driver, RowSink& sink) {
   Nanos due = kNever;
   for (auto leg = flying_.begin(); leg != flying_.end() && failure_.status == FF_OK;) {
@@ -295,6 +307,7 @@ Nanos RowReading::advance_legs(ReadingDriver& driver, RowSink& sink) {
     leg = flying_.erase(leg);
     if (is_awaited_ && !is_all_looked_up() && 2 * cutter_.ranges_done() < parts_[part_].ids.size())
       desk_->widen_for(arrived_bytes_);
+    if (is_awaited_ && bytes_to_come() >= kLongReadBytes) desk_->widen_for(bytes_to_come());
     if (unsent_bytes_ != 0) return 0;  // The next leg leaves before more answers are copied.
   }
   return due;

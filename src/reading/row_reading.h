@@ -100,6 +100,7 @@ class RowReading {
 
   void send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all);
   Nanos advance(Leg& leg, ReadingDriver& driver, RowSink& sink);
+  [[nodiscard]] std::size_t bytes_to_come() const;
   Nanos advance_legs(ReadingDriver& driver, RowSink& sink);
   void report_counts(const ReadingDriver& driver);
 
@@ -109,6 +110,8 @@ class RowReading {
   ReadFailure failure_;
   std::size_t part_ = 0;
   Cutter cutter_;
+  std::size_t ranges_ = 0;
+  std::size_t passed_ranges_ = 0;  // Of the parts before that one.
 
   // The pieces that are being looked up. The hits of the runs have been copied, and not confirmed.
   std::vector<Piece> pieces_;

@@ -98,3 +98,12 @@ def test_the_lists_of_a_stored_graph_are_pinned_without_its_weights():
         before = job.stats().demand_reads
         graph.neighbors(RANDOM.permutation(STARTS))
         assert job.stats().demand_reads == before
+
+
+def test_a_scan_of_a_pinned_table_fetches_nothing_again():
+    with fairfetch.Job(local_bytes=EDGES * 10) as job:
+        (table := job.store("scanned", INDICES, replace=True)).pin()
+        before = job.stats().fetched_blocks
+        for start in range(0, EDGES, 10_000):
+            assert np.array_equal(table[start:start + 10_000], INDICES[start:start + 10_000])
+        assert job.stats().fetched_blocks == before
