@@ -20,6 +20,8 @@ import program
 import psutil
 import pytest
 
+from fairfetch._lookahead import row_plans
+
 TINY = "--main-job --scale 0.002 --servers 2 --flooding-nodes 1 --gbps 1"
 
 pytestmark = pytest.mark.skipif(
@@ -116,14 +118,16 @@ def test_a_run_that_is_ended_leaves_no_process_or_mount(start, ending):
 
 @pytest.mark.parametrize("case", [main_job.ON, main_job.OTHERS], ids=lambda case: case.name)
 def test_one_wrong_value_from_a_store_ends_the_job(case, monkeypatch):
-    right = graph_loader.Loader._read
+    loaders = {main_job.ON.name: (row_plans.Lookup, "give_rows")}
+    owner, name = loaders.get(case.name, (graph_loader.Loader, "_read"))
+    right = getattr(owner, name)
 
-    def read(loader, vertices):
-        rows = right(loader, vertices)
+    def read(*arguments):
+        rows = right(*arguments)
         rows[-1:, -1] += 1
         return rows
 
-    monkeypatch.setattr(graph_loader.Loader, "_read", read)
+    monkeypatch.setattr(owner, name, read)
     job = main_job.MainJob(["graph"], program.Settings(0.002, 1), network.Layout(2, 1, 0), 1)
     with pytest.raises(program.WrongResult, match=f"{case.stores['graph']} .* features differ"):
         job.run([case], str)

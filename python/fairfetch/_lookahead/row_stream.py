@@ -33,7 +33,7 @@ _LOOK_MS = 50  # After so long, the thread looks whether the loop has ended.
 
 
 class _Filler:
-    """A thread that does one piece of work at a time. Whoever waits does it, if that can't start."""
+    """A thread that does one piece of work at a time. If it can't start, whoever waits does."""
 
     def __init__(self) -> None:
         self._thread, self._turn = ThreadPoolExecutor(1, "fairfetch"), threading.Lock()
