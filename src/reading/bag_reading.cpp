@@ -1,5 +1,7 @@
 #include "reading/bag_reading.h"
 
+#include <numeric>
+
 namespace ff {
 namespace {
 
@@ -7,8 +9,8 @@ namespace {
 constexpr int kMostLooks = 4;
 // A server's message of sums must save so many blocks' bytes, which is about what it costs.
 constexpr std::size_t kLeastSavedBlocks = 1;
-// If one miss in so many has its whole block cached, the job reads the table by blocks.
-constexpr std::size_t kMissesPerBlock = 8;
+// If most of so many misses have their whole blocks cached, the job reads the table by blocks.
+constexpr std::size_t kSampledMisses = 4;
 // Another reading's parcels may end after this one has looked.
 constexpr Nanos kStalledPause = kMillisecond;
 
@@ -57,35 +59,44 @@ ReadFailure BagReading::lacking(ff_status status) const {
 
 // ---- Hits ----
 
+// The longest tables have most of the misses, so those travel while the others are looked up.
 void BagReading::look_up(ReadingDriver& driver) {
+  const AgentView& agent = desk_->agent();
+  turns_.resize(parts_.size());
+  std::iota(turns_.begin(), turns_.end(), 0);
+  std::ranges::sort(turns_, std::greater(),
+                    [&](std::uint32_t at) { return std::pair(parts_[at].rows.ids.size(), ~at); });
   const Nanos now = driver.now();
-  std::size_t saved_bytes = 0;
   std::size_t reads = 0;
-  for (std::size_t at = 0; at < parts_.size(); ++at) {
-    cut(parts_[at], tables_[at]);
-    find(parts_[at], tables_[at], /*may_hit=*/true);
-    if (belongs_in_blocks(parts_[at], tables_[at])) {
+  std::size_t missed_bytes = 0;  // These two are of the tables that have yet to be asked for.
+  std::size_t saved_bytes = 0;
+  for (std::size_t turn = 0, asked = 0; turn < turns_.size();) {
+    const BagPart& part = parts_[turns_[turn]];
+    Table& table = tables_[turns_[turn++]];
+    cut(part, table);
+    find(part, table, /*may_hit=*/true);
+    if (belongs_in_blocks(part, table)) {
       stage_ = Stage::kDeclined;
       return;
     }
-    saved_bytes += plan(parts_[at], tables_[at], now);
-    reads += tables_[at].pieces.size();
-  }
-  const bool takes_sums =
-      saved_bytes >= asked_.size() * kLeastSavedBlocks * desk_->agent().block_bytes();
-  for (std::uint32_t at = 0; at < parts_.size(); ++at) order(at, tables_[at], takes_sums);
-  std::size_t single_bytes = 0;
-  for (const Single& single : singles_) single_bytes += single.piece.length;
-  if (sums_.is_done() && single_bytes <= most_answer_bytes(Urgency::kSingle)) {
-    urgency_ = Urgency::kSingle;
+    saved_bytes += plan(part, table, now);
+    missed_bytes += table.missed.size() * part.rows.row_bytes;
+    reads += table.pieces.size();
+    if (turn != turns_.size() && missed_bytes < desk_->leg_bytes(asked_.size())) continue;
+    const bool takes_sums = saved_bytes >= asked_.size() * kLeastSavedBlocks * agent.block_bytes();
+    const bool is_all = asked == 0 && turn == turns_.size();
+    for (; asked < turn; ++asked) order(turns_[asked], tables_[turns_[asked]], takes_sums);
+    if (is_all && sums_.is_done() && missed_bytes <= most_answer_bytes(Urgency::kSingle)) {
+      urgency_ = Urgency::kSingle;
+    }
+    missed_bytes = saved_bytes = 0;
+    sums_.ask();
+    send_legs(driver);
   }
   stage_ = Stage::kConfirming;
-  sums_.ask();
-  send_legs(driver);
-  for (std::size_t at = 0; at < parts_.size(); ++at) add_hits(parts_[at], tables_[at]);
-  ReadCounts& counts = desk_->agent().desks->counts();
-  counts.reads += reads;
-  counts.misses += missed_pieces_;
+  for (const std::uint32_t at : turns_) add_hits(parts_[at], tables_[at]);
+  agent.desks->counts().reads += reads;
+  agent.desks->counts().misses += missed_pieces_;
 }
 
 void BagReading::cut(const BagPart& part, Table& table) {
@@ -109,14 +120,14 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
   RowLookup& lookup = table.lookup.emplace(*agent.rows, region.id, region.sealed_epoch == 0);
   table.places.resize(pieces.size());
   table.miss_of.resize(pieces.size());
-  table.missed.resize(pieces.size());
+  if (missed_.size() < pieces.size()) missed_.resize(pieces.size());
   RowPlace* const places = table.places.data();
   if (!may_hit) {
     for (RowPlace& place : table.places) place.forget();
   } else if (const std::size_t bytes = lookup.find(pieces, places, RowLookup::Purpose::kRead)) {
     agent.desks->counts().used_prefetch_bytes += bytes;
   }
-  Piece* const missed = table.missed.data();
+  Piece* const missed = missed_.data();
   std::uint32_t* const miss_of = table.miss_of.data();
   std::uint32_t misses = 0;
   for (std::size_t row = 0; row < pieces.size(); ++row) {
@@ -125,20 +136,22 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
     miss_of[row] = misses | -is_found;
     misses += is_found ^ 1;
   }
-  table.missed.resize(misses);
+  table.missed.assign(missed, missed + misses);
   table.has_hits = misses != pieces.size();
   missed_pieces_ += misses;
 }
 
+// Once something has been asked for, only a pin is worth asking for it twice.
 bool BagReading::belongs_in_blocks(const BagPart& part, const Table& table) const {
   const AgentView& agent = desk_->agent();
   if (table.missed.empty() || part.rows.is_uncached) return false;
+  if (table.lookup->is_pinned()) return true;
+  if (agent.blocks->is_empty() || !singles_.empty() || !sums_.is_done()) return false;
+  const auto sample = std::span(table.missed).first(std::min(table.missed.size(), kSampledMisses));
   const auto has_block = [&](Piece piece) {
     return agent.has_block({part.rows.region->id, piece.block});
   };
-  return table.lookup->is_pinned() ||
-         (!agent.blocks->is_empty() &&
-          std::ranges::count_if(table.missed, has_block) * kMissesPerBlock >= table.missed.size());
+  return 2 * static_cast<std::size_t>(std::ranges::count_if(sample, has_block)) > sample.size();
 }
 
 void BagReading::add_hits(const BagPart& part, Table& table) {

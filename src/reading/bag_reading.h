@@ -137,7 +137,9 @@ class BagReading {
   std::vector<std::array<Way, 2>> ways_;  // By shard: for writable regions, and for sealed ones.
   std::vector<ServerId> asked_;           // Those that the ways lead to.
   // Scratch space.
+  std::vector<std::uint32_t> turns_;
   Table spare_table_;
+  std::vector<Piece> missed_;
   std::vector<RowUse> listed_;
   std::vector<const std::byte*> addresses_;
   std::vector<std::byte> joined_;

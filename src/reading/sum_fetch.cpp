@@ -34,15 +34,15 @@ void SumFetch::ask() {
     const ServerId server = servers_[turn_ %= servers_.size()];
     Queue& queue = queues_[server];
     Flight flight =
-        next_flight(queue, std::max(window_bytes / (2 * servers_.size()), kLeastFlightBytes));
+        next_flight(server, std::max(window_bytes / (2 * servers_.size()), kLeastFlightBytes));
     const auto room_at = desk_->reserve(flight.bytes());
     if (!room_at) return;
     flight.room_at = *room_at;
     flight.parcel = desk_->take_parcel();
-    post(flights_.emplace_back(flight), server);
+    post(flights_.emplace_back(flight));
     flying_bytes_ += flight.bytes();
-    queue.posted_members += flight.members.size();
-    queue.posted_sums += flight.sums.size();
+    queue.posted_members += flight.members;
+    queue.posted_sums += flight.sums;
     if (queue.posted_sums == queue.sums.size()) {
       servers_.erase(servers_.begin() + static_cast<std::ptrdiff_t>(turn_));
     } else {
@@ -51,14 +51,17 @@ void SumFetch::ask() {
   }
 }
 
-SumFetch::Flight SumFetch::next_flight(const Queue& queue, std::size_t most_bytes) const {
+SumFetch::Flight SumFetch::next_flight(ServerId server, std::size_t most_bytes) const {
+  const Queue& queue = queues_[server];
   most_bytes =
       std::min<std::size_t>({most_bytes, most_answer_bytes(Urgency::kBatch),
                              desk_->agent().leases->routes.advised_bytes(Urgency::kBatch)});
   const auto rest = std::span(queue.sums).subspan(queue.posted_sums);
-  Flight flight;
-  std::size_t sums = 0;
-  std::size_t members = 0;
+  Flight flight{.server = server,
+                .first_sum = static_cast<std::uint32_t>(queue.posted_sums),
+                .first_member = static_cast<std::uint32_t>(queue.posted_members)};
+  std::uint32_t& sums = flight.sums;
+  std::uint32_t& members = flight.members;
   for (; sums < rest.size(); members += rest[sums++].rows) {
     const Sum& sum = rest[sums];
     const bool is_new_part = sums == 0 || sum.table != rest[sums - 1].table;
@@ -70,17 +73,15 @@ SumFetch::Flight SumFetch::next_flight(const Queue& queue, std::size_t most_byte
     flight.answer_bytes += bytes_of(sum);
     flight.parts += is_new_part ? 1 : 0;
   }
-  flight.sums = rest.first(sums);
-  flight.members = std::span(queue.members).subspan(queue.posted_members, members);
   return flight;
 }
 
-void SumFetch::post(const Flight& flight, ServerId server) {
+void SumFetch::post(const Flight& flight) {
   Desk& desk = desk_->desk();
   auto* part = reinterpret_cast<ParcelPart*>(&desk.room[flight.parts_at()]) - 1;
   auto* routed = reinterpret_cast<RoutedPiece*>(&desk.room[flight.pieces_at()]);
-  const Member* member = flight.members.data();
-  for (std::uint32_t last_table = ~0U; const Sum& sum : flight.sums) {
+  const Member* member = members_of(flight).data();
+  for (std::uint32_t last_table = ~0U; const Sum& sum : sums_of(flight)) {
     if (std::exchange(last_table, sum.table) != sum.table) {
       const Table& table = tables_[sum.table];
       *++part = {.region = table.region, .summed_as = static_cast<std::uint8_t>(table.element)};
@@ -93,11 +94,11 @@ void SumFetch::post(const Flight& flight, ServerId server) {
                    piece.length, static_cast<ShardId>(member->lessors.shard)};
     }
   }
-  desk.parcels[flight.parcel].head = {.server = server,
+  desk.parcels[flight.parcel].head = {.server = flight.server,
                                       .urgency = Urgency::kBatch,
                                       .parts = flight.parts,
                                       .parts_at = flight.parts_at(),
-                                      .pieces = static_cast<std::uint32_t>(flight.members.size()),
+                                      .pieces = flight.members,
                                       .pieces_at = flight.pieces_at(),
                                       .answer_bytes = flight.answer_bytes,
                                       .answer_at = flight.room_at,
@@ -128,11 +129,11 @@ bool SumFetch::is_good(const Flight& flight, const ParcelEnd& end, const std::by
   const AgentView& agent = desk_->agent();
   const std::byte* bytes = &desk_->desk().room[flight.room_at];
   std::uint32_t check = end.sum;
-  for (std::size_t next = 0; const Sum& sum : flight.sums) {
+  for (std::size_t next = 0; const Sum& sum : sums_of(flight)) {
     expect_bytes({bytes + kAnswerAheadBytes, bytes_of(sum)});
     SumCheck own(tables_[sum.table].region);
     for (const std::size_t last = next + sum.rows; next < last; ++next) {
-      if (has_come(gaps, next)) own.add(flight.members[next].piece);
+      if (has_come(gaps, next)) own.add(members_of(flight)[next].piece);
     }
     check -= own.of({std::exchange(bytes, bytes + bytes_of(sum)), bytes_of(sum)});
   }
@@ -144,7 +145,7 @@ bool SumFetch::is_good(const Flight& flight, const ParcelEnd& end, const std::by
   const auto is_leased = [&](const Member& each) {
     return agent.leases->covers(each.lessors, now);
   };
-  return std::ranges::all_of(flight.members, is_leased);
+  return std::ranges::all_of(members_of(flight), is_leased);
 }
 
 void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
@@ -153,11 +154,11 @@ void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
   const std::byte* const gaps = end.has_gaps ? &desk.room[flight.gaps_at()] : nullptr;
   const bool is_usable = end.status == FF_OK && is_good(flight, end, gaps, clock);
   const std::byte* bytes = &desk.room[flight.room_at];
-  for (std::size_t next = 0; const Sum& sum : flight.sums) {
+  for (std::size_t next = 0; const Sum& sum : sums_of(flight)) {
     std::uint32_t rows = sum.rows;
     for (std::size_t at = next; at < next + sum.rows && (gaps != nullptr || !is_usable); ++at) {
       if (is_usable && has_come(gaps, at)) continue;
-      left_out(sum.table, sum.bag, flight.members[at].piece);
+      left_out(sum.table, sum.bag, members_of(flight)[at].piece);
       --rows;
     }
     if (const Table& table = tables_[sum.table]; rows != 0) {

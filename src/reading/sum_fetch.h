@@ -23,13 +23,14 @@ class SumFetch {
 
   // It must be done, or its desk must have been released.
   void reset(HeldDesk& desk);
-  // All adding comes before the first `advance`. Tables are numbered as they come.
+  // Tables are numbered as they come.
   void add_table(const Table& table) { tables_.push_back(table); }
-  // Adds a row to the sum of that bag at that server. Tables and their bags come in turn.
+  // Adds a row to the sum of that bag at that server. All of a table's come together, bag after
+  // bag, with no `ask` between them.
   void add(ServerId server, std::uint32_t table, std::uint32_t bag, Member member) {
     if (server >= queues_.size()) queues_.resize(server + 1);
     Queue& queue = queues_[server];
-    if (queue.sums.empty()) servers_.push_back(server);
+    if (queue.posted_sums == queue.sums.size()) servers_.push_back(server);
     if (queue.sums.empty() || queue.sums.back().bag != bag || queue.sums.back().table != table ||
         queue.sums.back().rows == kMostSummedPieces) {
       queue.sums.push_back({table, bag});
@@ -63,8 +64,11 @@ class SumFetch {
     std::size_t posted_members = 0;
   };
   struct Flight {
-    std::span<const Sum> sums;
-    std::span<const Member> members;
+    ServerId server = 0;
+    std::uint32_t first_sum = 0;  // In its queue.
+    std::uint32_t sums = 0;
+    std::uint32_t first_member = 0;
+    std::uint32_t members = 0;
     std::uint32_t answer_bytes = 0;
     std::uint32_t parts = 0;
     std::uint32_t room_at = 0;
@@ -76,16 +80,22 @@ class SumFetch {
       return parts_at() + parts * sizeof(ParcelPart);
     }
     [[nodiscard]] std::uint32_t gaps_at() const {
-      return pieces_at() + members.size() * sizeof(RoutedPiece);
+      return pieces_at() + members * sizeof(RoutedPiece);
     }
-    [[nodiscard]] std::uint32_t bytes() const { return gaps_at() + members.size() - room_at; }
+    [[nodiscard]] std::uint32_t bytes() const { return gaps_at() + members - room_at; }
   };
 
   [[nodiscard]] std::uint32_t bytes_of(const Sum& sum) const {
     return sum_bytes(tables_[sum.table].element, tables_[sum.table].row_bytes);
   }
-  [[nodiscard]] Flight next_flight(const Queue& queue, std::size_t most_bytes) const;
-  void post(const Flight& flight, ServerId server);
+  [[nodiscard]] std::span<const Sum> sums_of(const Flight& flight) const {
+    return std::span(queues_[flight.server].sums).subspan(flight.first_sum, flight.sums);
+  }
+  [[nodiscard]] std::span<const Member> members_of(const Flight& flight) const {
+    return std::span(queues_[flight.server].members).subspan(flight.first_member, flight.members);
+  }
+  [[nodiscard]] Flight next_flight(ServerId server, std::size_t most_bytes) const;
+  void post(const Flight& flight);
   // `gaps` may be null.
   [[nodiscard]] bool is_good(const Flight& flight, const ParcelEnd& end, const std::byte* gaps,
                              LeaseClock clock) const;

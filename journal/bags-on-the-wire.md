@@ -1,0 +1,59 @@
+# Moving bags in place of rows
+
+In the main job, training took 38 s against the parameter server's 9.5. That server is bound by its node's link of 4 Gb/s, and our own rows needed 9.2 s on the same link.
+So no gain in CPU could win: fewer bytes had to cross. A step of 512 samples has 110,000 ids and 62,000 distinct rows, but only 13,312 bags.
+
+Times here are of one program of the main job by itself, on hosts with their own cores and with no flooder, while the machine's other cores were overloaded. One binary varied by a sixth, so trust the bytes more.
+
+## How few bytes there can be
+
+One vector serves all of a bag's rows at one server, as their sum or as their gradient, and one serves all the uses of a row. So the least is a vertex cover of rows and such *groups*, which a matching gives exactly.
+These are MB of vectors for one step, each way, worked out from the benchmark's ids with rows spread by extents.
+
+| samples, servers | rows | all groups | the better of those for each table | our rule | the least |
+|---|---|---|---|---|---|
+| 512, 1 | 15.9 | 3.4 | 2.3 | 2.3 | 2.3 |
+| 512, 4 | 15.9 | 6.9 | 5.6 | 5.3 | 5.2 |
+| 512, 12 | 15.9 | 11.3 | 9.3 | 8.5 | 8.4 |
+| 512, 32 | 15.9 | 15.8 | 12.8 | 11.7 | 11.7 |
+| 2,048, 4 | 57.6 | 28.5 | 20.3 | 19.1 | 18.9 |
+| 2,048, 32 | 57.6 | 63.4 | 46.2 | 42.5 | 42.3 |
+
+Our rule takes two passes and no search: each row gives an equal share of one vector to each of its uses, and a group that gathers less than a whole one leaves its rows to go alone.
+It is within 3% of the least, so a matching isn't worth its time. Always pooling would lose on 32 servers, which is why each call chooses.
+
+## Gradients
+
+Adagrad needs a row's whole gradient at once, and the longest table's bags take 128 KiB at each server, which is all that one write may carry. The designs that were weighed:
+
+| design | why not, or why |
+|---|---|
+| Each write carries the vectors that it needs | A write of 116 rows, drawn in block order, shares hardly any. Grouping rows by bag instead fails for each row that is in two bags, and sends most blocks twice. |
+| One long write for each table and server | It would need several turns on the link, and would mix all backups, so the scheduler's charge, the commits and the windows all change. |
+| **The vectors go ahead, and writes stay short** | Chosen. The server keeps only each link's latest for each tenant, so nothing has to release them, and a refusal makes the agent send them again. |
+
+The server expands a write as it arrives, in place of the copy that it made anyway. That costs about 40 ns a row, and the stepper, the log, retries and backups know nothing of bags.
+Expanding in the stepper would save those 40 ns of 2,180, but would tie the vectors' life to every write that waits. The agent counts the expanded bytes in its window, since they are what the server must hold.
+
+A loan of the program's memory sends each block's head twice, which is 12 bytes beside a row's 20. So these short sections are copied, and only the vectors are lent.
+
+In Python a gradient stays a bag's until something asks for its rows. Clipping and GradScaler ask, to measure them, but a factor is then applied to the bags, so those steps still move bags.
+Sums over several passes and DDP's means go as rows. So do bags with weights, which would need 4 more bytes for each use.
+
+## Sums
+
+Teaching `Fetch` about sums would have put them through every retry, reroute and mending. Instead a sum is asked for once, and any row that isn't in a good one is handed to the ordinary path.
+A server leaves out a row that is being written, rather than refusing its sum, since hot rows are being written much of the time and a sum has 25 rows.
+Rows with more than 8 uses never go in sums, which takes most of those out beforehand, and a third of the entries with them.
+
+The program never sees a summed row, so the server checks it against its sectors' sums. The sum's own checksum covers which rows are in it, so a lost gap can't pass.
+
+For serving, the cache's door is asked before the fetch and not after it. A row that it wants comes alone and is cached. A sealed row goes to whichever copy has more of its bag.
+Hits are added up where they lie, with no copy, and confirmed afterwards.
+
+**My wrong guess** was that a hit seldom fails its confirmation, so the first version fetched all of a table's hits after a second failure. But a full cache moves its most read rows all the time,
+and a request loses about a dozen to the other processes (reasoned from the sizes). Serving moved 3,188 MB, against 2,050 by rows. Now only the bags that lost a hit are looked up again.
+
+## What each change gave
+
+FIGURES
