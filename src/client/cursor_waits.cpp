@@ -124,13 +124,15 @@ void Cursor::wait(ff_ticket ticket) {
   const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
   Whereabouts agent = agent_core == kNoCore ? Whereabouts::kRoaming : Whereabouts::kElsewhere;
   if (agent_core != kNoCore && agent_core == sched_getcpu()) agent = Whereabouts::kOnThisCore;
-  std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
   Nanos now = clock_now();
   const AgentWait wait(AgentWait::For::kWrite, now);
-  wait.poll(agent, now, kNever,
-            [&] { return state.load(std::memory_order_relaxed) != FF_PENDING; });
+  wait.poll(agent, now, kNever, [&] {
+    return channel_->tickets[ticket].load(std::memory_order_relaxed) != FF_PENDING;
+  });
   const std::uint32_t asleep = agent == Whereabouts::kOnThisCore ? kTicketMakingWay : kTicketAsleep;
   while (!poll(ticket, kAgentCheckPeriod)) {
+    // That may have moved to another agent, and unmapped the channel that it had.
+    std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
     std::uint32_t pending = FF_PENDING;
     state.compare_exchange_strong(pending, asleep, std::memory_order_relaxed);
     futex_wait(state, asleep, kAgentCheckPeriod);
