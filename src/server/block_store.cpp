@@ -17,6 +17,7 @@ BlockStore::BlockStore(std::uint64_t capacity, std::size_t block_bytes,
                        std::function<void()> recall, Inherit inherit)
     : frames_(capacity + 1 + kMostHolds, block_bytes, std::move(recall)),
       sums_(frames_.capacity(), block_bytes),
+      extents_(capacity),
       inherit_(std::move(inherit)),
       capacity_(capacity) {}
 
@@ -34,7 +35,8 @@ Block* BlockStore::find(ShardId shard, BlockKey key) const {
 Block& BlockStore::at(ShardId shard, BlockKey key) {
   if (Block* block = find(shard, key)) return *block;
   const BlockKey start = extent_of(key);
-  Extent& extent = open(shard).extents->add(start, grace_);
+  Extent& extent = extents_.take();
+  open(shard).extents->add(start, extent, grace_);
   if (inherit_) inherit_(sharers_of_missing(start), key.region, extent);
   shards_[shard].starts.insert(start);
   auto& shards = regions_[key.region];
@@ -315,43 +317,44 @@ void BlockStore::drop_deleted_regions(const ClusterMap& map) {
 void BlockStore::sweep() {
   grace_.collect();
   if (awaits_readers_) return;
-  const auto taken = std::make_shared<std::vector<std::unique_ptr<Extent>>>();
+  const auto taken = std::make_shared<std::vector<Extent*>>();
   for (int step = 0; step < kSweepExtents && is_sweeping(); ++step) {
-    std::unique_ptr<Extent> extent;
+    Extent* extent = nullptr;
     if (!deleted_.empty()) {
       const auto [shard, region] = deleted_.back();
       extent = take_extent(shards_[shard], region, region);
-      if (!extent) deleted_.pop_back();
+      if (extent == nullptr) deleted_.pop_back();
     } else {
       extent = take_extent(dropped_.back(), 0, std::numeric_limits<RegionId>::max());
-      if (!extent) dropped_.pop_back();
+      if (extent == nullptr) dropped_.pop_back();
     }
-    if (extent) taken->push_back(std::move(extent));
+    if (extent != nullptr) taken->push_back(extent);
   }
   awaits_readers_ = true;
   grace_.retire([this, taken] {
-    for (const auto& extent : *taken) free_frames(*extent);
+    for (Extent* extent : *taken) release(*extent);
     awaits_readers_ = false;
   });
 }
 
-std::unique_ptr<Extent> BlockStore::take_extent(Shard& shard, RegionId first, RegionId last) {
+Extent* BlockStore::take_extent(Shard& shard, RegionId first, RegionId last) {
   const auto start = shard.starts.lower_bound({first, 0});
   if (start == shard.starts.end() || start->region > last) return nullptr;
-  std::unique_ptr<Extent> extent = shard.extents->extract(*start);
+  Extent* const extent = &shard.extents->extract(*start);
   shard.blocks -= std::ranges::count_if(*extent, &Block::written);
   shard.starts.erase(start);
   FF_ASSERT(!shard.starts.empty() || shard.blocks == 0);
   return extent;
 }
 
-void BlockStore::free_frames(const Extent& extent) {
+void BlockStore::release(Extent& extent) {
   for (const Block& block : extent) {
     if (!block.written()) continue;
     frames_.release(block.frame);
     --size_;
     short_.clear();
   }
+  extents_.release(extent);
 }
 
 std::vector<Holding> BlockStore::holdings() const {
@@ -364,6 +367,16 @@ std::vector<Holding> BlockStore::holdings() const {
     all.push_back({shard, shards_[shard].blocks, is_short});
   }
   return all;
+}
+
+void BlockStore::keep_books_on_huge_pages() const {
+  extents_.memory().advise(MADV_HUGEPAGE);
+  sums_.memory().advise(MADV_HUGEPAGE);
+}
+
+std::array<std::span<std::byte>, 2> BlockStore::never_used_books() const {
+  const std::size_t frames = frames_.never_used().size() / frames_.frame_bytes();
+  return {extents_.never_used(), sums_.of_last(frames)};
 }
 
 std::size_t BlockStore::bookkeeping_bytes() const {

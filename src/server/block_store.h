@@ -7,6 +7,7 @@
 
 #include "server/debts.h"
 #include "server/extent_index.h"
+#include "server/extent_pool.h"
 #include "server/frame_share.h"
 #include "server/region_marks.h"
 #include "server/write_log.h"
@@ -124,6 +125,12 @@ class BlockStore {
   [[nodiscard]] const FramePool& frames() const { return frames_; }
   [[nodiscard]] std::size_t bookkeeping_bytes() const;
 
+  // Only for an owner that has the kernel provide them ahead, since nothing may wait while one is
+  // zeroed. The sums then take their memory whether or not rows are read.
+  void keep_books_on_huge_pages() const;
+  // Where the records and the sums will grow next.
+  [[nodiscard]] std::array<std::span<std::byte>, 2> never_used_books() const;
+
  private:
   // Each has its own table, so that growing one is a short pause.
   struct Shard {
@@ -156,12 +163,13 @@ class BlockStore {
   bool overwrite(ShardId shard, Block& block, const BlockCopy& copy);
   void release_replaced(FramePool::Id frame);
   // Unlinks the shard's first extent in this range of regions. Null if it has none.
-  static std::unique_ptr<Extent> take_extent(Shard& shard, RegionId first, RegionId last);
-  void free_frames(const Extent& extent);
+  static Extent* take_extent(Shard& shard, RegionId first, RegionId last);
+  void release(Extent& extent);
 
   Grace grace_;
   FramePool frames_;
   SectorSums sums_;
+  ExtentPool extents_;
   std::array<std::atomic<Sharers>, 1024> sharers_of_missing_;
   Inherit inherit_;
   RegionMarks marks_;

@@ -4,10 +4,6 @@
 
 namespace ff {
 
-ExtentIndex::~ExtentIndex() {
-  for (const Slot& slot : *table_) std::default_delete<Extent>()(slot.extent);
-}
-
 ExtentIndex::Slot& ExtentIndex::slot_of(BlockKey start, Table& table) {
   std::size_t at = home_of(start, table);
   while (table[at].key != start.bits() && table[at].key != kFree)
@@ -15,17 +11,17 @@ ExtentIndex::Slot& ExtentIndex::slot_of(BlockKey start, Table& table) {
   return table[at];
 }
 
-Extent& ExtentIndex::add(BlockKey start, Grace& grace) {
+void ExtentIndex::add(BlockKey start, Extent& extent, Grace& grace) {
   if (2 * used_slots_ >= table_->size()) rebuild(grace);
   Slot& slot = slot_of(start, *table_);
   if (slot.key.exchange(start.bits()) == kFree) ++used_slots_;
   ++extents_;
-  return *(slot.extent = std::make_unique<Extent>().release());
+  slot.extent = &extent;
 }
 
-std::unique_ptr<Extent> ExtentIndex::extract(BlockKey start) {
+Extent& ExtentIndex::extract(BlockKey start) {
   --extents_;
-  return std::unique_ptr<Extent>(slot_of(start, *table_).extent.exchange(nullptr));
+  return *slot_of(start, *table_).extent.exchange(nullptr);
 }
 
 void ExtentIndex::rebuild(Grace& grace) {

@@ -13,11 +13,6 @@ namespace ff {
 // the table is replaced. Searches need a Grace::Visit. Extents are named by their first blocks.
 class ExtentIndex {
  public:
-  ExtentIndex() = default;
-  ExtentIndex(const ExtentIndex&) = delete;
-  ExtentIndex& operator=(const ExtentIndex&) = delete;
-  ~ExtentIndex();
-
   void expect(BlockKey start) const {
     const Table& table = *current_;
     expect_read(&table[home_of(start, table)]);
@@ -34,9 +29,9 @@ class ExtentIndex {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
   // It must not be there yet.
-  Extent& add(BlockKey start, Grace& grace);
+  void add(BlockKey start, Extent& extent, Grace& grace);
   // Readers may still be in it.
-  std::unique_ptr<Extent> extract(BlockKey start);
+  Extent& extract(BlockKey start);
   void close() { is_closed_ = true; }
   [[nodiscard]] std::size_t table_bytes() const { return table_->size() * sizeof(Slot); }
 
@@ -46,7 +41,7 @@ class ExtentIndex {
 
   struct Slot {
     std::atomic<std::uint64_t> key = kFree;
-    std::atomic<Extent*> extent = nullptr;  // Owned.
+    std::atomic<Extent*> extent = nullptr;
   };
   using Table = std::vector<Slot>;
 

@@ -55,6 +55,7 @@ class FramePool {
   [[nodiscard]] std::span<std::byte> never_used() const {
     return memory_.bytes().subspan(next_ * frame_bytes_);
   }
+  [[nodiscard]] std::size_t frame_bytes() const { return frame_bytes_; }
   // Every id is below this.
   [[nodiscard]] std::uint64_t capacity() const { return frames_; }
   // A shared frame counts for each of its users.

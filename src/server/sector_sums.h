@@ -8,8 +8,7 @@
 
 namespace ff {
 
-// A frame's sums take 3% of it, and no memory until pieces are read from it or its neighbours.
-// They are on small pages, since every read would wait while a huge one was zeroed.
+// A frame's sums take 3% of it.
 class SectorSums {
  public:
   SectorSums(std::uint64_t frames, std::size_t block_bytes);
@@ -50,6 +49,11 @@ class SectorSums {
   // partly covers, and that must therefore be read, has changed since.
   [[nodiscard]] std::optional<std::uint32_t> sum(FramePool::Id frame, BlockKey key, Bytes block,
                                                  Piece piece) const;
+
+  [[nodiscard]] const MemoryMap& memory() const { return memory_; }
+  [[nodiscard]] std::span<std::byte> of_last(std::size_t frames) const {
+    return memory_.bytes().last(frames * sectors_ * sizeof(std::uint32_t));
+  }
 
  private:
   [[nodiscard]] std::uint32_t* of(FramePool::Id frame) const {

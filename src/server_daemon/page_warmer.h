@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/memory_map.h"
 #include "base/types.h"
 
 namespace ff {
@@ -12,6 +13,8 @@ namespace ff {
 // first touches a huge page waits for it to be zeroed, under the lock that every read needs.
 class PageWarmer {
  public:
+  explicit PageWarmer(std::size_t most_reserve_bytes) : most_reserve_bytes_(most_reserve_bytes) {}
+
   // `unused` is the end of the store's memory that it has never used. Returns when to call again.
   Nanos warm(std::span<std::byte> unused, Nanos now) {
     if (start_ == nullptr) start_ = warm_end_ = last_seen_ = unused.data();
@@ -20,7 +23,9 @@ class PageWarmer {
     warm_end_ = std::max(warm_end_, unused.data());
     if (warm_end_ >= wanted_end) return now - grew_at_ < kRestNs ? kMillisecond : kRestNs;
     const std::size_t bytes = std::min<std::size_t>(wanted_end - warm_end_, kStepBytes);
-    madvise(warm_end_, bytes, MADV_POPULATE_WRITE);  // If it fails, the write faults as usual.
+    const std::size_t skew = reinterpret_cast<std::uintptr_t>(warm_end_) % MemoryMap::page_bytes();
+    // If it fails, the write faults as usual.
+    madvise(warm_end_ - skew, bytes + skew, MADV_POPULATE_WRITE);
     warm_end_ += bytes;
     return 0;
   }
@@ -34,13 +39,13 @@ class PageWarmer {
   // A small store gets a small reserve.
   [[nodiscard]] std::size_t reserve_bytes(std::span<const std::byte> unused) const {
     const auto used_bytes = static_cast<std::size_t>(unused.data() - start_);
-    return std::min({used_bytes, kReserveBytes, unused.size()});
+    return std::min({used_bytes, most_reserve_bytes_, unused.size()});
   }
 
-  static constexpr std::size_t kReserveBytes = std::size_t{32} << 20;
   static constexpr std::size_t kStepBytes = std::size_t{2} << 20;
   static constexpr Nanos kRestNs = 25 * kMillisecond;
 
+  std::size_t most_reserve_bytes_;
   std::byte* start_ = nullptr;
   std::byte* last_seen_ = nullptr;
   std::byte* warm_end_ = nullptr;

@@ -315,6 +315,12 @@ FileDescriptor write_synced(const Server& server, ServerId id, const fs::path& p
   return created;
 }
 
+std::unique_ptr<Server> make_server(const ServerOptions& options, Network& network) {
+  auto server = std::make_unique<Server>(options, network);
+  server->store().keep_books_on_huge_pages();
+  return server;
+}
+
 }  // namespace
 
 void write_saved_data(const Server& server, ServerId id, std::ostream& out,
@@ -422,7 +428,7 @@ void discard_saved_data(const fs::path& file) {
 
 std::unique_ptr<Server> load_server(const ServerOptions& options, Network& network,
                                     const fs::path& file) {
-  auto server = std::make_unique<Server>(options, network);
+  auto server = make_server(options, network);
   // A link that leads nowhere is no sign that there is no data.
   if (!fs::exists(fs::symlink_status(file))) return server;
   try {
@@ -443,7 +449,7 @@ std::unique_ptr<Server> load_server(const ServerOptions& options, Network& netwo
                  set_aside(file, "damaged").filename().string(), error.what());
   }
   server.reset();
-  return std::make_unique<Server>(options, network);
+  return make_server(options, network);
 }
 
 }  // namespace ff

@@ -177,14 +177,19 @@ class ServerDaemon {
     admin_->start([this] { return is_ready(); }, [this] { return stats().json(); });
   }
   void warm_pages_until(const StopSignal& stop_signal) {
-    PageWarmer warmer;
-    const auto look = [&] {
-      const Host::Guard guard(*host_);
+    PageWarmer frames(std::size_t{32} << 20);
+    std::array books{PageWarmer(std::size_t{1} << 20), PageWarmer(std::size_t{2} << 20)};
+    const auto warm = [&] {
+      std::optional<Host::Guard> guard(std::in_place, *host_);
       const std::span<std::byte> unused = server_->store().frames().never_used();
-      server_->pause_fills(warmer.is_behind(unused), guard.now());
-      return unused;
+      const auto [records, sums] = server_->store().never_used_books();
+      server_->pause_fills(frames.is_behind(unused), guard->now());
+      guard.reset();
+      const Nanos now = clock_now();
+      return std::min(
+          {frames.warm(unused, now), books[0].warm(records, now), books[1].warm(sums, now)});
     };
-    while (!stop_signal.wait_for(warmer.warm(look(), clock_now()))) {
+    while (!stop_signal.wait_for(warm())) {
     }
   }
   MapPtr map() {
