@@ -1,6 +1,7 @@
 """A table that is stored for an optimizer keeps that one's states in its own blocks."""
 
 import copy
+import ctypes
 
 import numpy as np
 import pytest
@@ -11,6 +12,8 @@ from test_torch_optimizers import (
 
 import fairfetch
 import fairfetch.torch as far
+from fairfetch._core.abi import lib
+from fairfetch._tables.step_abi import CStep, Method, Terms, open_state
 
 __all__ = ["job"]
 
@@ -162,3 +165,19 @@ def test_a_store_that_fails_leaves_no_state(job):
     with pytest.raises(KeyError):
         job.store(next(names), chunks(), writable=True, optimizer=far.Adam)
     assert job.regions() == before
+
+
+@pytest.mark.parametrize("made_for", [None, far.Adam])
+def test_the_c_calls_find_and_read_a_state_wherever_it_lies(job, made_for):
+    table = store(job, torch.zeros(ROWS, WIDTH), made_for)
+    with pytest.raises(fairfetch.Error) as raised:
+        open_state(table, Method.ADAGRAD, creates=False)
+    assert raised.value.status == fairfetch.Status.NOT_FOUND
+    optimizer = far.Adam([far.Embedding(table)])
+    (state,) = optimizer._states.values()
+    expected = state_of(optimizer).normal_().numpy()
+    ids = np.random.default_rng(1).integers(ROWS, size=2 * ROWS)
+    step = CStep(table, Terms(Method.ADAM), state.rows).of(ids, np.empty_like(expected[ids]))
+    assert lib.ff_get_states(ctypes.byref(step)) == 0
+    np.testing.assert_array_equal(step.data, expected[ids])
+    assert lib.ff_get_states(ctypes.byref(step.of([ROWS], step.data))) == fairfetch.Status.OUT_OF_RANGE
