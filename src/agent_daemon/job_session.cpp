@@ -139,6 +139,10 @@ class JobSession {
         node_.catalog.rename_folder({tenant_.id, call.name, call.new_name, call.replace},
                                     {call.change, call.since}, deadline_of(call));
         return {};
+      case JobVerb::kSetTime:
+        node_.catalog.set_time(tenant_.id, handle(call.handle).full_id,
+                               static_cast<Nanos>(call.size_bytes), deadline_of(call));
+        return {};
       case JobVerb::kCountReceipts:
         return {.receipts = node_.catalog.count_receipts()};
       case JobVerb::kSnapshot:

@@ -139,6 +139,15 @@ ff_status ff::rename_folder(ff_job* job, const char* from, const char* to, bool 
   });
 }
 
+ff_status ff::set_time(const ff_region& region, std::int64_t modified_at) {
+  return guarded([&] {
+    const JobCall call{.verb = JobVerb::kSetTime,
+                       .handle = region.handle->number,
+                       .size_bytes = static_cast<std::uint64_t>(modified_at)};
+    region.job->client.link().call(call, region.job->client.call_deadline());
+  });
+}
+
 ff_status ff_unlink(ff_job* job, const char* name) {
   return ff::guarded([&] {
     ff::require(job, name);

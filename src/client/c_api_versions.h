@@ -18,6 +18,9 @@ ff_status create_in_place_of(const ff_region& old, const char* name,
 // nothing. A repeat succeeds if any earlier try did, whatever the name means by then.
 ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor);
 
+// Gives a sealed version the time that every mount shows for it from then on.
+ff_status set_time(const ff_region& region, std::int64_t modified_at);
+
 // Whether a failing disk has kept one of this thread's calls from replacing a synced region, since
 // it last asked. Their status is that of an outage.
 bool has_met_disk_failure();

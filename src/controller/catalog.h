@@ -407,6 +407,8 @@ class Catalog {
   // Does nothing to a region that has that size, or more.
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId id, std::uint64_t size_bytes,
                   const ClusterMap& map, Edit& edit) const;
+  // Does nothing to a version that has lost its name.
+  void set_time(TenantId tenant, FullRegionId id, Nanos modified_at, Edit& edit) const;
   HiddenRegion prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const;
   // Does nothing to a region whose lifetime is longer than the one that has `ended`.
   void discard(const JobRef& job, RegionId id, Edit& edit,

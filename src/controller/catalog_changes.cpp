@@ -118,7 +118,7 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
     }
     if (next.replaced != old.replaced)
       changes.push_back({{0, id, ChangeKind::kReplaced}, name, 0, owner});
-    if (next.renamed_by != old.renamed_by)
+    if (next.renamed_by != old.renamed_by || next.info.modified_at != old.info.modified_at)
       changes.push_back({{0, id, ChangeKind::kRenamed}, name, 0, owner});
     if (next.published && !next.replaced && hides_a_tenant(next.tenant, next.spec.name))
       changes.push_back(

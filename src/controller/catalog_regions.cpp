@@ -271,6 +271,17 @@ RegionInfo Catalog::grow(TenantId tenant_id, const JobRef& job, FullRegionId id,
   return info;
 }
 
+void Catalog::set_time(TenantId tenant_id, FullRegionId id, Nanos modified_at, Edit& edit) const {
+  const auto found = regions_.find(static_cast<RegionId>(id));
+  if (found == regions_.end() || found->second.info.full_id() != id) return;
+  RegionRecord region = found->second;
+  if (region.tenant != tenant_id) fail(FF_DENIED, "only its owner can set a region's time");
+  if (region.info.sealed_epoch == 0) fail(FF_INVALID, "only a sealed region keeps a time");
+  if (!region.published || region.replaced || region.info.modified_at == modified_at) return;
+  region.info.modified_at = modified_at;
+  edit[region_key(region.info.id)] = pack(region);
+}
+
 HiddenRegion Catalog::prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const {
   const RegionRecord* made = made_by(job, id);
   if (made == nullptr) fail(FF_NOT_FOUND, "the region has been deleted");

@@ -218,6 +218,11 @@ Json rename_folder(const Json& request, const State& state, Edit& edit) {
   return state.catalog.rename_folder(packed<FolderMove>(request, "move"), edit);
 }
 
+Json set_time(const Json& request, const State& state, Edit& edit) {
+  state.catalog.set_time(request.at("tenant"), request.at("id"), request.at("time"), edit);
+  return {};
+}
+
 // After a loss, the servers must first learn where the region ended. Null until they have.
 Json grow_region(const Json& request, const State& state, Edit& edit) {
   Edit growth;
@@ -537,6 +542,8 @@ struct Audience {
     } else if (call == grow_region) {
       concerns.subjects.insert(static_cast<RegionId>(request.at("id").get<FullRegionId>()));
       concerns.ends_handles = true;
+    } else if (call == set_time) {
+      concerns.subjects.insert(static_cast<RegionId>(request.at("id").get<FullRegionId>()));
     } else if (call == remove_tenant) {
       add_everyone();
     } else if (call == set_tenant) {
@@ -577,7 +584,8 @@ Json decide_once(Call call, const Json& request, std::size_t part, const State& 
 bool does_harm_if_late(Call call) {
   constexpr std::array kChanges{add_tenant,    set_tenant,     remove_tenant, grant,
                                 drain,         publish_region, publish_all,   remove_region,
-                                rename_region, rename_folder,  grow_region,   remove_doubted};
+                                rename_region, rename_folder,  grow_region,   remove_doubted,
+                                set_time};
   return std::ranges::count(kChanges, call) != 0;
 }
 
@@ -612,6 +620,7 @@ constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/region/rename_folder", rename_folder},
     {"/region/reopen", reopen_regions},
     {"/region/resolve", resolve_region},
+    {"/region/set_time", set_time},
     {"/server/drain", drain},
     {"/settle", settle},
     {"/sync", sync_state},

@@ -183,6 +183,10 @@ class RemoteCatalog final : public CatalogClient {
                              change.id != 0 ? change.since : count_receipts(), deadline);
   }
 
+  void set_time(TenantId tenant, FullRegionId region, Nanos time, Nanos deadline) override {
+    change("/region/set_time", {{"tenant", tenant}, {"id", region}, {"time", time}}, deadline);
+  }
+
   std::uint64_t count_receipts() override { return call("/receipts", Json::object()); }
 
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,

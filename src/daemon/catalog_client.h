@@ -123,6 +123,7 @@ class CatalogClient {
   virtual void rename(TenantId tenant, const std::string& from, const std::string& to, bool replace,
                       const ChangeId& change, Nanos deadline) = 0;
   virtual void rename_folder(FolderMove move, const ChangeId& change, Nanos deadline) = 0;
+  virtual void set_time(TenantId tenant, FullRegionId region, Nanos time, Nanos deadline) = 0;
   // As Receipts::count.
   virtual std::uint64_t count_receipts() = 0;
   virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,

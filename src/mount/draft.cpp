@@ -8,6 +8,8 @@
 #include <random>
 #include <utility>
 
+#include "mount/stamps.h"
+
 namespace ff::mount {
 namespace {
 
@@ -219,7 +221,22 @@ void Draft::note_change(const Author& author, bool is_append) {
   has_only_appends_ = has_only_appends_ && is_append;
   needs_base_ = has_only_appends_ ? size_of(version_) != 0 : version_ && !is_emptied_;
   state_ = State::kChanged;
+  modified_at_ = kNever;
   note_author(author);
+}
+
+std::optional<Nanos> Draft::modified_at() const {
+  const Nanos time = modified_at_;
+  return time != kNever ? std::optional(time) : std::nullopt;
+}
+
+void Draft::set_time(std::optional<Nanos> modified_at) {
+  const std::scoped_lock lock(mutex_);
+  if (state_ == State::kPublished) {
+    modified_at = modified_at.value_or(now_ns());
+    mount::set_time(version_, *modified_at);
+  }
+  modified_at_ = modified_at.value_or(kNever);
 }
 
 void Draft::create(const Author& author) {
@@ -427,6 +444,7 @@ void Draft::publish_locked(bool is_awaited) {
       std::rethrow_exception(loss_of_name(path_));
     }
   });
+  if (const auto time = modified_at()) mount::set_time(version_, *time);
 }
 
 void Draft::abandon() {

@@ -69,6 +69,7 @@ class Draft {
     const State state = state_;
     return state == State::kCreated || state == State::kChanged;
   }
+  [[nodiscard]] std::optional<Nanos> modified_at() const;
   [[nodiscard]] bool is_unlinked() const { return is_unlinked_; }
   // Whether its publication would make the file, if the name had none, with these very bytes.
   [[nodiscard]] bool makes_file() const {
@@ -108,6 +109,8 @@ class Draft {
   void resize(const Author& author, std::uint64_t size_bytes);
   // For a caller that has named the file just now, and wants none of its bytes.
   void empty(const Author& author);
+  // It lasts until the next change. If there are changes, their publication stores it. Empty: now.
+  void set_time(std::optional<Nanos> modified_at);
   // Does nothing if it is published or has no name.
   void publish();
   // The same for a writer that has gone. After an outage, it leaves another's later version alone.
@@ -177,6 +180,7 @@ class Draft {
   std::atomic<bool> has_mapped_changes_ = false;
   // Its bytes can be published under this name only while the base is there.
   std::atomic<bool> needs_base_ = false;
+  std::atomic<Nanos> modified_at_ = kNever;  // As a program has set it, if any has.
   std::atomic<bool> is_unlinked_ = false;
   std::atomic<bool> is_emptied_ = false;  // Since the last publication.
   // The kernel's pages are old once appends have moved behind another version.

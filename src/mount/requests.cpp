@@ -110,6 +110,7 @@ fuse_entry_param entry_of(const Facts& facts) {
   status.st_blocks = (status.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
   status.st_blksize = kExtentBlocks * kBlockBytes;
   status.st_atim = status.st_mtim = status.st_ctim = facts.time;
+  if (facts.modified_at) status.st_mtim = as_timespec(*facts.modified_at);
   return entry;
 }
 
@@ -165,13 +166,17 @@ void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*info*/) 
   reply_attributes(request, facts);
 }
 
-// Modes, owners and times are not stored. Refusing them would fail most programs that copy.
+// Modes, owners and times of access are not stored. Refusing them would fail most programs that
+// copy.
 void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int fields,
                 fuse_file_info* info) {
   if (info == nullptr) refuse_unless_owner(request);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     info != nullptr ? file_of(info).draft->resize({&file_of(info)}, wanted->st_size)
                     : tree(request).resize(inode, wanted->st_size, caller(request));
+  } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
+    const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
+    tree(request).set_time(inode, is_now ? std::nullopt : std::optional(as_ns(wanted->st_mtim)));
   }
   reply_attributes(request, tree(request).facts(inode));
 }

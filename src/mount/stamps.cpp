@@ -13,14 +13,6 @@ namespace {
 constexpr std::size_t kNamesPerCall = 300;
 constexpr std::size_t kMostComparedNames = 10'000;
 
-timespec as_timespec(std::int64_t time_ns) {
-  return absl::ToTimespec(absl::FromUnixNanos(time_ns));
-}
-
-std::int64_t now_ns() {
-  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 // Numbers begin at random, so that one tells a descriptor from those of other filesystems. They lie
 // above those of drafts, and stay exact in programs that keep them as doubles.
 std::uint64_t random_number() {
@@ -29,6 +21,18 @@ std::uint64_t random_number() {
 }
 
 }  // namespace
+
+timespec as_timespec(std::int64_t time_ns) {
+  return absl::ToTimespec(absl::FromUnixNanos(time_ns));
+}
+
+std::int64_t as_ns(const timespec& time) {
+  return std::min(absl::ToUnixNanos(absl::TimeFromTimespec(time)), INT64_MAX - 1);
+}
+
+std::int64_t now_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
 
 Stamps::Stamps() : last_number_(random_number()) {}
 

@@ -14,6 +14,11 @@
 
 namespace ff::mount {
 
+// By the wall clock. A time that is out of range becomes the nearest, and none is kNever.
+timespec as_timespec(std::int64_t time_ns);
+std::int64_t as_ns(const timespec& time);
+std::int64_t now_ns();
+
 // Not thread-safe. What it forgets gets a later time, which costs its readers only work.
 class Stamps {
  public:

@@ -67,6 +67,10 @@ Nanos OpenVersion::published_at() const {
   return states_ ? states_->published_at() : region_->get()->handle->info().published_at;
 }
 
+std::optional<Nanos> OpenVersion::modified_at() const {
+  return states_ ? std::nullopt : region_->get()->handle->info().modified_at;
+}
+
 std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
                          std::span<std::byte> out) try {
   if (const auto& states = version.states()) return states->read(offset, out);
@@ -98,6 +102,11 @@ void sync_version(const Version& version) {
   if (!is_sealed(version)) return;
   const ff_status status = ff_sync_region(version->region().get());
   if (status != FF_NOT_FOUND) fairfetch::check(status);
+}
+
+void set_time(const Version& version, Nanos modified_at) {
+  if (!is_sealed(version) || version->states()) return;
+  patiently([&] { fairfetch::check(ff::set_time(*version->region().get(), modified_at)); });
 }
 
 Store::Store(const ff_job_options& options)

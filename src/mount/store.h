@@ -29,6 +29,8 @@ class OpenVersion {
   [[nodiscard]] std::uint64_t file_id() const;
   // By the wall clock, or 0 if that is not known.
   [[nodiscard]] Nanos published_at() const;
+  // What a program had set when it was opened.
+  [[nodiscard]] std::optional<Nanos> modified_at() const;
   [[nodiscard]] ff_region_info info() const {
     if (!states_) return region_->info();
     return {.size_bytes = states_->size_bytes(), .kind = states_->kind()};
@@ -63,6 +65,9 @@ void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t 
 
 // Returns once it is on the servers' disks, unless it is null, writable or deleted.
 void sync_version(const Version& version);
+
+// Only a sealed region keeps a time. It does nothing to any other version, or to null.
+void set_time(const Version& version, Nanos modified_at);
 
 // For a file or a folder.
 inline std::string folder_above(const std::string& path) {

@@ -71,9 +71,11 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
   if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
     inode.version_id = *id;
     inode.facts.time = stamps_.time_of(*id, content.version ? content.version->published_at() : 0);
+    if (content.version) inode.facts.modified_at = content.version->modified_at();
     // It may have been written at any moment. The time rests between lookups, or tar would fail.
     if (facts.kind == Facts::kShared) clock_gettime(CLOCK_REALTIME, &inode.facts.time);
   }
+  if (content.draft) inode.facts.modified_at = content.draft->modified_at();
   const Version known = inode.version.lock();
   const Content& kept = kept_[0][number] = {known ? known : content.version, content.draft};
   inode.version = kept.version;
@@ -209,6 +211,7 @@ Facts Tree::facts(InodeNumber number) {
   if (const auto draft = inode.draft.lock()) {
     inode.facts.size_bytes = draft->size_bytes();
     inode.facts.is_unlinked = draft->is_unlinked();
+    inode.facts.modified_at = draft->modified_at();
   }
   if (const auto version = inode.version.lock(); version && inode.facts.kind == Facts::kShared) {
     patiently([&] { version->refresh_to(UINT64_MAX); });
@@ -437,6 +440,20 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
   }
   size_bytes == 0 ? draft->empty({}) : draft->resize({}, size_bytes);
   draft->publish();
+}
+
+void Tree::set_time(InodeNumber number, std::optional<Nanos> modified_at) {
+  const auto in_use = use_paths_of({number});
+  const Inode inode = find(number);
+  if (const auto draft = inode.draft.lock()) return draft->set_time(modified_at);
+  if (inode.facts.kind != Facts::kSealed) return;
+  Version version = inode.version.lock();
+  if (!version) version = store_.open(inode.path);
+  if (!version || version->id() != inode.version_id) refuse(ESTALE);
+  const Nanos time = modified_at.value_or(now_ns());
+  mount::set_time(version, time);
+  const std::scoped_lock lock(mutex_);
+  inodes_.at(number).second.facts.modified_at = time;
 }
 
 std::vector<Entry> Tree::list(const std::string& path) {

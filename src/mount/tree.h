@@ -33,7 +33,8 @@ struct Facts {
   Kind kind = kFolder;
   std::uint64_t size_bytes = 0;
   timespec time{};
-  InodeNumber shown_number = 0;  // What programs see. The twins of an inode share it.
+  std::optional<Nanos> modified_at;  // As a program has set it.
+  InodeNumber shown_number = 0;      // What programs see. The twins of an inode share it.
   bool is_unlinked = false;
   bool has_been_locked = false;  // Then the kernel must ask for its size each time.
 };
@@ -67,6 +68,8 @@ class Tree {
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);
   void resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller);
+  // Empty: now. Folders keep none.
+  void set_time(InodeNumber number, std::optional<Nanos> modified_at);
   OpenFolder open_folder(InodeNumber folder);
   std::vector<Child> read_folder(InodeNumber folder);
   void sync_folder(InodeNumber folder);

@@ -92,7 +92,8 @@ enum class JobVerb : std::uint8_t {
   // The snapshot's targets, at one moment. The reply's region has only their sealed_epoch.
   kPublishAll,
   kRenameFolder,
-  kCountReceipts
+  kCountReceipts,
+  kSetTime  // `size_bytes` is the RegionInfo::modified_at of a handle.
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.

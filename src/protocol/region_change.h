@@ -12,7 +12,7 @@ using Sequence = std::uint64_t;
 inline constexpr Nanos kNameLeaseNs = 2 * kSecond;
 
 enum class ChangeKind : std::uint8_t {
-  kRenamed,
+  kRenamed,   // Or given another time. Either way, its name must be looked up again.
   kReplaced,  // It stays for as long as a node holds it.
   kGrown,
   kDeleted,

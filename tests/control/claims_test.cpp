@@ -60,6 +60,7 @@ class MockCatalog : public CatalogClient {
               (TenantId, const std::string&, const std::string&, bool, const ChangeId&, Nanos),
               (override));
   MOCK_METHOD(void, rename_folder, (FolderMove, const ChangeId&, Nanos), (override));
+  MOCK_METHOD(void, set_time, (TenantId, FullRegionId, Nanos, Nanos), (override));
   MOCK_METHOD(std::uint64_t, count_receipts, (), (override));
   MOCK_METHOD(RegionInfo, grow, (TenantId, const JobRef&, FullRegionId, std::uint64_t, Nanos),
               (override));

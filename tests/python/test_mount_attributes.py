@@ -2,6 +2,7 @@
 
 import errno
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -151,10 +152,69 @@ def test_a_files_time_is_that_of_its_publication_on_every_mount(here, there, way
     assert (here / "moved").stat().st_mtime_ns == (there / "moved").stat().st_mtime_ns <= after
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a version's time can't be changed")
 def test_a_copy_keeps_the_time_that_rsync_gives_it(folder):
     os.utime(folder / "file", (1000, 1000))
     assert (folder / "file").stat().st_mtime == 1000
+
+
+def test_a_time_that_is_set_shows_at_once_on_every_mount(folder, there):
+    other = there / "folder/file"
+    published = other.stat().st_ctime_ns
+    with open(other, "rb"):
+        for time_ns in 0, -5, 1_000_000_007, time.time_ns() + 10**15:
+            os.utime(folder / "file", ns=(0, time_ns))
+            assert (other.stat().st_mtime_ns, other.stat().st_ctime_ns) == (time_ns, published)
+    folder.rename(folder.parent / "moved")
+    assert (there / "moved/file").stat().st_mtime_ns == time_ns
+
+
+def write(path):
+    with open(path, "ab") as file:
+        file.write(b"more")
+
+
+def set_time_and_then_write(path):
+    with open(path, "ab", 0) as file:
+        os.utime(file.fileno(), (3000, 3000))
+        file.write(b"more")
+
+
+def write_and_then_set_time(path):
+    with open(path, "wb", 0) as file:
+        file.write(b"new")
+        os.utime(file.fileno(), (4000, 4000))
+        assert os.fstat(file.fileno()).st_mtime == 4000
+
+
+def open_and_set_time(path):
+    with open(path, "ab") as file:
+        os.utime(file.fileno(), (5000, 5000))
+
+
+TIME_CHANGES = [
+    write,
+    set_time_and_then_write,
+    write_and_then_set_time,
+    open_and_set_time,
+    lambda path: path.exists() and os.utime(path, (6000, 6000)),
+    lambda path: path.exists() and os.truncate(path, path.stat().st_size + 1),
+    lambda path: path.unlink(missing_ok=True),
+    lambda path: output("touch", path),
+    lambda path: output("touch", "-a", path),
+    lambda path: output("cp", "-p", sys.executable, path),
+]
+
+
+def test_times_are_those_of_a_local_file(here, there, tmp_path):
+    def time_of(path):
+        found = path.exists() and path.stat().st_mtime_ns
+        return "lately" if found > began else found
+
+    began = time.time_ns() - 10**9
+    for change in random.Random(1).choices(TIME_CHANGES, k=60):
+        for root in here, tmp_path:
+            change(root / "file")
+        assert time_of(there / "file") == time_of(here / "file") == time_of(tmp_path / "file")
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="a remount needs root")
