@@ -9,6 +9,9 @@ namespace {
 constexpr std::size_t kMostNames = 2048;
 // A replaced version takes room until the next sweep.
 constexpr Nanos kSweepGapNs = 200 * kMillisecond;
+// Opening the next names costs about as much as so many openings by themselves.
+constexpr std::size_t kOpeningsForBatch = 4;
+constexpr std::size_t kNextForOpening = 8;
 constexpr Nanos kMostIdleNs = 60 * kSecond;
 
 }  // namespace
@@ -42,23 +45,57 @@ std::shared_ptr<RegionHandle> CachedOpens::open(const std::string& name) {
   let_go(outdated);
   const NameChanges::Mark since = seen.agent->leases().names.mark();
   std::shared_ptr<RegionHandle> handle = link_.open({.verb = JobVerb::kOpen, .name = name});
-  // A grant can end and begin again with no change of the name.
-  if (handle->info().sealed_epoch != 0 && !handle->info().grant) {
-    keep(name, {handle, seen.agent, since, seen.now});
-  }
+  if (keep(name, {handle, seen.agent, since, seen.now}) && outdated.empty()) open_next(name);
   return handle;
 }
 
-void CachedOpens::keep(const std::string& name, const Opened& opened) noexcept try {
+bool CachedOpens::keep(const std::string& name, const Opened& opened) noexcept try {
+  // A grant can end and begin again with no change of the name.
+  if (opened.handle->info().sealed_epoch == 0 || opened.handle->info().grant) return false;
   {
     const ForkGuard guard;
-    if (names_.size() == kMostNames || !names_.try_emplace(name, opened).second) return;
+    if (names_.size() == kMostNames || !names_.try_emplace(name, opened).second) return false;
     ++opened.handle->users;
-    if (names_.size() > 1) return;
+    if (names_.size() > 1) return true;
   }
   sweeper_.wake();
+  return true;
 } catch (const std::bad_alloc&) {
-  return;
+  return false;
+}
+
+std::size_t CachedOpens::count_next(const std::string& folder) {
+  const ForkGuard guard;
+  if (std::exchange(last_folder_, folder) != folder) openings_in_folder_ = 0;
+  if (++openings_in_folder_ % kOpeningsForBatch != 0) return 0;
+  return std::min({openings_in_folder_ * kNextForOpening, kMaxParts, kMostNames - names_.size()});
+}
+
+// A name is kept just as if the program had opened it, so a listing that is old does no harm.
+void CachedOpens::open_next(const std::string& name) noexcept try {
+  const std::string folder = name.substr(0, name.rfind('/') + 1);
+  const std::size_t count = count_next(folder);
+  if (count == 0) return;
+  const std::string root = name.starts_with('/') ? "/" : "";
+  const ListQuery query{folder, name.substr(root.size()), /*by_folder=*/true};
+  const JobReply page = link_.call({.verb = JobVerb::kList, .query = query}, link_.call_deadline());
+  std::vector<JobCall> calls;
+  for (const ListedName& listed : page.listed.names) {
+    const ForkGuard guard;
+    const bool is_new = listed.kind == RegionKind::kSealed && !names_.contains(root + listed.name);
+    if (is_new && calls.size() < count)
+      calls.push_back({.verb = JobVerb::kOpen, .name = root + listed.name});
+  }
+  if (calls.empty()) return;
+  const Glance seen = glance();
+  const NameChanges::Mark since = seen.agent->leases().names.mark();
+  for (const auto& [handle, reply] : link_.open_each(std::move(calls))) {
+    if (!handle) continue;
+    keep(handle->name, {handle, seen.agent, since, seen.now});
+    if (--handle->users == 0) link_.close(*handle, link_.call_deadline());
+  }
+} catch (const std::exception&) {
+  return;  // The program's own opening has succeeded.
 }
 
 bool CachedOpens::sweep() noexcept {

@@ -1,6 +1,9 @@
 // The sealed versions that ff_open_cached keeps open. Engines open each file several times for each
 // query. An opening and a closing at the agent cost two round trips, in turn with the process's
 // other threads, and the last closing drops the file's cached blocks. See journal/cached-opens.md.
+//
+// A node's first opening of a name asks a controller too. So once a process has had to open several
+// of one folder's files in a row, it opens those that follow them in one call.
 #pragma once
 
 #include <map>
@@ -37,13 +40,21 @@ class CachedOpens {
   using Names = std::map<std::string, Opened>;
 
   [[nodiscard]] Glance glance() const;
-  void keep(const std::string& name, const Opened& opened) noexcept;
+  // False if it has no room, or keeps no such region.
+  bool keep(const std::string& name, const Opened& opened) noexcept;
+  // For a name that has just been kept. How many of the next to open, which is mostly none.
+  std::size_t count_next(const std::string& folder);
+  void open_next(const std::string& name) noexcept;
   // Lets go of what is outdated or idle. False once nothing is left.
   bool sweep() noexcept;
   void let_go(const Names& names);
 
   AgentLink& link_;
-  Names names_;  // A ForkGuard guards it.
+  // A ForkGuard guards these.
+  Names names_;
+  std::string last_folder_;
+  std::size_t openings_in_folder_ = 0;  // In a row.
+
   LazyThread sweeper_{"ff-opens", [this] { return sweep(); }};
 };
 
