@@ -1,27 +1,42 @@
-# Learning a query's columns
+# Reading ahead in Parquet files
 
-With the predictors on, the columnar program took 10.1 s through the mount, and with them off 9.4 s. The stride source learns its odds for each region, and a file has only two row groups. The others match exact addresses or jumps, and compressed columns vary in length.
+**The problem.** In the main job the columnar program fetched 1,515 MB with prefetching, 1,235 without, and needs 660. The predictors match addresses, and column chunks vary in length, so they ran past each chunk's end into a column that no query wanted.
 
-A log of the mount's reads showed what there is to learn. DuckDB opens the file anew for each row group, and reads its columns side by side, 100 KB at a time, with a miss for each. Polars and pyarrow read the footer, and then ask for all their columns at once.
+A trace of the mount's requests showed how each engine reads a row group:
 
-**The rule.** For each stream, note the runs of blocks that it reads, counted from its first. A new stream is expected to do as the median of the last 16 did, by size. The median is whole although the latest are unfinished, and
-follows a new query after a few files. Its chance is the part of it that the larger ones read too, and must clear the arbiter's price. It sits outside the arbiter, which shows the sources only the ends of a long read.
-
-| the logs, replayed | blocks foreseen | guesses used |
+| engine | how | what can help |
 |---|---|---|
-| DuckDB | 96% | 99% |
-| pyarrow | 95% | 97% |
-| Polars | 51% | 87% |
+| DuckDB | It opens the file anew, and reads its columns side by side: 256 bytes for a page's header, and then the page. The header went to the row cache, as a round trip of its own. | The rest of each chunk, and the other columns. |
+| pyarrow | It advises, and at once reads whole chunks. | Nothing within a group: it overtakes any guess. |
+| Polars | It maps the file, and advises whole chunks, some 16 groups ahead. | Nothing. |
 
-I expected pyarrow to gain as much as DuckDB. It gained nothing: its reads come right behind the guesses. In single runs, Polars went from 2.56 to 3.29 s and pyarrow from 3.13 to 3.45 s, and with 50 µs of delay from 2.43 to 2.65 and from 3.16 to 3.21.
-So a stream that begins in a file's last 128 KB is now left alone. That first form was not committed. In that run DuckDB gained nothing either without delay (2.89 and 3.12 s). The final form, in alternating clusters of two runs each:
+## The rule
 
-| DuckDB through the mount, in s | without | with |
-|---|---|---|
-| no delay | 3.77, 3.24; 3.69, 3.36 | 3.03, 2.24; 3.18, 2.68 |
-| 50 µs each way | 4.05, 3.30 | 3.11, 2.59; 3.07, 2.65 |
+The library takes the layout from the footer, inside `ff_gather` of one range, so the mount, fsspec, `File` and C programs share it with no new call. [prefetching.md](../docs/prefetching.md) has the three rules.
+Reads that the layout explains take whole blocks, and the predictors skip them. Others, such as a copy's, go as before.
 
-It doesn't help one stream that reads row group after row group.
+| option | outcome |
+|---|---|
+| Learn each stream's blocks, counted from its first, in the agent | It was the rule until 0.5.0 (63165c06). It foresaw 96% of DuckDB's blocks, but left the other predictors running, and didn't help one stream that reads group after group. Removed. |
+| Read the footer when the file is opened | Not built. Every other file would pay a round trip, and a lost last block would fail or delay reads that don't need it. |
+| **Take it from the program's own reads, or from the cache** | Kept. DuckDB keeps footers and never reads them again, so a name that ends in `.parquet` also has the footer hinted. |
+| Fetch the rest of a chunk as demand | Not built. Nobody waits for it yet, so it must take its share as a prefetch. |
+| Guess the next file | Not built. Eight threads already have eight groups under way, and the main job's node is short of cores, not of requests. It should help on a long path. |
+
+## What it gained
+
+One round of the main job's queries through the mount, with the node on four cores, over loopback. Single runs beside other work, whose times differ by 10% from run to run, so trust the bytes.
+
+| | MB | of them DuckDB's | seconds |
+|---|---|---|---|
+| 0.5.0 | 750 | 302 | 4.1 |
+| 0.5.0 with prefetching off | 654 | 248 | 4.8, with no polling |
+| This rule | 664 | 245 | 4.4 |
+| With [the mount's new listeners](mount-costs.md) | 667 | 241 | 4.0 |
+| The same with no hints at all | 644 | 244 | 4.2 |
+
+So the rule ends the waste, and on four cores over loopback gains no time that I could measure. I had expected the misses to matter more. With all of the data cached, Polars and pyarrow took 1.48 and 1.50 s against 1.64 and 1.56.
+The time is in [the mount's requests](mount-costs.md), which has the figures for other files.
 
 ## fsspec's own reading ahead
 

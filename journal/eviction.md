@@ -96,3 +96,30 @@ The first rule was cheaper. In a throwaway loop on a loaded machine, in ns an ac
 
 The profile is flat, with a quarter in scoring. Learning from one use in eight changed nothing that I could measure. Real scans did not get slower
 ([predictors.md](predictors.md)), but this is the place to look if the planner's thread becomes their limit.
+
+## Scans of column chunks
+
+On a trace of the columnar program's reads the rule fetched about what LRU does. Each chunk is hundreds of blocks with one history, and so hundreds of examples in a row, after which the model preferred whatever was being read.
+MB fetched in a replay of that trace, which asks for about 2,150:
+
+| cache in MB | 33 | 84 | 168 |
+|---|---|---|---|
+| The rule of 0.5.0 | 1,705 | 1,145 | 415 |
+| LRU | 1,915 | 1,157 | 982 |
+| S3-FIFO | 1,603 | 852 | 528 |
+| Exact LFU, the newest going first among equals | 1,660 | 898 | 337 |
+| One lesson in 256 uses within a run | 1,637 | 950 | 397 |
+| **1,000 such lessons for each cache's worth of uses** | 1,687 | 1,015 | 391 |
+
+One in 256 failed `KeepsPartOfALoop`: a loop kept 13% to 19% in place of 25%, since only learning shows that its newest blocks are the ones to lose. With 1,000 a large cache keeps 22% in a loop's third pass, and 24% from the fifth.
+On three random mixes of queries that I had not tuned on, at 84 MB, the gain was only 1% to 2%. But there the rule is within 7% of LFU and ahead of S3-FIFO, so S3-FIFO's lead above is this trace's luck: its full scan ends in the files that the next query reads.
+Plain sweeps of a table and of its newer parts hit 67% in place of 69%. With one in 128, `evaluate`'s means over tuning moved by 0.3% or less, and single jobs by up to 5% either way.
+
+These were tried on the trace, and not committed:
+
+| change | outcome at 84 MB |
+|---|---|
+| No floor for hot blocks, no guard against scans, no reviews, or no feature for the region | 1,143 to 1,200 MB. |
+| Not counting DuckDB's second read of the block between two pages, which I had taken for the cause | 1,181. |
+| More samples for each victim | No gain. |
+| Evicting a victim's whole run | 2% more bytes, in half as many pieces, and a tenth fewer reads that wait. It takes 8 bytes a frame. It is the next thing to time. |

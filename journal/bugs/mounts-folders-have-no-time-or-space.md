@@ -35,4 +35,15 @@ The price is a time that moves though nothing has changed, so `rsync -a` sets it
 **Files' times.** They were kept in the inode, so a file looked new once the kernel had forgotten it. They are now kept by version, with inode numbers that listings can give too. That was still the time at which the mount first saw the version. So `rsync -a` from one folder of a mount to another saw both files in one second, and silently skipped every file that had kept its size, as checkpoints do.
 The catalog now records when each version is published. Making the mount's own times differ was rejected: a thousand shards of one size would be a thousand seconds in the future. An unsealed region has the time of its last lookup, since rsync would skip a table whose rows had changed.
 
-**Still open.** The free space ignores the cluster and the quota, for which no job can ask. A time that a program sets is not kept, so `rsync` still skips a file that changes, and keeps its size, in the very second in which it was copied to the mount. Their tests are expected to fail.
+**Times that programs set.** They were not kept, so `rsync` still skipped a file that changed, and kept its size, in the very second in which it was copied to the mount.
+
+| option | outcome |
+|---|---|
+| Keep the time in the mount | Not built. Another node, or the next mount, would skip the file as before. |
+| Publish the file again with its time | Not built. `rsync` sets it after the close, so every file would be copied twice. |
+| Overwrite the time of publication | Not built. `st_ctime` would go back too, and programs use that to notice such copies. |
+| **A time of its own in the version's record** | Kept. It is one commit, of which nodes hear as of a renaming, so it is as fresh as a name. |
+
+A file with unpublished changes gets its time just after its publication, so for a moment, or after a crash in between, it has the time of that. `test_times_are_those_of_a_local_file` compares two mounts with a local folder.
+
+**Still open.** The free space ignores the cluster and the quota, for which no job can ask. Its test is expected to fail.

@@ -9,6 +9,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import fairfetch
@@ -178,16 +179,52 @@ def test_a_writable_region_is_read_as_it_is_now_and_not_written(here):
         assert error_of(os.truncate, here / "table", 0) == errno.EACCES
 
 
+def resident_kib(name):
+    with open("/proc/self/smaps") as maps:
+        return int(maps.read().partition(name)[2].partition("Rss:")[2].split()[0])
+
+
 def test_mapped_pages_stay_within_the_local_bytes(here):
     np.save(here / "array.npy", np.arange(2_000_000))
     array = np.load(here / "array.npy", mmap_mode="c")
     assert array.sum() == 1_999_999_000_000
+    wait_for(lambda: resident_kib("array.npy") <= 2048)
 
-    def resident_kib():
-        with open("/proc/self/smaps") as maps:
-            return int(maps.read().partition("array.npy")[2].partition("Rss:")[2].split()[0])
 
-    wait_for(lambda: resident_kib() <= 2048)
+def test_advice_that_runs_past_the_mapped_pages_borrows_room_for_a_while(here):
+    def keeps_more():
+        """The pauses are for the thread that drops pages."""
+        for start in range(0, len(content), 1 << 20):  # The kernel heeds no more of one call.
+            view.madvise(mmap.MADV_WILLNEED, start, 1 << 20)
+        time.sleep(0.1)
+        assert view[:] == content
+        time.sleep(0.1)
+        return resident_kib("advised") > 2048
+
+    (here / "advised").write_bytes(content := random.randbytes(4 << 20))
+    with open(here / "advised", "rb") as file:
+        view = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
+    with view:
+        wait_for(keeps_more)
+        wait_for(lambda: resident_kib("advised") <= 2048)
+
+
+def test_files_that_were_opened_ahead_are_as_fresh_as_any(here, there):
+    expected = {f"{number:02}": str(number).encode() for number in range(40)}
+    for name, content in expected.items():
+        (there / name).write_bytes(content)
+    rng = random.Random(1)
+    for name in sorted(expected):
+        later, other = rng.sample(sorted(expected), 2)
+        if rng.random() < 0.2:
+            (there / later).rename(there / other)
+            expected[other] = expected.pop(later)
+        else:
+            (there / later).write_bytes(content := rng.randbytes(9))
+            expected[later] = content
+        path = here / name
+        assert (path.read_bytes() if path.exists() else None) == expected.get(name)
+    assert {path.name: path.read_bytes() for path in here.iterdir()} == expected
 
 
 def test_advice_changes_no_read_and_no_mapping(here):
