@@ -58,7 +58,7 @@ class CourierRig {
   // Writes a parcel for server 0, of pieces of 128 bytes. All of a desk's share one answer's room.
   static Parcel& write(JobDesks& job, std::uint32_t number, RegionId region, Urgency urgency,
                        std::uint32_t pieces = 2, std::uint32_t desk = 0) {
-    const ParcelPart part{region, pieces};
+    const ParcelPart part{region, static_cast<std::uint16_t>(pieces)};
     const auto parts_at = static_cast<std::uint32_t>(number * sizeof part);
     std::memcpy(&job.desks[desk].room[parts_at], &part, sizeof part);
     Parcel& parcel = job.desks[desk].parcels[number];
