@@ -26,10 +26,32 @@ The shares are worked out, not measured, except for the one that was built.
 | Made with the marks, and kept for good | In the main job it would take 20 of the 23 MB in which the loader keeps features, which costs 20 MB for each batch: 560 MB, to save 64. |
 | **Made when the draws have paid for it, in a [reservation](reservations.md)** | Chosen. It costs one pass over the weights. A loader or a pin takes its room, and it is then paid for again. |
 
-The price counts draws, not misses, so that a first large call can buy before it has moved anything. That is wrong where the cache would have held most of the weights anyway: see the last table.
+The price counts draws, not misses, so that a first large call can buy before it has moved anything. That is wrong where the cache would have held most of the weights anyway: see the results.
 
 ## Parking
 
 With the sketch a round of walkers still had some 30 draws that needed the network, so each step still took a round trip. And the crowd had to be 16,384 walkers to share it, whose state doesn't fit in a core's cache.
 Now such a walker is parked, and the crowd is as small as a local one. A call then has about three round trips. This is only done if the lists are local: otherwise each round waits for them anyway, and the parked walkers' remaining steps would add rounds.
 
+On one thread of a busy machine, seven calls of 32,768 walks took 0.91 s of CPU without parking and 0.65 with it, or 1.36 and 0.97 for node2vec.
+
+## Results
+
+In the main job the walks now move about 70 MB, nearly all of it the one pass, and take 0.6 s where the parameter server's take 2.7.
+
+These graphs were not tuned on. They have log-normal weights with a sigma of 2, and a quarter of their bytes and their features' local. Each figure is of release 0.5.0 and then of this, over loopback, on one thread, in one run each.
+
+| vertices, edges | calls, walkers | ms a call | MB in all |
+|---|---|---|---|
+| 40,000, 0.6 million | 200, 256 | 0.7 to 0.6 | 5 to 5 |
+| 100,000, 4 million | 30, 2,048 | 9.9 to 8.1 | 36 to 35 |
+| 1.5 million, 15 million | 40, 4,096 | 31.9 to 26.5 | 154 to **210** |
+| 400,000, 20 million | 12, 16,384 | 257 to 127 | 277 to 197 |
+
+In the third the cache had room for most of the weights, and the run ended before the pass had paid.
+
+## What is left
+
+- Drawing without replacement reads a short list whole, and needs each drawn edge's exact place in a long one. It doesn't use the sketch.
+- With under 4 bits of room for each edge there is no sketch, and each draw reads its group as before. A sketch of only some lists would help in proportion.
+- A p below 1/3 finds each step's chance of going back from the weights.
