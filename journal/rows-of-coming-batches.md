@@ -41,6 +41,8 @@ The last row has two changes, which were not timed apart. The two before it show
 - The trace then showed 38 MB taking 100 to 125 ms, against the link's 80. A job with 23 MB gives its fifth desk a window of 128 KiB, and a read widened that only by what it had brought, and only in its first half.
   So a read that was hurried half way never did. Now it goes by what is still to come, and a batch takes 75 to 80 ms.
 
+On seed 5, beside the flooder, two alternating runs took 3.75 and 3.72 s against the parameter server's 8.62 and 8.91, with 1,164 MB against 1,596, and 8.5 CPU seconds against 9.8.
+
 ## Graphs that it was not tuned on
 
 Over loopback, on 14 cores, with a quarter of the bytes local and nothing loaded at first. Each cell has the ms for a batch and the MB in all, of release 0.5.0 and then of this, in one run each. Before `batches`, a program called `sample` and then indexed its table.
@@ -62,7 +64,7 @@ That was not built. By its bytes, its sampling would fall from 3.6 s to about 2.
 Sampling moves about 1,070 MB, which is 2.15 s of the link, and takes 2.5. The first batch has nothing to copy, and the marks and the sixteenth that the cache keeps leave 21.5 of the 27 MB that the least bytes assume.
 The other phases take 1.4 s, and are bound by cores. The program runs them one after another, so nothing hides them.
 
-Over loopback the program takes 0.54 to 0.60 s, against the parameter server's 0.64 to 0.68. Sampling takes 0.30 against 0.20, since only this side starts without its topology, and four batches are too few to fill the pipeline.
+Over loopback the program takes 0.54 to 0.60 s, against the parameter server's 0.64 to 0.68. On seed 5 it was 0.54 to 0.65 against 0.61 to 0.64, so a ratio of 0.87 to 1.0, where 0.8 was wanted. Sampling takes 0.30 against 0.20, since only this side starts without its topology, and four batches are too few to fill the pipeline.
 Pinning the topology first, inside the timed part, gained no more than sampling on four threads did, which is 0.03 to 0.06 s. PageRank takes 0.075 against 0.05, because each round copies the edges out of the cache.
 
 In a profile of sampling, the program's CPU went to copying rows (16%), waiting for answers by polling (14%), taking misses in (about 14%), drawing (10%), the stand-in for a model (7%), zeroing fresh pages (4%) and matching ids (2%). That was before buffers were used again, and before the daemons polled less.
