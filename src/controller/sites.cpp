@@ -58,6 +58,8 @@ void Sites::count(TenantId tenant, const RegionInfo& region, std::int64_t sign) 
       adjust(piled_, region.shard_of(block, region.hashed_shards), sign);
     }
   }
+  // It has its table's stretches, but only a first block.
+  if (region.state_of != 0 && region.inline_states && region.blocks() == 1) return;
   // A stretch counts whole, since the region grows into it with no further choice.
   std::uint32_t begin = 0;
   for (const Stretch& stretch : region.stretches) {

@@ -159,6 +159,21 @@ TEST_F(Groups, ASmallRegionTakesABlockAndAFewBytes) {
   EXPECT_EQ(servers_of(region, map).size(), 2);
 }
 
+TEST_F(Groups, AStateInItsTablesBlocksTakesNoRoomForThem) {
+  found(40);
+  RegionInfo pinned{.id = 1000, .size_bytes = kBlockBytes};  // So each server's room is checked.
+  sites.place(2, pinned, {.pinned_server = 0}, map);
+  sites.add(2, pinned);
+  const RegionInfo table = create(1, kCapacityBlocks / 10);
+  // With these snapshots it takes about two thirds of its group.
+  for (RegionId id = 2; id < 50; ++id) {
+    const bool is_state = id % 2 == 0;
+    RegionInfo like{.id = id, .state_of = is_state ? id - 1 : 0, .inline_states = {256, 4}};
+    ASSERT_NO_THROW(sites.place_like(table, like, is_state ? kBlockBytes : table.size_bytes, map));
+    sites.add(1, like);
+  }
+}
+
 TEST_F(Groups, ARegionGrowsToTheWholeClusterAndNoBlockMoves) {
   found(4);
   create(1, 45);
