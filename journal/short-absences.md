@@ -20,13 +20,13 @@ Most of this was first built in b8856dd9, which never landed.
 | how long to await a server that has announced a save | |
 |---|---|
 | 5 s for each GiB, up to half an hour, as in b8856dd9. | Refused. A server that loses power while it saves looks just the same, and its blocks would have had one copy for all that time. One that is stopped for good would leave its shards one failure from an outage. |
-| The same 3 s as any other. | Chosen. One that returns later still takes back each shard of which it has more than its stand-in, so the cost grows with the time away. But a server of 512 GB saves and loads for longer than its rebuild takes, and is copied whole as before. |
-| For as long as it shows that it is saving or loading. | Not built. It is the way to make large servers' restarts cheap. |
+| The same 3 s as any other. | As in 0.5.0. One that returns later still takes back each shard of which it has more than its stand-in, so the cost grows with the time away. But a server of 512 GB saves and loads for longer than its rebuild takes, and is copied whole as before. |
+| For as long as it shows that it is saving or loading, and for a reboot once its save is whole. | Chosen: see [restarts](restarts.md). |
 
 **The disks.** A server that is down keeps no segments, so others fetched its share of the sealed files. That is put off too. Counting the absent server's disk
 would have weakened what `sync` promises, and waiting for it would have held `sync` up. So a `sync` tells the servers that it waits for to go ahead.
 
-**Left in b8856dd9.** Its detector of slow servers, its probation of servers that flap, and its rule that one controller can't evict a server that the others hear. None is needed for this.
+**Left in b8856dd9.** Its [detector of slow servers](slow-servers.md), its probation of servers that flap, and its rule that one controller can't evict a server that the others hear. None is needed for this.
 
 ## Figures
 

@@ -160,7 +160,7 @@ std::string doubt_after_repeat(std::string_view refusal) {
 Readiness probe(const std::string& address, Nanos timeout_ns) {
   try {
     const HttpReply reply =
-        HttpClient(address).send({.path = "/ready"}, kMaxStrangerBytes, timeout_ns);
+        HttpClient(address).send({.path = "/serving"}, kMaxStrangerBytes, timeout_ns);
     return reply.status == 200 ? Readiness::kReady : Readiness::kStarting;
   } catch (const Error&) {
     return Readiness::kSilent;

@@ -54,6 +54,16 @@ Json run(const AdminServer::TimedHandler& handler, const std::string& body, Nano
   }
 }
 
+HttpReply ask(const AdminServer::Question& question, const std::string& subject) {
+  try {
+    const std::string objection = question(subject);
+    return objection.empty() ? HttpReply{200, "yes\n", kText}
+                             : HttpReply{503, objection + "\n", kText};
+  } catch (const Error& error) {
+    return {error.status() == FF_UNAVAILABLE ? 503 : 404, error.what() + std::string("\n"), kText};
+  }
+}
+
 }  // namespace
 
 std::string metrics_token(std::string_view secret) { return sign(secret, "metrics token"); }
@@ -66,8 +76,13 @@ class AdminServer::Impl {
     handlers_.emplace(path, std::move(handler));
   }
 
-  void start(std::function<bool()> ready, const std::function<Json()>& stats) {
-    ready_ = std::move(ready);
+  void handle_question(const std::string& prefix, Question question) {
+    questions_.emplace(prefix, std::move(question));
+  }
+  void set_ready_check(std::function<bool()> check) { is_ready_ = std::move(check); }
+
+  void start(std::function<bool()> serves, const std::function<Json()>& stats) {
+    serves_ = std::move(serves);
     stats_ = stats;
     handle("/stats", [stats](const Json&, Nanos /*deadline*/) { return stats(); });
     server_.start({[this](const HttpRequest& head) {
@@ -88,8 +103,15 @@ class AdminServer::Impl {
       const std::string proof = options_.address + "\n" + challenges_.issue();
       return {{200, encrypt(options_.secret, proof_context(request.nonce), proof)}};
     }
-    if (request.path == "/ready") {
-      return {.task = {Kind::kProbe, [this] { return HttpReply{ready_() ? 200 : 503}; }}};
+    if (const bool is_strict = request.path == "/ready"; is_strict || request.path == "/serving") {
+      return {.task = {Kind::kProbe, [this, is_strict] {
+                         return HttpReply{serves_() && (!is_strict || is_ready_()) ? 200 : 503};
+                       }}};
+    }
+    for (const auto& [prefix, question] : questions_) {
+      if (!request.path.starts_with(prefix)) continue;
+      return {.task = {Kind::kPage,
+                       std::bind_front(ask, question, request.path.substr(prefix.size()))}};
     }
     return request.path == "/metrics" ? answer_scrape(request.authorization) : Answer{{404}};
   }
@@ -129,7 +151,9 @@ class AdminServer::Impl {
   AdminOptions options_;
   Challenges challenges_;
   std::map<std::string, TimedHandler> handlers_;
-  std::function<bool()> ready_;
+  std::map<std::string, Question> questions_;
+  std::function<bool()> serves_;
+  std::function<bool()> is_ready_ = [] { return true; };
   std::function<Json()> stats_;
   HttpServer server_;  // Last, so that it stops first.
 };
@@ -147,8 +171,16 @@ void AdminServer::handle(const std::string& path, TimedHandler handler) {
   impl_->handle(path, std::move(handler));
 }
 
-void AdminServer::start(std::function<bool()> ready, const std::function<Json()>& stats) {
-  impl_->start(std::move(ready), stats);
+void AdminServer::handle_question(const std::string& prefix, Question question) {
+  impl_->handle_question(prefix, std::move(question));
+}
+
+void AdminServer::set_ready_check(std::function<bool()> check) {
+  impl_->set_ready_check(std::move(check));
+}
+
+void AdminServer::start(std::function<bool()> serves, const std::function<Json()>& stats) {
+  impl_->start(std::move(serves), stats);
 }
 
 }  // namespace ff

@@ -1,6 +1,8 @@
 // The HTTP endpoint that each daemon embeds.
 //
-//   GET  /ready     200 once the daemon is ready, else 503.
+//   GET  /serving   200 while the daemon does its work, else 503.
+//   GET  /ready     The same, once the next daemon may be restarted.
+//   GET  /PREFIX... A registered question.
 //   GET  /metrics   The stats, for Prometheus. Those of tenants need the metrics token.
 //   POST /stats     The stats.
 //   POST /PATH      A registered handler.
@@ -39,6 +41,7 @@ class AdminServer {
   using Handler = std::function<Json(const Json& request)>;
   // From `deadline` on, the caller may have given up and gone on to other calls.
   using TimedHandler = std::function<Json(const Json& request, Nanos deadline)>;
+  using Question = std::function<std::string(const std::string& subject)>;
 
   // Binds the address at once, and throws if it is in use.
   explicit AdminServer(const AdminOptions& options);
@@ -50,10 +53,15 @@ class AdminServer {
   // Before start.
   void handle(const std::string& path, Handler handler);
   void handle(const std::string& path, TimedHandler handler);
+  // Anyone may ask it. It is given the rest of the path, and returns its objection, which gets
+  // status 503, or nothing. An Error other than FF_UNAVAILABLE gets 404.
+  void handle_question(const std::string& prefix, Question question);
+  // What /ready needs beyond /serving.
+  void set_ready_check(std::function<bool()> check);
 
   // `stats` returns an object that metrics.h can render, such as
   //   {"epoch": 7, "tenants": [{"tenant": "3", "demand_bytes_total": 4096, "accuracy": 0.9}]}
-  void start(std::function<bool()> ready, const std::function<Json()>& stats);
+  void start(std::function<bool()> serves, const std::function<Json()>& stats);
 
  private:
   class Impl;

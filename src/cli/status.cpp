@@ -46,8 +46,12 @@ void print_shards(const Json& status) {
     fmt::print("{} shards have no copy that is up\n", status["unavailable_shards"].dump());
   for (const Json& server : status["servers"]) {
     if (server["rebuilds_put_off"] == 0) continue;
-    fmt::print("{} shards await server {}, and are rebuilt unless it is back within seconds\n",
-               server["rebuilds_put_off"].dump(), server["id"].dump());
+    const double saved_wait = server["saved_wait_seconds"];
+    fmt::print("{} shards await server {}, and are rebuilt {}\n", server["rebuilds_put_off"].dump(),
+               server["id"].dump(),
+               saved_wait == 0
+                   ? "within seconds, unless it is saving or loading"
+                   : fmt::format("unless it is back within {:.0f} s of its save", saved_wait));
   }
   if (status["moving_shards"] != 0)
     fmt::print("{} shards are being moved\n", status["moving_shards"].dump());

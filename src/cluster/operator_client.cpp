@@ -140,6 +140,11 @@ void OperatorClient::set_draining(ServerId server, bool draining,
          {{"server", server}, {"draining", draining}, {"together", allows_copies_together}});
 }
 
+std::string OperatorClient::why_not_to_stop(const std::set<ServerId>& servers,
+                                            const std::string& rack) const {
+  return controllers_.call("/server/ok_to_stop", {{"servers", servers}, {"rack", rack}});
+}
+
 void OperatorClient::sync(bool despite_losses) const {
   constexpr Nanos kPatienceNs = 30 * kSecond;
   const auto ask = [&](std::uint64_t up_to) {

@@ -54,6 +54,9 @@ class OperatorClient {
 
   // Starts or cancels the moving of every copy off a server. A restart cancels it too.
   void set_draining(ServerId server, bool draining, bool allows_copies_together = false) const;
+  // Empty if these servers, and those of the rack if one is named, may all be stopped now.
+  [[nodiscard]] std::string why_not_to_stop(const std::set<ServerId>& servers,
+                                            const std::string& rack) const;
   // Returns once all that was sealed before it is on the servers' disks.
   void sync(bool despite_losses = false) const;
 

@@ -65,6 +65,8 @@ Json describe_servers(const ClusterMap& map, const std::vector<ServerReport>& re
                     {"shards_led", led[id]},
                     {"shards_held", held[id]},
                     {"rebuilds_put_off", put_off[id]},
+                    {"saved_wait_seconds", static_cast<double>(server.saved_wait_ns) / kSecond},
+                    {"slow", reports[id].heard && reports[id].is_slow},
                     {"used_bytes", reports[id].used_blocks * kBlockBytes},
                     {"capacity_bytes", server.capacity_blocks * kBlockBytes},
                     {"scrub_age_seconds", scrub_age}});
@@ -181,7 +183,36 @@ std::ptrdiff_t count_lost_shards(const Ledger::State& state) {
   });
 }
 
+// A failure shows as soon as it is noticed, so that nobody takes the next step on stale news.
+ClusterMap as_heard(ClusterMap map, const std::vector<ServerReport>& reports) {
+  for (std::size_t id = 0; id < map.servers.size(); ++id) {
+    map.servers[id].up &=
+        reports[id].heard && reports[id].incarnation == map.servers[id].incarnation;
+  }
+  return map;
+}
+
+Holdings holdings_in(const std::vector<ServerReport>& reports) {
+  Holdings holdings;
+  for (const ServerReport& report : reports) holdings.push_back(report.holdings);
+  return holdings;
+}
+
 }  // namespace
+
+Situation situation_in(const Ledger::State& state, const std::vector<ServerReport>& reports) {
+  Situation now{as_heard(*state.map, reports), holdings_in(reports),
+                state.catalog.reserved_blocks(), loading_shards(state)};
+  const std::vector<bool> is_damaged = damaged_shards(now.map, reports);
+  for (std::size_t id = 0; id < is_damaged.size(); ++id) {
+    if (is_damaged[id]) now.is_unsound[id] = true;
+  }
+  // One that has said that it will save is as good as stopped.
+  for (std::size_t id = 0; id < now.map.servers.size(); ++id) {
+    now.map.servers[id].up &= reports[id].goes_on;
+  }
+  return now;
+}
 
 void confirm_crashes(const ClusterConfig& config, std::vector<ServerReport>& reports) {
   // A knock may take time, and one server that may have a sound copy is enough to wait for.
@@ -269,12 +300,7 @@ ShardCounts count_shards(const ClusterMap& map, const std::vector<bool>& is_dama
 
 Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport>& reports,
                       bool is_cut_off) {
-  // A failure shows as soon as it is noticed, so that nobody takes the next step on stale news.
-  ClusterMap map = *state.map;
-  for (std::size_t id = 0; id < map.servers.size() && !is_cut_off; ++id) {
-    map.servers[id].up &=
-        reports[id].heard && reports[id].incarnation == map.servers[id].incarnation;
-  }
+  const ClusterMap map = is_cut_off ? *state.map : as_heard(*state.map, reports);
   const auto [loading, degraded, in_one_rack, away, on_one_host, moving] =
       count_shards(map, damaged_shards(map, reports), loading_shards(state));
   const auto unavailable = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
@@ -282,8 +308,7 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
            !(reports[shard.primary].heard ||
              (shard.backup != kNoServer && reports[shard.backup].heard));
   });
-  Holdings holdings;
-  for (const ServerReport& report : reports) holdings.push_back(report.holdings);
+  const Holdings holdings = holdings_in(reports);
   const bool is_arriving = std::ranges::any_of(map.servers, &ServerEntry::unconfirmed_since);
   const std::uint64_t reserved = state.catalog.reserved_blocks();
   const bool is_at_rest = !is_cut_off && degraded == 0 && !is_arriving &&

@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "controller/controller.h"
+#include "controller/stopping.h"
 #include "controller_daemon/ledger.h"
 
 namespace ff {
@@ -12,6 +13,9 @@ namespace ff {
 // map has them, and no count of degraded shards.
 nlohmann::json describe_cluster(const Ledger::State& state,
                                 const std::vector<ServerReport>& reports, bool is_cut_off);
+
+// The same view, for deciding whether servers may be stopped.
+Situation situation_in(const Ledger::State& state, const std::vector<ServerReport>& reports);
 
 // A link also closes when it is reset, and its server may then run on, cut off, or save and stop.
 // Leaves `has_crashed` set only where this host shows that the server has ended without a save.

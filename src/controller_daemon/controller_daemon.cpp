@@ -18,6 +18,7 @@
 #include "controller_daemon/map_keeper.h"
 #include "controller_daemon/mark_exchange.h"
 #include "controller_daemon/reaper.h"
+#include "controller_daemon/restart_calls.h"
 #include "controller_daemon/unheard_servers.h"
 #include "daemon/daemons.h"
 #include "daemon/life_sign.h"
@@ -53,6 +54,12 @@ class ControllerDaemon {
         AdminOptions{config.controllers[id].admin, config.secret, "controller", kAdminThreads});
     serve_catalog(*admin_, ledger_, keeper_, enforcer_);
     serve_forget(*admin_, ledger_, keeper_, [this] { return reports(); });
+    serve_restarts(
+        *admin_, [this] { return fresh_situation(); },
+        [this](const RestartNote& note) {
+          const Host::Guard guard(*host_);
+          controller_->on_restart_note(note, guard.now());
+        });
     admin_->handle("/status", [this](const Json&) { return fresh_status(); });
     admin_->handle("/agent/hosted", [this](const Json& node) { return shares_host_with(node); });
     admin_->handle("/agent/linked", [this](const Json&) { return linked_nodes(); });
@@ -201,8 +208,10 @@ class ControllerDaemon {
     if (const std::string wait = enforcer_.why_shards_wait(); !wait.empty())
       problems.push_back(wait);
     for (std::size_t id = 0; id < heard.size(); ++id) {
-      if (heard[id].heard && heard[id].stalls)
-        problems.push_back(fmt::format("server {} stalls for most of the time", id));
+      if (heard[id].heard && heard[id].is_slow) {
+        problems.push_back(fmt::format(
+            "server {} is slow: it stalls for most of the time, or its link is narrow", id));
+      }
     }
   }
 
@@ -248,17 +257,39 @@ class ControllerDaemon {
     return status;
   }
 
-  // An operator acts on it, and other controllers may have gone on while this one was paused.
+  // Or has a reason not to, which its status gives.
+  bool has_read_since(Nanos time) const {
+    return !founded_ || !ledger_.problem().empty() || keeper_.reading()->began_at >= time;
+  }
+
+  // An operator acts on the answer, and other controllers may have gone on while this one was
+  // paused. False if it could not read etcd.
+  bool catch_up(Nanos asked_at) {
+    keeper_.check_etcd();
+    std::ignore =
+        wait_until(call_timeout_ns(config_.timing) / 2, [&] { return has_read_since(asked_at); });
+    return founded_ && keeper_.reading()->began_at >= asked_at;
+  }
+
+  Situation fresh_situation() {
+    // With a problem, it may be unable to replace the servers that stop.
+    if (!catch_up(clock_now()) || !ledger_.problem().empty()) {
+      fail(FF_UNAVAILABLE, "controller {} can't change the map now: see `fairfetch status`", id_);
+    }
+    std::vector<ServerReport> heard = reports();
+    confirm_crashes(config_, heard);
+    Situation now;
+    ledger_.peek([&](const Ledger::State& state) {
+      if (state.map) now = situation_in(state, heard);
+    });
+    if (now.map.shards.empty()) fail(FF_UNAVAILABLE, "etcd holds no cluster");
+    return now;
+  }
+
   Json fresh_status() {
     const Nanos asked_at = clock_now();
-    const Nanos timeout_ns = call_timeout_ns(config_.timing);
-    const auto has_read_since = [&](Nanos time) {
-      return !founded_ || !ledger_.problem().empty() || keeper_.reading()->began_at >= time;
-    };
-    keeper_.check_etcd();
-    std::ignore = wait_until(timeout_ns / 2, [&] { return has_read_since(asked_at); });
-    const bool is_recent = has_read_since(asked_at - timeout_ns);
-    const bool is_current = founded_ && keeper_.reading()->began_at >= asked_at;
+    const bool is_current = catch_up(asked_at);
+    const bool is_recent = has_read_since(asked_at - call_timeout_ns(config_.timing));
     Json all = status();
     all["current"] = is_current;
     if (!is_recent)

@@ -162,10 +162,13 @@ struct Heartbeat {
   DiskReport disk;
   // Until it has joined with no save: the map in which its folder's last process did, and crashed.
   MapName crashed_after;
+  // Since it started, for jobs and for other servers.
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t taken_blocks = 0;
 
   FF_FIELDS(server, entry, resumes, cluster_id, map_epoch, used_blocks, filled, holdings,
             last_region, leaseholders, rewrites, recoveries, mark, given_up, goes_on, scrub_age_ns,
-            served, link_gbps, term, deletions, disk, crashed_after)
+            served, link_gbps, term, deletions, disk, crashed_after, sent_bytes, taken_blocks)
 };
 
 // ---- Broken paths ----
@@ -183,6 +186,16 @@ struct Complaint {
   std::uint64_t cluster_id = 0;  // Of the sender's map.
 
   FF_FIELDS(from, unreachable, cluster_id)
+};
+
+// ---- Slow servers ----
+
+// From a controller to a server, which sends it back. Only a long one shows a narrow link.
+struct Checkup {
+  std::uint64_t id = 0;
+  std::string padding;
+
+  FF_FIELDS(id, padding)
 };
 
 }  // namespace ff

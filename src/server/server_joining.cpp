@@ -32,6 +32,12 @@ void Server::send_heartbeat(Nanos now) {
                       .goes_on = !is_saving_};
   heartbeat.scrub_age_ns = scrubber_.age(now);
   heartbeat.link_gbps = replica_.options.link.gbps;
+  const ServerCounters& counters = replica_.counters;
+  const std::uint64_t offered_bytes = replica_.network.wire(now).offered_bytes;
+  heartbeat.sent_bytes = offered_bytes - std::min(offered_bytes, counters.checkup_bytes);
+  heartbeat.taken_blocks = counters.fills_received;
+  for (const auto& [id, traffic] : counters.tenants)
+    heartbeat.taken_blocks += traffic.written_blocks;
   for (std::size_t index = 0; index < replica_.map().shards.size(); ++index) {
     const auto shard = static_cast<ShardId>(index);
     if (const auto bytes = replica_.heat.take(shard)) heartbeat.served.push_back({shard, bytes});

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/admin_client.h"
 #include "admin/admin_server.h"
 #include "admin/crypto.h"
 #include "base/clock.h"
@@ -14,6 +15,7 @@
 #include "server/disk/archive.h"
 #include "server_daemon/file_storage.h"
 #include "server_daemon/page_warmer.h"
+#include "server_daemon/restart_notes.h"
 #include "server_daemon/salvager.h"
 #include "server_daemon/save_state.h"
 #include "server_daemon/saved_file.h"
@@ -57,7 +59,7 @@ class ServerDaemon {
         hosts_(host_options(config, id, incarnation_)),
         admin_(std::make_unique<AdminServer>(
             AdminOptions{config.servers[id].admin, config.secret, "server"})),
-        server_(file_.load(*host_)),
+        server_(load()),
         recorder_(tally_file(config, Role::kServer, id), [this] { return tally(); }) {}
   ~ServerDaemon() { stop(); }
   ServerDaemon(const ServerDaemon&) = delete;
@@ -72,9 +74,29 @@ class ServerDaemon {
   }
 
  private:
+  std::unique_ptr<Server> load() {
+    std::error_code error;
+    const std::uintmax_t bytes = file_size(file_.path(), error);
+    const std::jthread notes = error ? std::jthread() : report_progress(config_, id_, bytes);
+    return file_.load(*host_);
+  }
+
+  // The next process resumes only from a file that is in its usual place.
+  std::filesystem::path save() {
+    const std::uint64_t blocks = server_->store().size();
+    const std::jthread notes = report_progress(config_, id_, blocks * kBlockBytes);
+    std::filesystem::path place = file_.save(*server_);
+    const Nanos wait_ns = saved_wait_ns(blocks, config_.link.gbps);
+    const Nanos absence_ns = config_.timing.absence_ns;
+    if (place == file_.path() && absence_ns != 0 && wait_ns > absence_ns) {
+      send_note(config_, {id_, server_->saved_incarnation(), wait_ns});
+    }
+    return place;
+  }
+
   void serve_until(const StopSignal& stop_signal) {
     while (!has_joined_) {
-      if (is_ready()) {
+      if (serves()) {
         has_joined_ = true;
         file_.note_joining(map());
         file_.settle(has_resumed());
@@ -116,7 +138,7 @@ class ServerDaemon {
     const std::uint64_t blocks = server_->store().frames().used();
     spdlog::info("saving {} blocks to {}", blocks, file_.path().string());
     try {
-      const std::filesystem::path place = file_.save(*server_);
+      const std::filesystem::path place = save();
       spdlog::info("saved {} blocks in {}", blocks, place.filename().string());
       return true;
     } catch (const Error& error) {
@@ -174,7 +196,8 @@ class ServerDaemon {
       return Json::object();
     });
     recorder_.serve(*admin_);
-    admin_->start([this] { return is_ready(); }, [this] { return stats().json(); });
+    admin_->set_ready_check([this] { return has_seen_rest(); });
+    admin_->start([this] { return serves(); }, [this] { return stats().json(); });
   }
   void warm_pages_until(const StopSignal& stop_signal) {
     PageWarmer frames(std::size_t{32} << 20);
@@ -200,9 +223,19 @@ class ServerDaemon {
     const Host::Guard guard(*host_);
     return server_->has_resumed();
   }
-  bool is_ready() {
+  bool serves() {
     const Host::Guard guard(*host_);
     return server_->is_member() && !save_state_.is_saving && !is_frozen_;
+  }
+  // An orchestrator stops the next server once this one is ready, and its return or its loss may
+  // have left shards with one copy anywhere. Later troubles are not this server's to report.
+  bool has_seen_rest() try {
+    if (!has_seen_rest_) {
+      has_seen_rest_ = controllers_.call(kUnrestPath, {}, 0).get<std::string>().empty();
+    }
+    return has_seen_rest_;
+  } catch (const Error&) {
+    return false;
   }
   void collect_counts() {
     const Host::Guard guard(hosts_.demand());
@@ -242,6 +275,8 @@ class ServerDaemon {
   bool has_joined_ = false;
   std::uint64_t logged_rival_ = 0;
   std::atomic<bool> is_frozen_ = false;
+  const ControllerClient controllers_{config_};
+  std::atomic<bool> has_seen_rest_ = false;
 };
 
 }  // namespace

@@ -130,6 +130,11 @@ ServerReport ControlPlane::report(ServerId server) const {
   return daemons_.front()->controller().report(server);
 }
 
+void ControlPlane::tell(std::size_t controller, const RestartNote& note) {
+  Daemon& daemon = *daemons_[controller];
+  if (daemon.host().is_running()) daemon.controller().on_restart_note(note, daemon.host().clock());
+}
+
 Reach ControlPlane::reach(Epoch epoch) const {
   Daemon& first = *daemons_.front();
   return first.controller().reach(epoch, nodes_, first.host().clock());

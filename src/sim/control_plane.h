@@ -26,6 +26,8 @@ class ControlPlane {
   [[nodiscard]] const MapPtr& map() const { return map_; }
   // What the first controller has heard.
   [[nodiscard]] ServerReport report(ServerId server) const;
+  // As a server that saves or loads tells that controller, if it is running.
+  void tell(std::size_t controller, const RestartNote& note);
   // How far the first controller knows this map to have come.
   [[nodiscard]] Reach reach(Epoch epoch) const;
   [[nodiscard]] std::set<ServerId> lagging_voters(Epoch epoch) const;

@@ -58,6 +58,7 @@ class ControllerTest : public testing::Test, Network, MapStore {
     if (next->epoch == (stored ? stored->epoch : 0) + 1) stored = next;
   }
   void send(LinkId link, Lane /*lane*/, const Message& message) override {
+    if (std::holds_alternative<Checkup>(message)) return;
     sent[link] = std::max(sent[link], std::get<MapUpdate>(message).map->epoch);
   }
   LinkId connect(const std::string& /*address*/) override { return kNoLink; }

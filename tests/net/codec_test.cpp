@@ -51,6 +51,7 @@ std::vector<Message> samples() {
           Heartbeat{.server = 2, .filled = {{1, 2}}},
           Ping{.is_answer = true},
           Complaint{.from = 1, .unreachable = {2, 3}},
+          Checkup{.id = 1, .padding = "  "},
           Echo{.id = 7, .is_answer = true},
           map_with_primary(0)};
 }

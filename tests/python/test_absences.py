@@ -3,14 +3,17 @@
 import json
 import os
 import re
+import time
 import tomllib
+import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, local_cluster, output, wait_for
 
 pytestmark = pytest.mark.timed
 SERVERS = 4
@@ -54,3 +57,95 @@ def test_restarting_each_server_in_turn_copies_only_what_was_written_meanwhile()
                 filled = sum(map(blocks_filled_on, range(SERVERS))) - before
                 assert 0 < filled < BLOCKS / 20
             assert np.array_equal(table[:], expected)
+
+
+def manuals_procedure(loop):
+    """The manual's loop, for six servers in three racks that `fairfetch cluster` runs."""
+    page = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+    (block,) = [each for each in re.findall(r"(?s)```sh\n(.*?)```", page) if loop in each]
+    return f"""
+        fairfetch() {{ '{FAIRFETCH}' "$@"; }}
+        servers_in() {{ echo "${{1#rack-}}" "$((${{1#rack-}} + 3))"; }}
+        restart() {{
+          for each in "$@"; do fairfetch cluster stop server "$each" || exit; done
+          for each in "$@"; do fairfetch cluster start server "$each" || exit; done
+        }}
+        {block}"""
+
+
+@pytest.mark.parametrize("loop", ["for id in", "for rack in"])
+def test_the_manuals_rolling_restart_fails_no_call_and_loses_no_write(loop):
+    with local_cluster("--racks", 3, servers=6), fairfetch.Job(timeout_ms=60_000) as job:
+        expected = np.zeros((BLOCKS, 1024), np.float32)
+        table = job.store("rows", expected, writable=True)
+        names = {"SERVERS": "0 1 2 3 4 5", "RACKS": "rack-0 rack-1 rack-2"}
+        before = server_pids()
+        random = np.random.default_rng(1)
+        with ThreadPoolExecutor() as pool:
+            script = manuals_procedure(loop)
+            restarts = pool.submit(output, "sh", "-c", script, env=os.environ | names)
+            while not restarts.done():
+                rows = random.choice(BLOCKS, 16, replace=False)
+                table.add(rows, np.ones((16, 1024), np.float32))
+                expected[rows] += 1
+                assert np.array_equal(table[rows], expected[rows])
+                time.sleep(0.01)
+            restarts.result()
+        assert len(server_pids() - before) == 6
+        assert np.array_equal(table[:], expected)
+
+
+def server_pids():
+    return {each["pid"] for each in status()["processes"] if each["role"] == "server"}
+
+
+def get(role, index, path):
+    admin = tomllib.loads(config().read_text())[role][index]["admin"]
+    try:
+        with urllib.request.urlopen(f"http://{admin}{path}") as reply:
+            return reply.status, reply.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def test_nothing_invites_a_stop_while_another_server_is_away():
+    with local_cluster(servers=SERVERS):
+        output(FAIRFETCH, "cluster", "down")
+        config().write_text(re.sub(r"absence_ms = \d+", "absence_ms = 600000", config().read_text()))
+        output(FAIRFETCH, "cluster", "up")
+        output(FAIRFETCH, "ok-to-stop", 2, "--wait", 60)
+        assert "no copy" in attempt(FAIRFETCH, "ok-to-stop", 0, 1, 2, 3).stderr
+        for words, cause in ([9], "no server 9"), (["--rack", "r"], "no rack"), ([], "name some"):
+            refusal = attempt(FAIRFETCH, "ok-to-stop", *words, "--wait", 600)
+            assert refusal.returncode != 0 and cause in refusal.stderr
+        for path in "servers/9", "servers/x", "servers/", "rack/r":
+            assert get("controller", 0, f"/ok-to-stop/{path}")[0] == 404
+
+        for server in 0, 1:
+            output(FAIRFETCH, "cluster", "stop", "server", server)
+        output(FAIRFETCH, "cluster", "start", "server", 0)
+        assert [get("server", 0, path)[0] for path in ("/serving", "/ready")] == [200, 503]
+        refusal = attempt(FAIRFETCH, "ok-to-stop", 2)
+        assert refusal.returncode != 0 and "shards are degraded" in refusal.stderr
+        code, reason = get("controller", 0, "/ok-to-stop/servers/2")
+        assert code == 503 and "shards are degraded" in reason
+
+        output(FAIRFETCH, "cluster", "start", "server", 1)
+        wait_for(lambda: get("server", 0, "/ready")[0] == 200)
+        wait_for(lambda: get("controller", 0, "/ok-to-stop/servers/2")[0] == 200)
+
+
+def test_a_server_that_has_saved_is_awaited_in_proportion_to_its_contents():
+    with local_cluster(servers=SERVERS):
+        with fairfetch.Job(timeout_ms=60_000) as job:
+            job.store("rows", np.ones((BLOCKS, 1024), np.float32), writable=True)
+        output(FAIRFETCH, "cluster", "down")
+        slowed = re.sub(r"(?m)^gbps = .*", "gbps = 0.002", config().read_text())
+        config().write_text(re.sub(r"absence_ms = \d+", "absence_ms = 30000", slowed))
+        output(FAIRFETCH, "cluster", "up")
+        wait_for(lambda: status()["balanced"])
+        held_bits = 8 * status()["servers"][0]["used_bytes"]
+        output(FAIRFETCH, "cluster", "stop", "server", 0)
+        wait_for(lambda: status()["servers"][0]["saved_wait_seconds"] > 0)
+        assert status()["servers"][0]["saved_wait_seconds"] == pytest.approx(4 * held_bits / 2e6)
+        assert "s of its save" in output(FAIRFETCH, "status")

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Timing kTiming;
 constexpr ServerId kAbsentee = 1;
+constexpr Nanos kMinuteNs = 60 * kSecond;
 
 // By all servers, over all their starts.
 template <typename T>
@@ -98,6 +99,17 @@ class ShortAbsence : public testing::Test {
     await_down();
     return time_until([&] { return cluster_.is_whole(); });
   }
+  // To the first controllers, as a server does while it has no links.
+  void tell(const RestartNote& note, std::size_t controllers = 3) {
+    for (std::size_t id = 0; id < controllers; ++id) cluster_.control.tell(id, note);
+  }
+  void report_progress(Nanos duration_ns) {
+    for (Nanos spent_ns = 0; spent_ns < duration_ns; spent_ns += kSecond) {
+      tell({.server = kAbsentee});
+      cluster_.wait(kSecond);
+    }
+  }
+  RestartNote saved_note(Nanos wait_ns) { return {kAbsentee, entry().incarnation, wait_ns}; }
   ServerHost& partner() {
     const auto& shards = cluster_.map().shards;
     return cluster_.servers[std::ranges::find_if(shards, [](const ShardConfig& shard) {
@@ -141,6 +153,89 @@ TEST_F(ShortAbsence, AServerThatDiesWhileItSavesIsAwaitedNoLonger) {
   stop_cleanly(cluster_, absentee_);
   EXPECT_LT(time_to_rebuild(), kTiming.absence_ns + kTiming.suspect_ns);
   expect_every_block();
+}
+
+// One controller misses the last note, and another is restarted during the reboot.
+TEST_F(ShortAbsence, ARestartThatTakesMinutesCostsOnlyWhatWasWritten) {
+  SavedData saved;
+  const auto come_back = [&] {
+    report_progress(20 * kSecond);
+    tell(saved_note(kMinuteNs), /*controllers=*/2);
+    cluster_.wait(10 * kSecond);
+    cluster_.control.host(0).stop(true);
+    cluster_.control.start(0);
+    cluster_.wait(45 * kSecond);
+    report_progress(20 * kSecond);
+    absentee_.start(&saved);
+  };
+  expect_a_cheap_return([&] { saved = stop_cleanly(cluster_, absentee_); }, come_back);
+  EXPECT_EQ(entry().saved_wait_ns, 0);
+}
+
+TEST_F(ShortAbsence, AServerThatDiesLateInALongSaveIsAwaitedNoLonger) {
+  stop_cleanly(cluster_, absentee_);
+  report_progress(20 * kSecond);
+  EXPECT_LT(time_to_rebuild(), kTiming.absence_ns);
+}
+
+TEST_F(ShortAbsence, ASavedServerIsAwaitedForAsLongAsItAskedAndNoLonger) {
+  stop_cleanly(cluster_, absentee_);
+  tell(saved_note(10 * kSecond));
+  const Nanos time_ns = time_to_rebuild();
+  EXPECT_GE(time_ns, 10 * kSecond);
+  EXPECT_LT(time_ns, 10 * kSecond + kTiming.suspect_ns);
+}
+
+TEST_F(ShortAbsence, TheSaveOfAnEarlierProcessEarnsNoTime) {
+  const SavedData saved = stop_cleanly(cluster_, absentee_);
+  tell(saved_note(kMinuteNs));
+  await_down();
+  absentee_.start(&saved);
+  cluster_.wait(5 * kSecond);
+  absentee_.stop(false);
+  EXPECT_LT(time_to_rebuild(), kTiming.absence_ns + kTiming.suspect_ns);
+}
+
+TEST_F(ShortAbsence, KillingAnyOtherServerDuringARebootLosesNothing) {
+  for (ServerHost& victim : cluster_.servers) {
+    if (&victim == &absentee_) continue;
+    const SavedData saved = stop_cleanly(cluster_, absentee_);
+    tell(saved_note(kMinuteNs));
+    cluster_.wait(10 * kSecond);
+    write_every(7);
+    ASSERT_NE(entry().awaited_since, 0);
+    victim.stop(true);
+    victim.start(nullptr);
+    cluster_.wait(10 * kSecond);
+    absentee_.start(&saved);
+    expect_both_copies();
+    cluster_.wait(10 * kSecond);
+  }
+}
+
+// Some of the first one's stand-ins are on the second.
+TEST(RacksAbsence, CopiesNothingThoughItsServersStopOneByOne) {
+  constexpr std::uint32_t kRackBlocks = 64 * kExtentBlocks;
+  ScriptedCluster cluster({.servers = 6, .nodes = 1, .racks = 3});
+  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, kRackBlocks));
+  std::vector<std::uint32_t> blocks;
+  for (std::uint32_t block = 0; block < kRackBlocks; block += kExtentBlocks)
+    blocks.push_back(block);
+  ASSERT_EQ(job.await(job.start_write(blocks, {1})).status, FF_OK);
+  cluster.wait(kSecond);
+  std::map<ServerId, SavedData> saves;
+  for (const ServerId id : {0, 3}) {
+    saves[id] = stop_cleanly(cluster, cluster.servers[id]);
+    cluster.wait(kSecond / 2);
+  }
+  EXPECT_TRUE(std::ranges::any_of(
+      cluster.map().shards, [](const ShardConfig& shard) { return shard.bases.size() == 2; }));
+  for (const auto& [id, saved] : saves) {
+    cluster.servers[id].start(&saved);
+    cluster.wait(kSecond / 2);
+  }
+  ASSERT_TRUE(cluster.await_whole());
+  EXPECT_EQ(count_sent<Fill>(cluster), 0);
 }
 
 TEST_F(ShortAbsence, ACrashedServerIsNotAwaited) {

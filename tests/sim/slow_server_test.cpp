@@ -1,7 +1,6 @@
 // Servers that stall again and again, each time too briefly to be suspected.
 #include <gtest/gtest.h>
 
-#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -96,7 +95,7 @@ TEST(SlowServer, StaysThoughSilentForTooLongIfAllStallInTurn) {
 TEST(SlowServer, WhoseStallsMissNoHeartbeatLosesItsShardsToo) {
   Stalling trial;
   trial.stall({kSlow}, 400, 40, 8);
-  expect_known_issue([&] { EXPECT_EQ(trial.shards_led(), 0); });
+  EXPECT_EQ(trial.shards_led(), 0);
 }
 
 }  // namespace

@@ -1,11 +1,11 @@
-#include "controller/stalls.h"
+#include "controller/slow_servers.h"
 
 #include <gtest/gtest.h>
 
 namespace ff {
 namespace {
 
-TEST(Stalls, TakeNoServerOutWhoseRoomIsNeededSinceADrain) {
+TEST(SlowServers, TakeNoServerOutWhoseRoomIsNeededSinceADrain) {
   constexpr ServerId kSlow = 3;
   ClusterMap map;
   map.copies = 2;
@@ -13,11 +13,11 @@ TEST(Stalls, TakeNoServerOutWhoseRoomIsNeededSinceADrain) {
   map.servers[4].draining = true;
   map.servers[4].up = false;
   const Timing timing;
-  Stalls stalls(timing);
-  for (int count = 0; count < 20; ++count) stalls.heard(kSlow, timing.suspect_ns);
+  SlowServers slow(timing);
+  for (int count = 0; count < 20; ++count) slow.note_late(kSlow, timing.suspect_ns);
   const auto is_up = [&](ServerId id) { return map.servers[id].up; };
-  EXPECT_EQ(stalls.culprit(map, is_up, {.reserved_blocks = 1700}), kNoServer);
-  EXPECT_EQ(stalls.culprit(map, is_up, {.reserved_blocks = 1300}), kSlow);
+  EXPECT_EQ(slow.culprit(map, is_up, {.reserved_blocks = 1700}), kNoServer);
+  EXPECT_EQ(slow.culprit(map, is_up, {.reserved_blocks = 1300}), kSlow);
 }
 
 }  // namespace

@@ -1,0 +1,154 @@
+#include "controller/slow_servers.h"
+
+#include "controller/capacity.h"
+#include "protocol/keepers.h"
+
+namespace ff {
+namespace {
+
+// Excesses, in the silences after which a server is suspected. Taking one out copies all that it
+// holds, so that needs much evidence, and more than keeping it out does.
+constexpr Nanos kTakenOut = 10;
+constexpr Nanos kKeptOut = 5;
+constexpr Nanos kMost = 20;
+constexpr int kMostSpells = 8;
+constexpr Nanos kRoundsToForgive = 7200;  // An hour, by default.
+
+// Hashing and upkeep make equal loads differ by up to this much.
+constexpr double kUneven = 1.25;
+constexpr double kUnevenBytes = 256 << 10;
+constexpr double kLightPart = 0.25;
+constexpr double kProofKeptPerRound = 0.999;  // Half of it after six minutes.
+
+double growth(std::uint64_t& known, std::uint64_t present) {
+  return static_cast<double>(present - std::min(std::exchange(known, present), present));
+}
+
+// Regions are admitted so that they fit after one loss, and this must be that one. A drain may have
+// used up that room.
+bool can_spare(const ClusterMap& map, ServerId server,
+               const std::function<bool(ServerId)>& is_candidate, std::uint64_t reserved_blocks) {
+  std::size_t others = 0;
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    const ServerEntry& other = map.servers[id];
+    if (id == server || other.incarnation == 0 || other.draining) continue;
+    if (!is_candidate(id) && other.group == map.servers[server].group) return false;
+    others += is_candidate(id) ? 1 : 0;
+  }
+  ClusterMap rest{.servers = map.servers};
+  rest.servers[server].draining = true;
+  return map.copies > 1 && others >= map.copies && spans_hosts(rest) == spans_hosts(map) &&
+         spans_racks(rest) == spans_racks(map) &&
+         room_for_two_copies(rest.servers) >= reserved_blocks;
+}
+
+bool can_spare_disk(const ClusterMap& map, ServerId server) {
+  const auto is_usable = [&](const ServerEntry& other) {
+    return &other != &map.servers[server] && stays(other) && !other.disk.is_failing;
+  };
+  return std::cmp_greater_equal(std::ranges::count_if(map.servers, is_usable),
+                                Keepers(map).wanted());
+}
+
+}  // namespace
+
+void SlowServers::on_heartbeat(const Heartbeat& heartbeat) {
+  Server& server = servers_[heartbeat.server];
+  if (server.incarnation != heartbeat.entry.incarnation) {
+    server = {.incarnation = heartbeat.entry.incarnation,
+              .sent_bytes = heartbeat.sent_bytes,
+              .taken_blocks = heartbeat.taken_blocks};
+  }
+  const double sent_bytes = growth(server.sent_bytes, heartbeat.sent_bytes);
+  server.work_bytes +=
+      sent_bytes + kBlockBytes * growth(server.taken_blocks, heartbeat.taken_blocks);
+  if (heartbeat.link_gbps > 0) server.sending_ns += 8 * sent_bytes / heartbeat.link_gbps;
+}
+
+// A server is busy if its link is half full, or if it does more than any steady one. Its load can't
+// be what holds it to a small part of what a server is known to manage.
+void SlowServers::review_loads(const ClusterMap& map) {
+  const auto is_witness = [&](ServerId id) { return map.servers[id].up && is_steady(id); };
+  std::array<double, 2> most{};  // The first and the second.
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    if (!is_witness(id)) continue;
+    most[1] = std::max(most[1], servers_[id].work_bytes);
+    if (most[1] > most[0]) std::swap(most[0], most[1]);
+  }
+  proven_work_ = std::max(proven_work_ * kProofKeptPerRound, most[0]);
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    Server& server = servers_[id];
+    const double others = most[is_witness(id) && server.work_bytes == most[0] ? 1 : 0];
+    const double most_usual = std::max(kUneven * others + kUnevenBytes, kLightPart * proven_work_);
+    server.is_busy = map.servers[id].up && (server.sending_ns > static_cast<double>(round_ns()) ||
+                                            server.work_bytes > most_usual);
+    server.work_bytes /= 2;
+    server.sending_ns /= 2;
+  }
+}
+
+void SlowServers::advance(const ClusterMap& map, Nanos now) {
+  if (now < next_round_) return;
+  next_round_ = now + round_ns();
+  review_loads(map);
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    Server& server = servers_[id];
+    if (now >= server.forgiven_at) server.spells = 0;
+    const bool is_out = !map.servers[id].up && is_slow(map, id);
+    if (is_out && !server.is_out) server.spells = std::min(server.spells + 1, kMostSpells);
+    if (is_out) server.forgiven_at = now + kRoundsToForgive * round_ns();
+    server.is_out = is_out;
+  }
+}
+
+// One long pause is the failure detector's business.
+void SlowServers::note_late(ServerId id, Nanos time_ns) {
+  Server& server = servers_[id];
+  time_ns = std::min(time_ns, timing_.suspect_ns);
+  server.excess_ns = std::clamp<Nanos>(server.excess_ns + (server.is_busy ? -time_ns : time_ns), 0,
+                                       kMost * timing_.suspect_ns);
+}
+
+// A server may be slow only when it has work, and each return copies its share again. So each
+// further spell takes twice as long to end.
+void SlowServers::note_prompt(ServerId id, Nanos time_ns) {
+  Server& server = servers_[id];
+  if (server.is_out) time_ns >>= std::max(server.spells - 1, 0);
+  server.excess_ns = std::max<Nanos>(server.excess_ns - time_ns, 0);
+  if (server.excess_ns == 0) server.is_disk_needed = false;
+}
+
+bool SlowServers::is_slow(const ClusterMap& map, ServerId server) const {
+  return server < map.servers.size() &&
+         servers_[server].excess_ns >=
+             (map.servers[server].up ? kTakenOut : kKeptOut) * timing_.suspect_ns;
+}
+
+ServerId SlowServers::culprit(const ClusterMap& map,
+                              const std::function<bool(ServerId)>& is_candidate,
+                              const Needs& needs) {
+  std::size_t candidates = 0;
+  std::size_t steady = 0;
+  ServerId found = kNoServer;
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    if (!is_candidate(id)) continue;
+    ++candidates;
+    steady += is_steady(id) ? 1 : 0;
+    if (is_slow(map, id) && (found == kNoServer || !map.servers[id].up)) found = id;
+  }
+  // Unless most are steady, the fault may be this controller's, or the whole cluster's.
+  if (found == kNoServer || 2 * steady <= candidates) return kNoServer;
+  const auto needs_it = [&](const ShardConfig& shard) {
+    const bool has_two_copies = shard.backup != kNoServer && !shard.filling;
+    return (shard.primary == found && !has_two_copies) || (shard.merging && shard.has_role(found));
+  };
+  if (std::ranges::any_of(map.shards, needs_it) ||
+      !can_spare(map, found, is_candidate, needs.reserved_blocks)) {
+    return kNoServer;
+  }
+  if (needs.is_segment_stranded || !can_spare_disk(map, found))
+    servers_[found].is_disk_needed = true;
+  return servers_[found].is_disk_needed ? kNoServer : found;
+}
+
+}  // namespace ff
