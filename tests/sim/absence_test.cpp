@@ -355,6 +355,34 @@ TEST_F(AbsenceWithDisks, NoSealedBlockIsCopiedForAPauseOrARestart) {
   EXPECT_EQ(site_.copies_on_disks(), std::set<std::size_t>{3});
 }
 
+// The fills are held up, so the rebuild lasts.
+TEST_F(AbsenceWithDisks, ThirdCopiesWaitForARebuildUnlessASyncWaitsForThem) {
+  for (const bool syncs : {false, true}) {
+    ServerHost& lost = site_.servers[kAbsentee];
+    const std::uint64_t files = count_sent<SegmentBytes>(site_);
+    const auto pause_fills = [&](bool is_paused) {
+      for (ServerHost& each : site_.servers) {
+        if (&each != &lost) each.server()->pause_fills(is_paused, each.host().clock());
+      }
+    };
+    pause_fills(true);
+    lost.stop(true);
+    site_.wait(2 * kSecond);
+    ASSERT_FALSE(site_.is_whole());
+    EXPECT_EQ(count_sent<SegmentBytes>(site_), files);
+    if (syncs) {
+      site_.sync(kSecond);
+      EXPECT_GT(count_sent<SegmentBytes>(site_), files);
+    }
+    pause_fills(false);
+    site_.wait(5 * kSecond);
+    EXPECT_GT(count_sent<SegmentBytes>(site_), files);
+    lost.start(nullptr);
+    site_.wait(20 * kSecond);
+    EXPECT_EQ(site_.copies_on_disks(), std::set<std::size_t>{3});
+  }
+}
+
 TEST_F(AbsenceWithDisks, ASyncNeitherWaitsForTheAbsenteeNorCountsIt) {
   site_.servers[kAbsentee].stop(false);
   site_.wait(kSecond);
