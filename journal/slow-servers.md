@@ -20,6 +20,9 @@ The hard part is to find such a server and no other, since a wrong verdict copie
   A sound server gets such a series every 3 s at most, and only while its heartbeats are uneven.
 - **Load is an excuse.** Late time doesn't count against a server whose link is half full, or that does a quarter more than any steady one. The second excuse ends if it does under a quarter of what some server has lately managed, so a hot server that falls ill is found too.
 
+**Nobody is named unless most servers are steady.** That rule was not enough at first. With all six servers stalling out of step, one was still named.
+Its peer was always one with no checkup outstanding, and so one that happened to be running. Peers now take turns whatever their state, and a wait that the peer shares counts in the server's favour.
+
 ## The remedy
 
 It is 0.5.0's: the server is marked down, if the others can do without its memory and its disk, and comes back at once if another fails. b8856dd9 instead added a mark to the map, and moved copies away as a drain does.

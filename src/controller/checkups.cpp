@@ -51,7 +51,6 @@ void Checkups::on_closed(LinkId link) {
 void Checkups::on_answer(LinkId link, const Checkup& answer, Nanos now) {
   const auto server = std::ranges::find(servers_, link, &Server::link);
   if (server == servers_.end() || answer.id == 0) return;
-  if (server->unanswered == answer.id) server->unanswered = 0;
   const auto found = std::ranges::find_if(
       examinations_, [&](const auto& entry) { return entry.second.id == answer.id; });
   if (found == examinations_.end()) return;
@@ -69,7 +68,7 @@ void Checkups::on_answer(LinkId link, const Checkup& answer, Nanos now) {
 void Checkups::judge(ServerId id, Examination& examination, Nanos now) {
   const Nanos took_ns = now - examination.sent_at;
   const bool is_late = took_ns >= late_ns() && took_ns / 2 > examination.peer_took_ns;
-  slow_.note_prompt(id, examination.gap_ns + (is_late ? 0 : std::min(took_ns, late_ns())));
+  slow_.note_prompt(id, examination.gap_ns + (is_late ? 0 : std::min(took_ns, timing_.suspect_ns)));
   if (is_late) slow_.note_late(id, took_ns);
   examination.bytes = next_bytes(id, examination, took_ns, now);
   // An even pace could fall in step with the stalls.
@@ -101,9 +100,7 @@ std::size_t Checkups::next_bytes(ServerId id, Examination& last, Nanos took_ns, 
 ServerId Checkups::steady_peer(const ClusterMap& map, ServerId of) {
   for (std::size_t step = 0; step < map.servers.size(); ++step) {
     const auto id = static_cast<ServerId>(++last_peer_ % map.servers.size());
-    const Server& server = servers_[id];
-    if (id != of && server.link != kNoLink && server.unanswered == 0 && map.servers[id].up &&
-        slow_.is_steady(id)) {
+    if (id != of && servers_[id].link != kNoLink && map.servers[id].up && slow_.is_steady(id)) {
       return id;
     }
   }
@@ -126,9 +123,7 @@ void Checkups::advance(const ClusterMap& map, Nanos now) {
     examination.peer_took_ns = kNever;
     const Message checkup = Checkup{examination.id, std::string(examination.bytes, ' ')};
     for (const ServerId to : {id, peer}) {
-      if (to == kNoServer) continue;
-      servers_[to].unanswered = examination.id;
-      network_.send(servers_[to].link, Lane::kDemand, checkup);
+      if (to != kNoServer) network_.send(servers_[to].link, Lane::kDemand, checkup);
     }
   }
 }

@@ -30,8 +30,7 @@ class Checkups {
   struct Server {
     LinkId link = kNoLink;
     std::size_t most_bytes = 0;
-    std::uint64_t unanswered = 0;  // The id of the last checkup that it was sent, or 0.
-    Nanos rests_until = 0;         // Slight lateness starts no examination before this.
+    Nanos rests_until = 0;  // Slight lateness starts no examination before this.
     Nanos long_ones_at = 0;
   };
   struct Examination {
@@ -46,7 +45,8 @@ class Checkups {
   };
 
   [[nodiscard]] Nanos late_ns() const { return 2 * timing_.retry_ns; }
-  // kNoServer if none is free.
+  // Each in turn, since choosing one that has just answered would favour the lucky. kNoServer if
+  // none is steady.
   ServerId steady_peer(const ClusterMap& map, ServerId of);
   void judge(ServerId id, Examination& examination, Nanos now);
   // The length of the next checkup, after one that took so long.

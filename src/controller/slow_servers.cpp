@@ -124,6 +124,15 @@ bool SlowServers::is_slow(const ClusterMap& map, ServerId server) const {
              (map.servers[server].up ? kTakenOut : kKeptOut) * timing_.suspect_ns;
 }
 
+bool SlowServers::stands_out(const ClusterMap& map, ServerId server) const {
+  if (!is_slow(map, server)) return false;
+  std::ptrdiff_t majority = 0;
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    if (id == server || map.servers[id].up) majority += is_steady(id) ? 1 : -1;
+  }
+  return majority > 0;
+}
+
 ServerId SlowServers::culprit(const ClusterMap& map,
                               const std::function<bool(ServerId)>& is_candidate,
                               const Needs& needs) {

@@ -22,8 +22,8 @@ class SlowServers {
   void on_heartbeat(const Heartbeat& heartbeat);
   void advance(const ClusterMap& map, Nanos now);
   // The time in which it has kept a checkup waiting, and the time in which it has not.
-  void note_late(ServerId server, Nanos time_ns);
-  void note_prompt(ServerId server, Nanos time_ns);
+  void note_late(ServerId id, Nanos time_ns);
+  void note_prompt(ServerId id, Nanos time_ns);
 
   // Whether nothing counts against it; whether little does.
   [[nodiscard]] bool is_clear(ServerId server) const { return servers_[server].excess_ns == 0; }
@@ -32,6 +32,8 @@ class SlowServers {
   }
   // Whether it has lately been late for much longer than it has been prompt.
   [[nodiscard]] bool is_slow(const ClusterMap& map, ServerId server) const;
+  // Whether it is slow while most are steady. Otherwise the fault is no one server's.
+  [[nodiscard]] bool stands_out(const ClusterMap& map, ServerId server) const;
   // The one to keep out of the map, or kNoServer. The others must be able to do without its memory
   // and its disk. `is_candidate` is as in Complaints.
   ServerId culprit(const ClusterMap& map, const std::function<bool(ServerId)>& is_candidate,

@@ -111,7 +111,8 @@ def get(role, index, path):
 def test_nothing_invites_a_stop_while_another_server_is_away():
     with local_cluster(servers=SERVERS):
         output(FAIRFETCH, "cluster", "down")
-        config().write_text(re.sub(r"absence_ms = \d+", "absence_ms = 600000", config().read_text()))
+        patient = re.sub(r"absence_ms = \d+", "absence_ms = 600000", config().read_text())
+        config().write_text(patient)
         output(FAIRFETCH, "cluster", "up")
         output(FAIRFETCH, "ok-to-stop", 2, "--wait", 60)
         assert "no copy" in attempt(FAIRFETCH, "ok-to-stop", 0, 1, 2, 3).stderr

@@ -193,6 +193,17 @@ TEST(SlowServer, IsNoneOfThoseThatASlowControllerExamines) {
   }
 }
 
+TEST(SlowServer, IsNotOneThatPausesOnceFarFromItsController) {
+  ScriptedCluster cluster({.world = {.delay_ns = 10 * kMillisecond}, .servers = 6});
+  cluster.wait(kSecond);
+  const Epoch before = cluster.map().epoch;
+  for (const bool is_paused : {true, false}) {
+    cluster.servers[kAiling].host().set_paused(is_paused);
+    cluster.wait(is_paused ? 150 * kMillisecond : 20 * kSecond);
+  }
+  EXPECT_EQ(cluster.map().epoch, before);
+}
+
 TEST(SlowServer, IsNotLookedForWhileHeartbeatsAreOnTime) {
   Ward ward(Load::kReads);
   ward.run(5 * kSecond);
