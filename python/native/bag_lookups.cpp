@@ -136,6 +136,7 @@ class Lookup {
   ff_status ask(const std::function<ff_status()>& call);
   [[nodiscard]] bool may_reorder() const;
   ff_status pool_in_library();
+  ff_status read_and_pool();
 
   std::unique_ptr<Workspace> space_;
   std::span<Part> parts_;
@@ -367,27 +368,29 @@ bool Lookup::keep_bags(PyObject* results) {
   return true;
 }
 
-PyObject* Lookup::pool() {
+ff_status Lookup::read_and_pool() {
   const auto read_rows = [&] {
     return ff_read_rows_to_change(space_->reads.data(), space_->reads.size(),
                                   space_->will_change.data());
   };
-  const auto read_and_pool = [&] {
-    const bool reorders = may_reorder();
-    if (!reorders) make_room_for_rows();
-    const ff_status status = reorders ? ask([&] { return pool_in_library(); }) : ask(read_rows);
-    if (status != FF_OK) return status;
-    for (const Part& part : parts_) {
-      if (part.table != nullptr && reorders) continue;
-      if (part.table == nullptr) part.bags->copy(part.given);
-      part.bags->pool(part.rows, part.out);
-      if (part.table == nullptr && keeps_bags_ != 0) part.bags->number(part.given, space_->cells);
-    }
-    return FF_OK;
-  };
+  const bool reorders = may_reorder();
+  if (!reorders) make_room_for_rows();
+  const ff_status status = reorders ? ask([&] { return pool_in_library(); }) : ask(read_rows);
+  if (status != FF_OK) return status;
+  for (const Part& part : parts_) {
+    const bool is_local = part.table == nullptr;
+    if (is_local) part.bags->copy(part.given);
+    if (is_local || !reorders) part.bags->pool(part.rows, part.out);
+    if (is_local && keeps_bags_ != 0) part.bags->number(part.given, space_->cells);
+  }
+  return FF_OK;
+}
+
+PyObject* Lookup::pool() {
   return with_reference(PyList_New(0), [&](PyObject* results) {
     return with_errors([&]() -> PyObject* {
-      if (!make_outputs(results) || !run(read_and_pool)) return nullptr;
+      if (!make_outputs(results) || !run(std::bind_front(&Lookup::read_and_pool, this)))
+        return nullptr;
       if (!std::ranges::all_of(parts_, &Part::is_still_within)) return nullptr;
       if (keeps_bags_ != 0 && !keep_bags(results)) return nullptr;
       Py_IncRef(results);

@@ -53,6 +53,7 @@ class Slicer {
 
 // Only a batch may ask for sums, since single reads must not wait behind such work.
 bool take_joins(ReadOrder& order) {
+  order.is_sealed_blocks = false;
   order.joins_sum.reserve(order.pieces.size());
   for (RoutedPiece& piece : order.pieces) {
     order.joins_sum.push_back((piece.offset & kJoinsSum) != 0 ? 1 : 0);
@@ -61,6 +62,18 @@ bool take_joins(ReadOrder& order) {
   for (GatherPart& part : order.head.parts) part.is_uncached = true;
   return order.head.urgency == Urgency::kBatch &&
          std::ranges::all_of(order.head.parts, is_float, &GatherPart::summed_as);
+}
+
+void slice_pieces(ReadOrder& order, const GatherPart& part, std::span<const RoutedPiece> pieces,
+                  std::size_t block_bytes, Slicer& slicer) {
+  for (const RoutedPiece piece : pieces) {
+    const bool is_whole = piece.length == block_bytes;
+    order.is_sealed_blocks &= is_whole && part.sealed_epoch != 0;
+    slicer.add({{.pieces = 1, .bytes = piece.length},
+                is_whole ? static_cast<std::uint32_t>(kBlockBytes) : piece.length,
+                is_whole ? 1U : 0U,
+                kLeastWorkBytes});
+  }
 }
 
 bool slice_sums(const ReadOrder& order, const GatherPart& part, std::size_t first, Slicer& slicer) {
@@ -105,20 +118,15 @@ OrderPtr ReadOrder::from(const Gather& gather, Asker asker, const ServerOptions&
   for (std::size_t next = 0; const GatherPart& part : gather.parts) {
     const std::size_t block_bytes = options.block_bytes_of(part.region);
     const auto pieces = std::span(order->pieces).subspan(next, part.pieces);
-    for (const RoutedPiece piece : pieces) {
-      if (!piece.piece().fits(block_bytes) || piece.block >= part.blocks || piece.shard >= shards) {
-        return nullptr;
-      }
-      const bool is_whole = piece.length == block_bytes && part.summed_as == 0;
-      order->is_sealed_blocks &= is_whole && part.sealed_epoch != 0;
-      if (part.summed_as == 0) {
-        slicer.add({{.pieces = 1, .bytes = piece.length},
-                    is_whole ? static_cast<std::uint32_t>(kBlockBytes) : piece.length,
-                    is_whole ? 1U : 0U,
-                    kLeastWorkBytes});
-      }
+    const auto fits = [&](RoutedPiece piece) {
+      return piece.piece().fits(block_bytes) && piece.block < part.blocks && piece.shard < shards;
+    };
+    if (!std::ranges::all_of(pieces, fits)) return nullptr;
+    if (!order->is_of_sums()) {
+      slice_pieces(*order, part, pieces, block_bytes, slicer);
+    } else if (!slice_sums(*order, part, next, slicer)) {
+      return nullptr;
     }
-    if (part.summed_as != 0 && !slice_sums(*order, part, next, slicer)) return nullptr;
     next += part.pieces;
   }
   return slicer.finish() == gather.answer_bytes ? std::move(order) : nullptr;

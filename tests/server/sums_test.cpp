@@ -47,7 +47,7 @@ class Sums : public testing::Test, protected LoneServer {
     return read_head<Row>(Bytes(answer.bytes).subspan(number * sizeof(Row)));
   }
 
-  void send_vectors(std::uint32_t id, std::vector<float> values, std::uint32_t damage = 0) {
+  void send_vectors(std::uint32_t id, const std::vector<float>& values, std::uint32_t damage = 0) {
     std::vector<std::byte> bytes;
     for (const float value : values) {
       Row row;

@@ -74,5 +74,72 @@ TEST_F(Answers, EightDamagedOnesEndTheRead) {
   EXPECT_EQ(status, FF_CORRUPT);
 }
 
+// One bag of four rows, which one server is asked to add up.
+class SummedAnswers : public testing::Test {
+ protected:
+  using Row = std::array<float, 2>;
+  static constexpr std::array<std::uint64_t, 4> kBlocks{0, 1, 2, 3};
+
+  SummedAnswers() {
+    cluster.wait(100 * kMillisecond);
+    cluster.nodes[0].host().set_paused(true);
+    const BagPart bag{
+        {.region = &region,
+         .stride = kBlockBytes,
+         .row_bytes = 8,
+         .ids = kBlocks,
+         .is_uncached = true},
+        {.places = places.data(), .starts = starts.data(), .bags = 1, .width = out.size()},
+        FF_FLOAT32,
+        {std::as_writable_bytes(std::span(out)).data()}};
+    library.read(
+        {.timeout_ns = 60 * kSecond,
+         .bags = {bag},
+         .on_sums = [this](ff_status ended, const BagReading& /*reading*/) { status = ended; }});
+  }
+
+  // Its checksum is of the first so many rows.
+  void answer(std::size_t checked_rows) {
+    Desk& desk = (*library.desks)[0];
+    Parcel& parcel = desk.parcels[0];
+    ASSERT_EQ(parcel.head.answer_bytes, sizeof(Row));
+    const Row sum{1, 2};
+    std::memcpy(&desk.room[parcel.head.answer_at], &sum, sizeof sum);
+    SumCheck check(region.id);
+    for (std::uint32_t block = 0; block < checked_rows; ++block) check.add({block, 0, sizeof(Row)});
+    parcel.end = {.sum = check.of(std::as_bytes(std::span(sum)))};
+    parcel.state = kParcelEnded;
+    desk.endings += Desk::kEnding;
+    cluster.wait(10 * kMillisecond);
+  }
+
+  ScriptedCluster cluster{{.servers = 2, .shards = 1}};
+  RegionInfo region = ScriptedJob::shared_region(cluster, 4);
+  ScriptedJob program{cluster, 0, region};
+  Library library{cluster.nodes[0], program.attachment()};
+  std::array<std::uint32_t, 4 + kRowsAhead> places{0, 1, 2, 3};
+  std::array<std::uint32_t, 2> starts{0, 4};
+  Row out{};
+  ff_status status = FF_PENDING;
+};
+
+TEST_F(SummedAnswers, AGoodOneEndsTheRead) {
+  answer(kBlocks.size());
+  EXPECT_EQ(status, FF_OK);
+  EXPECT_EQ(out, (Row{1, 2}));
+}
+
+TEST_F(SummedAnswers, OneThatLacksARowIsNotUsed) {
+  answer(kBlocks.size() - 1);
+  EXPECT_EQ(status, FF_PENDING);
+  EXPECT_EQ((*library.desks)[0].parcels[0].head.answer_bytes, kBlocks.size() * sizeof(Row));
+}
+
+TEST_F(SummedAnswers, OneThatComesAfterItsLeasesIsNotUsed) {
+  cluster.wait(2 * Timing().lease_ns);
+  answer(kBlocks.size());
+  EXPECT_EQ(status, FF_PENDING);
+}
+
 }  // namespace
 }  // namespace ff::sim
