@@ -155,12 +155,13 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   const bool are_all_indexed = pinned.empty() || std::ranges::all_of(pieces, is_indexed);
   const bool is_chosen = arrival == Arrival::kChosen;
   Scout scout(cache_->index(), region, are_all_indexed ? pieces : pieces.first(0), rewrites,
-              is_hinted || is_chosen);
+              arrival != Arrival::kDemanded);
+  std::size_t stale_bytes = 0;
   for (std::size_t at = 0; at < pieces.size(); rows += pieces[at++].length) {
     if (scout.passes_over(at)) continue;
     const Piece piece = pieces[at];
     if (!cache_->stamps.is_unchanged_since({region, piece.block}, asked)) {
-      wasted_bytes_ += is_hinted ? piece.length : 0;
+      stale_bytes += piece.length;
     } else if (is_indexed(piece)) {
       Row row{{piece, region, static_cast<std::uint32_t>(asked)},
               rows,
@@ -175,6 +176,7 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
       fill_pinned(pinned[piece.block], {region, piece.block}, asked, rows, unpins);
     }
   }
+  if (is_hinted) wasted_bytes_ += stale_bytes;
   door.reset();
   if (review_number(*cache_) != review && lacks_pages(*cache_)) ask_for_pages();
   store(lasting_, kLasting, asked >> 32);
