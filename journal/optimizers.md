@@ -56,6 +56,8 @@ For batches of 256 rows the loss was elsewhere. A server's bulk thread slept aft
 Half of the blocks' records lie in two cache lines, and only the first was loaded ahead. Loading both took 5% off a server's time outside the kernel for batches of 4,096, which the rate's noise hides.
 Finding the piles of 64 rows before storing to any took 12% off the library's sorting of them, and nothing off a batch. It was not kept.
 
+[A later design](lean-steps.md) keeps the state in the row's own block, for tables that name their optimizer.
+
 **Left.** The parameter server keeps one copy, has no checksums, and steps on two threads for each server. A fairfetch server applies both copies' writes on one thread, under one lock, and no function takes over 6% of that thread any more.
 Only dividing a server's shards among threads that each have their own commits would close the gap.
 

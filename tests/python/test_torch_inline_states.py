@@ -180,4 +180,5 @@ def test_the_c_calls_find_and_read_a_state_wherever_it_lies(job, made_for):
     step = CStep(table, Terms(Method.ADAM), state.rows).of(ids, np.empty_like(expected[ids]))
     assert lib.ff_get_states(ctypes.byref(step)) == 0
     np.testing.assert_array_equal(step.data, expected[ids])
-    assert lib.ff_get_states(ctypes.byref(step.of([ROWS], step.data))) == fairfetch.Status.OUT_OF_RANGE
+    beyond = step.of([ROWS], step.data)
+    assert lib.ff_get_states(ctypes.byref(beyond)) == fairfetch.Status.OUT_OF_RANGE
