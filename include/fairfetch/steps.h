@@ -34,7 +34,7 @@ typedef struct ff_step {
 
 /* ff_create_wide, for a table that this rule will train. Of the step it uses only `element`, `rule`
  * and `rows.row_bytes`. The rows begin at FF_BLOCK_SIZE. Each block keeps its rows' states in its
- * padding, which makes steps about twice as fast, unless that would take over a third more memory.
+ * padding, which makes steps faster, unless that would take over a third more memory.
  * A write of a whole block then replaces those states too. */
 FF_API ff_status ff_create_for_steps(ff_job* job, const char* name,
                                      const ff_region_options* options, const ff_step* step,

@@ -231,7 +231,7 @@ class Job:
         A function is called as `progress(rows done, rows in all or None)`.
 
         `optimizer` is the class that will train a writable table, such as fairfetch.torch.Adam.
-        Each block then has room for its rows' states, which makes steps about twice as fast.
+        Each block then has room for its rows' states, which makes steps faster.
         """
         if optimizer is not None and not writable:
             raise ValueError("only a table with writable=True can have an optimizer")
