@@ -44,7 +44,7 @@ The machine's load was 80 to 140 on 32 cores, and each row is one run. No call f
 | All eight, by the manual | 5 s | 320 | 0.05 | 0.4 s |
 | Four racks of two, by the manual | 5 s | 320 | 0.04 | 0.2 s |
 
-`ok-to-stop` held each step back for 2 to 8 s. A rack of two that fell silent was safe again after 202 s before third copies were put off.
+`ok-to-stop` held each step back for 2 to 8 s. A rack of two that fell silent was safe again after 202 s while third copies competed, and after 160 s with them put off.
 
 ## What stands in the way
 

@@ -32,6 +32,8 @@ A table of 1 GiB on four servers, all on 12 quiet cores. Each figure is for thre
 | The next 40 adds | 1,549, 1,542, 1,839 | 1,714, 1,892, 1,889 | 1,337, 1,321, 1,189 |
 | The longest of those | 75, 78, 94 | 98, 99, 82 | 73, 92, 59 |
 
+With 3.4 GB, a first sealed snapshot took 393 ms. A second took 943 ms, while the files of the first were still being written.
+
 So a table whose every block is soon written pays about 2 µs for each block at each copy, once, which is what the snapshot has saved. A table with cold blocks pays less, and one that is written no more pays nothing.
 
 **Most of what writers pay after a sealed snapshot is not the sharing.** The servers then build its files for three disks, on the thread that applies writes. A profile gave 11% of all CPU time to two calls of `std::ranges::copy`,

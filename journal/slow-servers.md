@@ -32,16 +32,16 @@ A server may be slow only when it has work. So each relapse within an hour doubl
 
 ## Figures
 
-Eight real servers on links of 1 Gb/s, with three jobs that each made 40 calls a second of 256 rows. The machine's load was 70 to 140 on 32 cores, and each row is one run.
+Eight real servers on links of 1 Gb/s, with three jobs that each made 40 calls a second of 256 rows. The machine's load was 70 to 90 on 32 cores, and each row is one run.
 
 | ailment | named after | adds a second, before and after | reads |
 |---|---|---|---|
-| Stopped for 60 ms in every 75 | 6.2 s | 34 and 36 | 36 and 36 |
-| `tc` holds its port to 10 Mb/s | 24 s at a load of 131, and under 15 s at 74 | 28 and 24 | 33 and 31 |
+| Stopped for 60 ms in every 75 | 6.2 s | 38.5 and 37.9 | 38.5 and 38.0 |
+| `tc` holds its port to 10 Mb/s | 7.6 s | 34.7 and 37.6 | 36.0 and 36.4 |
 
-No sound server was marked down in those runs, nor in 15 minutes of restarts and rebuilds at such loads. In the simulator, both ailments are named within 9 s under reads, sealed reads and writes, and the jobs then have 80% of their rate or more.
+No sound server was marked down in those runs, nor in 15 minutes of restarts and rebuilds at loads of up to 140. In the simulator, both ailments are named within 9 s under reads, sealed reads and writes, and the jobs then have 80% of their rate or more.
 
-**A wrong guess.** At first one long checkup for which the peer needed 2 ms ended the series. On the overloaded machine that was common at any length, which is the likely cause of the 24 s. It now takes three in a row.
+**A wrong guess.** At first one long checkup for which the peer needed 2 ms ended the series. On an overloaded machine that is common at any length, and at a load of 131 a narrow link took 24 s to name. It now takes three in a row.
 
 ## What is left
 
