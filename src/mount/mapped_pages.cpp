@@ -12,6 +12,8 @@ constexpr int kRefaultsToBorrow = 32;
 // A loan changes by half of the pages' own bytes at a time, and so ends at half of the local bytes.
 constexpr std::uint64_t kMostSteps = 6;
 constexpr std::chrono::seconds kReviewPeriod{1};
+// All other reads pay for a loan in misses, so it ends soon after the mappings' reads do.
+constexpr std::chrono::milliseconds kMostIdleLoan{200};
 
 bool is_advice(const MappedPages::Range& range) {
   return std::cmp_greater(range.bytes, getpagesize());
@@ -34,7 +36,7 @@ void MappedPages::add(const Range& range) {
   if (!is_advice(range) && std::ranges::any_of(dropped_advice_, has_it)) ++refaults_;
   ranges_.push_back(range);
   bytes_ += range.bytes;
-  has_added_ = true;
+  if (!range.is_empty) last_filled_at_ = std::chrono::steady_clock::now();
   if (bytes_ > own_bytes_ + borrowed_bytes_) has_work_.notify_one();
 }
 
@@ -60,14 +62,17 @@ void MappedPages::run(const std::stop_token& stop) {
     if (refaults_ >= kRefaultsToBorrow && (borrowed_bytes_ < most_bytes || now >= review_at)) {
       borrow(std::min(borrowed_bytes_ + step_bytes, most_bytes), lock, stop);
       review_at = now + kReviewPeriod;
+    } else if (borrowed_bytes_ != 0 && now >= last_filled_at_ + kMostIdleLoan) {
+      borrow(0, lock, stop);
     } else if (borrowed_bytes_ != 0 && now >= review_at) {
-      borrow(has_added_ ? borrowed_bytes_ - std::min(borrowed_bytes_, step_bytes) : 0, lock, stop);
+      borrow(borrowed_bytes_ - std::min(borrowed_bytes_, step_bytes), lock, stop);
       review_at = now + kReviewPeriod;
     }
     if (has_too_many()) {
       drop_oldest(lock);
     } else if (borrowed_bytes_ != 0) {
-      has_work_.wait_until(lock, stop, review_at, has_too_many);
+      const auto until = std::min(review_at, last_filled_at_ + kMostIdleLoan);
+      has_work_.wait_until(lock, stop, until, has_too_many);
     } else {
       has_work_.wait(lock, stop, has_too_many);
     }
@@ -96,7 +101,6 @@ void MappedPages::borrow(std::uint64_t bytes, std::unique_lock<std::mutex>& lock
   borrowed_bytes_ = std::min(lent_bytes, bytes);
   dropped_advice_.clear();
   refaults_ = 0;
-  has_added_ = false;
 }
 
 }  // namespace ff::mount

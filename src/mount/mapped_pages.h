@@ -21,6 +21,7 @@ class MappedPages {
     std::uint64_t offset = 0;
     std::uint64_t bytes = 0;  // 0 is all.
     bool is_of_draft = false;
+    bool is_empty = false;  // Its read was refused.
   };
   // Sets how much the job's cache lends, and returns how much it does. It never throws.
   using Lender = std::function<std::uint64_t(std::uint64_t bytes)>;
@@ -47,10 +48,10 @@ class MappedPages {
   std::deque<Range> ranges_;
   std::uint64_t bytes_ = 0;
   std::uint64_t borrowed_bytes_ = 0;
+  std::chrono::steady_clock::time_point last_filled_at_;
   // Since the loan was last reviewed:
   std::deque<Range> dropped_advice_;  // The latest.
   int refaults_ = 0;                  // Of those.
-  bool has_added_ = false;
   std::jthread thread_;
 };
 
