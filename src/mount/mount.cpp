@@ -147,8 +147,7 @@ void serve(const Options& options) {
       fuse_session_new(&words, &handlers, sizeof handlers, &served), fuse_session_destroy);
   fuse_opt_free_args(&words);
   fuse_session* session = owner.get();
-  const auto lend = [&](std::uint64_t bytes) { return tree.lend_cache(bytes); };
-  MappedPages pages(mapped_bytes, lend, [&](const MappedPages::Range& range) {
+  MappedPages pages(mapped_bytes, [&](const MappedPages::Range& range) {
     fuse_lowlevel_notify_inval_inode(session, range.inode, static_cast<off_t>(range.offset),
                                      static_cast<off_t>(range.bytes));
   });

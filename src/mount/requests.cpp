@@ -290,10 +290,10 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   ff_set_stream(file.stream);
   // The kernel names an owner unless it reads for its own cache.
   const bool is_for_cache = info->lock_owner == 0;
-  MappedPages::Range pages{inode, static_cast<std::uint64_t>(offset), size, file.draft != nullptr};
+  const MappedPages::Range pages{inode, static_cast<std::uint64_t>(offset), size,
+                                 file.draft != nullptr};
   if (is_vain_advice(file, is_for_cache, size)) {
-    pages.is_empty = true;  // The kernel keeps them all the same.
-    served(request).pages->add(pages);
+    served(request).pages->add(pages);  // The kernel keeps them, though they are empty.
     hint_version(*file.version, offset, size);
     fuse_reply_err(request, EAGAIN);  // No program sees it: a fault asks for its page again.
     return;

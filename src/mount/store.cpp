@@ -110,17 +110,7 @@ void set_time(const Version& version, Nanos modified_at) {
 }
 
 Store::Store(const ff_job_options& options)
-    : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {
-  ff_reservation* loan = nullptr;
-  fairfetch::check(ff_reservation_new(changes_.get(), &loan));
-  loan_.reset(loan);
-}
-
-std::uint64_t Store::lend_cache(std::uint64_t bytes) {
-  std::uint64_t granted = 0;
-  std::uint64_t most = 0;
-  return ff_reservation_resize(loan_.get(), bytes, &granted, &most) == FF_OK ? granted : 0;
-}
+    : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {}
 
 Version Store::open(const std::string& path) const {
   Version states = open_states(path);

@@ -9,7 +9,6 @@
 
 #include "base/clock.h"
 #include "controller/receipts.h"
-#include "fairfetch/rows.h"
 #include "files/listing.h"
 #include "files/states.h"
 #include "mount/patience.h"
@@ -130,9 +129,6 @@ class Store {
   void rename_folder(const std::string& from, const std::string& to, bool replaces);
   void remove(const std::string& path);
 
-  // Has the job's cache leave so many of its bytes free. Returns how many it does: 0 in an outage.
-  std::uint64_t lend_cache(std::uint64_t bytes);
-
  private:
   // These know only of regions, and nothing of the files of states.
   [[nodiscard]] Version open_region(const std::string& path) const;
@@ -172,7 +168,6 @@ class Store {
   // Two ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;
   fairfetch::Job changes_;
-  std::unique_ptr<ff_reservation, void (*)(ff_reservation*)> loan_{nullptr, ff_reservation_free};
   std::atomic<Nanos> last_change_at_ = 0;
 };
 

@@ -97,8 +97,6 @@ class Tree {
   // has, or has had to be set aside before.
   bool set_drafts_aside();
 
-  std::uint64_t lend_cache(std::uint64_t bytes) { return store_.lend_cache(bytes); }
-
   Releases& releases() { return releases_; }
 
  private:

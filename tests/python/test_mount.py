@@ -9,7 +9,6 @@ import resource
 import shutil
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import fairfetch
@@ -189,24 +188,6 @@ def test_mapped_pages_stay_within_the_local_bytes(here):
     array = np.load(here / "array.npy", mmap_mode="c")
     assert array.sum() == 1_999_999_000_000
     wait_for(lambda: resident_kib("array.npy") <= 2048)
-
-
-def test_advice_that_runs_past_the_mapped_pages_borrows_room_for_a_while(here):
-    def keeps_more():
-        """The pauses are for the thread that drops pages."""
-        for start in range(0, len(content), 1 << 20):  # The kernel heeds no more of one call.
-            view.madvise(mmap.MADV_WILLNEED, start, 1 << 20)
-        time.sleep(0.1)
-        assert view[:] == content
-        time.sleep(0.1)
-        return resident_kib("advised") > 2048
-
-    (here / "advised").write_bytes(content := random.randbytes(4 << 20))
-    with open(here / "advised", "rb") as file:
-        view = mmap.mmap(file.fileno(), 0, mmap.MAP_PRIVATE)
-    with view:
-        wait_for(keeps_more)
-        wait_for(lambda: resident_kib("advised") <= 2048)
 
 
 def test_files_that_were_opened_ahead_are_as_fresh_as_any(here, there):
