@@ -38,7 +38,7 @@ One round on four cores, on files that nothing was tuned on: 0.5.0, and then 4f1
 
 ## Polars is the gap
 
-On an idle machine of 32 cores, with seed 2027, at f67678c8:
+On an idle machine of 32 cores, with seed 2027, at 83055d2d with the shorter loans below:
 
 | seconds | all | DuckDB | Polars | pyarrow | MB |
 |---|---|---|---|---|---|
