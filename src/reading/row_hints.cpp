@@ -76,7 +76,10 @@ void RowHints::keep(const Delivery& delivery, LeaseClock clock) {
   desk_.cache(delivery, RowWriter::Arrival::kHinted);
   const std::size_t sample_bytes = desk_.agent().rows->hint_window_bytes() / kWindowSamples;
   for (const Piece piece : delivery.pieces) {
-    if ((unsampled_bytes_ += piece.length) < sample_bytes) continue;
+    // Samples at even gaps could all miss a reader that skips rows in a pattern.
+    const std::uint64_t chance = mix(std::uint64_t{piece.block} << 16 | piece.offset);
+    const std::size_t gap_bytes = sample_bytes * 7 / 8 + chance % (sample_bytes / 2 + 1);
+    if ((unsampled_bytes_ += piece.length) < gap_bytes) continue;
     unread_.push_back({piece, region.id, region.sealed_epoch == 0, unsampled_bytes_, clock()});
     unread_bytes_ += std::exchange(unsampled_bytes_, 0);
   }
