@@ -120,6 +120,8 @@ One machine hides this, because its round trip is some tens of microseconds.
 1. **Too little is in flight for a long round trip.** The graph's sampling fills 25% of its link, where the alternative's fills 84%, and training 41% against all of it. Which windows or serial exchanges cause that was not traced.
 2. **The servers' threads wait for a core though the cores are 56% busy:** `ff-batch` ran 0.09 and waited 0.36. Every request pays that wait.
 3. **A group filled while the cluster had room.** Two trainers could not restore their checkpoints: a snapshot failed with "server 6 is full", though 38 of 94 GB were reserved, and that server used 2.6 of its 5 GiB. The other groups' servers used 1.4 to 1.7.
+   The cause was in the controller's accounts, and is mended: a state in its table's blocks has one block but its table's stretches, which counted whole. So two trainers' tables, checkpoints and restores
+   counted as 11.4 GiB in place of 5.7, beside 7.3 of other tenants', in a group with room for 18. `Groups.AStateInItsTablesBlocksTakesNoRoomForThem` shows it. The run was not repeated.
 4. **A live server was suspected** once while the data was loaded, and was back 0.1 s later. Its 64 shards were degraded for 1.2 s. The same happened once among four such servers, and took 4.8 s to mend.
    Agents also logged 448 lapsed leases, 324 of them in the ten seconds around the start. Neither was traced.
 
