@@ -98,7 +98,7 @@ void Polling::end_poll(Nanos start) {
   crowding_.note_step(start, clock_now());
 }
 
-Nanos Polling::before_sleep(Nanos now) {
+Nanos Polling::before_sleep(Nanos now) const {
   owes_its_core = false;
   const bool holds_any = options_.may_claim && (now < steady_until_ || is_crowded(now));
   return holds_any ? now + kLongestLullNs : kNever;

@@ -43,7 +43,7 @@ class Polling {
   // A poll that began at `start` is over, and so is any work that it found.
   void end_poll(Nanos start);
   // Returns when it must wake at the latest, to give up what it holds.
-  Nanos before_sleep(Nanos now);
+  [[nodiscard]] Nanos before_sleep(Nanos now) const;
   // Gives up its core and its priority now.
   void let_go();
 

@@ -60,6 +60,9 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
   CpuPlan plan;
   if (cores < least) {
     plan.server = plan.agent = {.bulk_threads = 0, .spin = false};
+  } else if (cores < least + 2 * options.servers) {
+    // Threads that take turns on too few cores are slower than one that does all their work.
+    plan.server.bulk_threads = 0;
   } else if (options.nodes > options.servers) {
     // One bulk thread sends about what one node takes in.
     const std::size_t spare_each = (cores - least) / options.servers;

@@ -83,6 +83,7 @@ TEST(CpuPlan, ThreadsSpinOnlyWhenEachHasACore) {
   EXPECT_EQ(plan_cpus(30, {.servers = 2, .nodes = 7, .job_threads = 8}).server.demand_threads, 2);
   EXPECT_EQ(plan_cpus(29, {.servers = 2, .nodes = 7, .job_threads = 8}).server.demand_threads, 1);
   EXPECT_EQ(plan_cpus(64, options).server.bulk_threads, 1);
+  EXPECT_EQ(plan_cpus(13, options).server.bulk_threads, 0);
   EXPECT_TRUE(plan_cpus(10, options).server.spin);
   EXPECT_FALSE(plan_cpus(9, options).server.spin);
 }
