@@ -207,7 +207,8 @@ void BagReading::confirm_hits(ReadingDriver& driver) {
 void BagReading::keep_spoilt_bags(Table& table, bool keeps_all) {
   const auto was_hit = [&](std::uint32_t row) { return table.miss_of[row] == kNone; };
   const auto is_lost = [&](std::uint32_t row) {
-    return was_hit(row) & !table.places[row].is_found();
+    const bool is_gone = !table.places[row].is_found();
+    return was_hit(row) && is_gone;
   };
   Table& kept = spare_table_;
   kept.pieces.clear();
