@@ -79,6 +79,9 @@ The parameter server could take both tricks. With sums its serving took about a 
 
 ## What stands in the way
 
+**In the whole main job both programs are about twice as slow as alone.** One run at 83055d2d with seed 2027 gave 16.3 s for training against the parameter server's 10.2, and 9.6 for serving against 12.4.
+So training has 1.6 times that server's time, and not 0.6. The servers' two cores then also carry the flooder and the other programs. The rest of this section is of each program alone.
+
 **Training is bound by each server's one write thread.** The node now needs 3.9 s of its link and 2.5 s of its four cores. Of the 1,946 MB that go out, about 1,270 are vectors, and the rest are heads, lists and requests for sums.
 But that thread is busy for 77% of the time, at 1,600 ns a row with some polling, of which 640 are in the kernel, while the server's second core is three quarters idle. Kept fully busy it would take 6.1 s, against the 5.7 that would be 0.6 of the parameter server's time.
 
