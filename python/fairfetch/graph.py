@@ -212,7 +212,8 @@ class Graph:
         With `replace`, an edge may be drawn more than once. One whose weight is 0 is never drawn,
         but a fanout of -1 takes every edge.
         """
-        generator, vertices = np.random.default_rng(rng), self._vertices(seeds)
+        # With no fanouts the sample has this very array, and the caller may use its own again.
+        generator, vertices = np.random.default_rng(rng), self._vertices(seeds).copy()
         csr = self._csr(marks := self._marks())
         found = np.empty((3, 0), np.int64)
         vertex_counts, edge_counts, first = [len(vertices)], [], 0

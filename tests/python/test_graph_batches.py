@@ -127,6 +127,23 @@ def test_a_view_keeps_its_batchs_memory_from_later_ones(job):
         assert np.array_equal(view, FEATURES[sample.vertices[::2], 3])
 
 
+@pytest.mark.parametrize("fanouts", [[], [1]])
+def test_the_seeds_may_be_shuffled_in_place_for_each_epoch(job, fanouts):
+    def epochs(order, random):
+        for _ in range(4):
+            random.shuffle(order)
+            for part in order.reshape(4, -1):
+                given.append(part.copy())
+                yield part
+
+    given = []
+    shuffled = epochs(np.arange(VERTICES), np.random.default_rng(1))
+    batches = GRAPH.batches(shuffled, fanouts, [job.table("features")])
+    for number, (sample, (rows,)) in enumerate(batches):
+        assert np.array_equal(sample.vertices[:VERTICES // 4], given[number])
+        assert np.array_equal(rows, FEATURES[sample.vertices])
+
+
 def test_a_seed_fixes_the_samples(job):
     def vertices(features):
         batches = GRAPH.batches(seeds(6), [5, 5], [features], rng=4)
