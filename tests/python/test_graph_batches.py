@@ -8,8 +8,9 @@ import numpy as np
 import pytest
 
 import fairfetch
-from fairfetch._core.reservation import Reservation
-from fairfetch._lookahead import row_stream
+from fairfetch._core import reservation
+from fairfetch._lookahead import row_plans, row_stream
+from fairfetch._lookahead.buffers import Buffers
 
 VERTICES, LOCAL_BYTES = 20_000, 2 << 20
 RANDOM = np.random.default_rng(1)
@@ -34,7 +35,7 @@ def seeds(count, size=300):
 
 
 def free_bytes(job):
-    (probe := Reservation(job._handle)).resize(0)
+    (probe := reservation.Reservation(job._handle)).resize(0)
     return probe.most
 
 
@@ -90,6 +91,17 @@ def test_kept_rows_come_out_of_the_cache_until_the_loop_ends(job):
     del batches
     assert free_bytes(job) == before
     assert len(set(threading.enumerate()) - threads) <= os.cpu_count() + 4  # Those that wait.
+
+
+def test_several_tables_keep_no_more_rows_together_than_the_cache_has_room_for(job, monkeypatch):
+    monkeypatch.setattr(reservation, "_RENEWAL_SECONDS", 600)
+    planners = [row_plans.Planner(job.table("features")) for _ in range(3)]
+    buffers = Buffers(), Buffers()
+    for ids in seeds(12, 6000):
+        for planner in planners:
+            planner.plan(row_plans.Lookup(planner.table, ids, buffers), 1)
+        kept_rows = sum(max(each.kept_rows for each in own._earlier) for own in planners)
+        assert kept_rows * FEATURES[0].nbytes <= LOCAL_BYTES
 
 
 def test_a_pin_takes_its_room_from_a_loop(job):

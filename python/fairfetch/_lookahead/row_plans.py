@@ -193,6 +193,9 @@ class Planner:
         left = sum(taken)
         if left < _LEAST_COPIED_SHARE * count:
             return
+        granted = self._reserve(taken, room_bytes)
+        if granted < room_bytes:
+            return self._take_earlier(lookup, granted)
         lookup.leave_out(to[:left])
         has_room = True
         for number, (earlier, own) in enumerate(zip(self._earlier, taken)):
@@ -204,10 +207,16 @@ class Planner:
             origins, to, left = origins[own:], to[own:], left - own
         if has_room and len(taken) == self._horizon and taken[-1] >= _LEAST_FARTHEST_SHARE * count:
             self._horizon = min(self._horizon + 1, _MOST_HORIZON)
-        most_bytes = max(each.kept_rows for each in self._earlier) * self.table._row_bytes
-        if most_bytes > self._reserved_bytes:
-            self._reserved_bytes = min(most_bytes + most_bytes // 8, room_bytes)
+
+    def _reserve(self, taken: list[int], room_bytes: int) -> int:
+        """Gives the room that is really there, if it is too little: another may have taken it."""
+        older = enumerate(list(self._earlier)[1:], 1)
+        kept_rows = max((each.kept_rows + sum(taken[at:]) for at, each in older), default=0)
+        needed = kept_rows * self.table._row_bytes
+        if needed > self._reservation.granted:
+            self._reserved_bytes = min(needed + needed // 8, room_bytes)
             self._reservation.resize(self._reserved_bytes)
+        return room_bytes if needed <= self._reservation.granted else self._reservation.granted
 
     def _match(self, ids: Ids, rooms: list[int]) -> tuple[list[int], Ids, Ids]:
         """How many rows each earlier lookup gives, and their places there and here."""
