@@ -32,6 +32,9 @@ void append_range(const ByteSource& source, std::uint64_t begin, std::uint64_t e
 std::uint64_t size_of(const Version& version) { return version ? version->info().size_bytes : 0; }
 std::uint64_t id_of(const Version& version) { return version ? version->id() : 0; }
 std::uint64_t file_id_of(const Version& version) { return version ? version->file_id() : 0; }
+Nanos time_of(const Version& version) {
+  return version ? version->modified_at().value_or(kNever) : kNever;
+}
 
 std::exception_ptr loss_of_name(const std::string& path) {
   return std::make_exception_ptr(std::system_error(
@@ -48,7 +51,9 @@ Draft::Draft(Store& store, const Outcomes& outcomes, std::string path, Version b
       version_id_(id_of(base)),
       file_id_(file_id_of(base)),
       path_(std::move(path)),
-      version_(std::move(base)) {}
+      version_(std::move(base)) {
+  modified_at_ = time_of(version_);
+}
 
 // Until now its openers could read the other pages.
 Draft::~Draft() {
@@ -157,6 +162,7 @@ bool Draft::catch_up() {
   if (latest->id() != id_of(version_)) {
     take_version(std::move(latest));
     size_bytes_ = size_of(version_);
+    modified_at_ = time_of(version_);
     file_ = {};
     state_ = State::kPublished;
   }

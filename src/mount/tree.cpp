@@ -452,6 +452,9 @@ void Tree::set_time(InodeNumber number, std::optional<Nanos> modified_at) {
   if (!version || version->id() != inode.version_id) refuse(ESTALE);
   const Nanos time = modified_at.value_or(now_ns());
   mount::set_time(version, time);
+  // The name leads to the version even while a writer has the file open.
+  const auto writers = draft_of(inode.path);
+  if (writers && writers->version_id() == inode.version_id) writers->set_time(time);
   const std::scoped_lock lock(mutex_);
   inodes_.at(number).second.facts.modified_at = time;
 }

@@ -168,6 +168,22 @@ def test_a_time_that_is_set_shows_at_once_on_every_mount(folder, there):
     assert (there / "moved/file").stat().st_mtime_ns == time_ns
 
 
+def test_a_time_that_is_set_by_name_outlasts_the_writers_close(folder, there):
+    (folder / "file").write_bytes(b"old")
+    with open(folder / "file", "wb", 0) as file:
+        file.write(b"new")
+        os.utime(folder / "file", (7000, 7000))
+    assert (folder / "file").stat().st_mtime == (there / "folder/file").stat().st_mtime == 7000
+
+
+def test_a_writer_sees_the_kept_time_until_it_writes(folder):
+    os.utime(folder / "file", (1000, 1000))
+    with open(folder / "file", "r+b", 0) as file:
+        assert os.fstat(file.fileno()).st_mtime == 1000
+        file.write(b"new")
+        assert os.fstat(file.fileno()).st_mtime > 1000
+
+
 def write(path):
     with open(path, "ab") as file:
         file.write(b"more")
