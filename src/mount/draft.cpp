@@ -148,6 +148,8 @@ bool Draft::catch_up() {
   if (is_emptied_ && !has_only_appends_) return true;
   settle();
   Version latest = store_.open(path_);
+  if (state_ == State::kPublished && id_of(latest) == id_of(version_))
+    modified_at_ = time_of(latest);
   if (!has_only_appends_) return !misses(id_of(latest));
   if (latest && latest->id() != id_of(version_) && !is_open_only_to_append()) return false;
   if (state_ == State::kChanged) {

@@ -184,6 +184,20 @@ def test_a_writer_sees_the_kept_time_until_it_writes(folder):
         assert os.fstat(file.fileno()).st_mtime > 1000
 
 
+def test_a_later_writer_sees_the_time_that_another_node_has_set(folder, there):
+    with open(folder / "file", "r+b"):
+        os.utime(there / "folder/file", (1000, 1000))
+        with open(folder / "file", "r+b") as later:
+            assert os.fstat(later.fileno()).st_mtime == 1000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draft hears of no other's time")
+def test_a_writer_sees_the_time_that_another_node_sets(folder, there):
+    with open(folder / "file", "r+b") as file:
+        os.utime(there / "folder/file", (1000, 1000))
+        assert os.fstat(file.fileno()).st_mtime == 1000
+
+
 def write(path):
     with open(path, "ab") as file:
         file.write(b"more")
