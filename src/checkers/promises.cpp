@@ -45,7 +45,8 @@ struct ReaderGroup {
 }  // namespace
 
 Nanos LatencyRatio::slow_ns() const {
-  return static_cast<Nanos>(std::min(kMaxP99Ratio * off_us * kMicrosecond, kNever / 2.0));
+  constexpr double kMostNs = static_cast<double>(kNever) / 2;
+  return static_cast<Nanos>(std::min(kMaxP99Ratio * off_us * kMicrosecond, kMostNs));
 }
 
 // The probe of all servers shares a flooder's node, if there is one.
