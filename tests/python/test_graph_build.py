@@ -218,7 +218,9 @@ def test_the_stored_format(job, tmp_path):
 def test_the_guides_code(job, tmp_path):
     """test_pyg.py runs the part that needs PyG."""
     program = "".join(block for block in python_blocks("graphs.md") if "fairfetch.pyg" not in block)
-    assert output(sys.executable, "-c", program, cwd=tmp_path) == "100000 vertices reached\n"
+    reached, *batches = output(sys.executable, "-c", program, cwd=tmp_path).splitlines()
+    assert reached == "100000 vertices reached"
+    assert len(batches) == 10 and all(line.endswith(", 64)") for line in batches)
 
 
 @pytest.mark.parametrize("method", ["write", "scatter"])
