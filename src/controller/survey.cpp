@@ -8,6 +8,17 @@ std::uint64_t room_once_mended(ClusterMap map) {
   return room_blocks(map);
 }
 
+// The room that is kept for a loss serves for an absence too. So regions get what they would have
+// got just before it, if that fits on the servers that are up.
+std::uint64_t room_during_absences(const ClusterMap& map) {
+  const std::uint64_t present = room_blocks(map);
+  const auto is_awaited = [](const ServerEntry& server) { return server.awaited_since != 0; };
+  if (map.copies == 1 || std::ranges::none_of(map.servers, is_awaited)) return present;
+  ClusterMap before = map;
+  for (ServerEntry& server : before.servers) server.up |= is_awaited(server);
+  return std::max(present, std::min(room_blocks(before), room_for_two_copies(map.servers)));
+}
+
 }  // namespace
 
 bool is_served(const ClusterMap& map, const ShardConfig& shard) {
@@ -17,7 +28,7 @@ bool is_served(const ClusterMap& map, const ShardConfig& shard) {
 Survey::Survey(const ClusterMap& map)
     : cluster_id(map.cluster_id),
       epoch(map.epoch),
-      room_blocks(ff::room_blocks(map)),
+      room_blocks(room_during_absences(map)),
       mended_room_blocks(room_once_mended(map)),
       groups(map.group_count()) {
   std::uint64_t usable = 0;

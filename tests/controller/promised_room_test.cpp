@@ -33,6 +33,11 @@ News joining(ServerId id, const std::string& host, std::uint64_t capacity_blocks
   return {.joins = {{id, {entry}}}};
 }
 
+void await(ClusterMap& map, ServerId id) {
+  map = repair(map, {.up = {{id, false}}}, {}, 0);
+  map.servers[id].awaited_since = map.epoch;
+}
+
 TEST(PromisedRoom, FollowsTheHosts) {
   EXPECT_EQ(room_blocks(on_hosts("a")), kUsable);
   EXPECT_EQ(room_blocks(on_hosts("ab")), kUsable);
@@ -198,6 +203,20 @@ TEST_F(AdmissionTest, APinnedRegionKeepsNoMoreFromOthersThanItsSize) {
   create(85'000, 0);
   create(room_blocks(map) - 85'000);
   expect_room_on_each_server();
+}
+
+TEST_F(AdmissionTest, AnAwaitedServerTakesNoRoomAway) {
+  const std::uint64_t room = room_blocks(map);
+  await(map, 0);
+  create(room);
+  EXPECT_THAT([&] { create(1); }, Fails(FF_FULL, "is full"));
+}
+
+TEST_F(AdmissionTest, RegionsMustFitWithoutTheAwaitedServers) {
+  await(map, 0);
+  await(map, 1);
+  create(room_for_two_copies(map.servers));
+  EXPECT_THAT([&] { create(1); }, Fails(FF_UNAVAILABLE, "servers are down"));
 }
 
 TEST_F(AdmissionTest, CopiesOfASmallRegionTakeNoRoomThatAnotherWasPromised) {

@@ -150,3 +150,14 @@ def test_a_server_that_has_saved_is_awaited_in_proportion_to_its_contents():
         wait_for(lambda: status()["servers"][0]["saved_wait_seconds"] > 0)
         assert status()["servers"][0]["saved_wait_seconds"] == pytest.approx(4 * held_bits / 2e6)
         assert "s of its save" in output(FAIRFETCH, "status")
+
+
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="room is kept for one more loss")
+def test_a_nearly_full_cluster_makes_regions_while_a_restart_outlasts_its_wait():
+    with local_cluster("--capacity", "64M", servers=SERVERS):
+        with fairfetch.Job(timeout_ms=10_000) as job:
+            job.empty("most", status()["room_bytes"] * 9 // 10, np.uint8)
+            output(FAIRFETCH, "ok-to-stop", 0, "--wait", 60)
+            output(FAIRFETCH, "cluster", "stop", "server", 0)
+            wait_for(lambda: not status()["servers"][0]["up"] and not status()["degraded_shards"])
+            job.empty("more", 1, np.uint8)
