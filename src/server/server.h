@@ -105,6 +105,7 @@ class Server final : public Machine {
 
  private:
   void on_renew(LinkId link, const Renew& renew, Nanos now);
+  void on_ping(LinkId link, const Ping& ping);
   void on_gather(LinkId link, Lane lane, const Message& message, Nanos now);
   void on_usage(LinkId link, const Usage& usage, Nanos now);
   void on_map(const MapPtr& sent, Nanos now);
