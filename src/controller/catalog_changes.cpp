@@ -8,6 +8,10 @@ namespace {
 // Beyond this many regions in a folder that moves, it costs less to have nodes forget all names.
 constexpr std::size_t kMostToldSingly = 4096;
 
+bool is_listed_otherwise(const RegionRecord& next, const RegionRecord& old) {
+  return next.renamed_by != old.renamed_by || next.info.modified_at != old.info.modified_at;
+}
+
 }  // namespace
 
 std::uint64_t Catalog::hash_name(TenantId owner, std::string_view name) {
@@ -118,7 +122,7 @@ std::vector<CatalogChange> Catalog::changes_in(const Edit& edit) const {
     }
     if (next.replaced != old.replaced)
       changes.push_back({{0, id, ChangeKind::kReplaced}, name, 0, owner});
-    if (next.renamed_by != old.renamed_by || next.info.modified_at != old.info.modified_at)
+    if (is_listed_otherwise(next, old))
       changes.push_back({{0, id, ChangeKind::kRenamed}, name, 0, owner});
     if (next.published && !next.replaced && hides_a_tenant(next.tenant, next.spec.name))
       changes.push_back(
