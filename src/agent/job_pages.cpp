@@ -102,6 +102,10 @@ bool JobPages::add_pages(RegionId region, MakeRoom make_room) {
   if (reservations_.release_some()) return true;
   for (std::size_t left = std::min(pins_.missing_pages(region), kPagesPerStep); left > 0; --left) {
     const std::optional<Page> page = take_page(make_room);
+    if (const std::size_t reserved = reservations_.pages(); !page && reserved != 0) {
+      reservations_.cut_all(reserved - std::min(reserved, left));  // Threads hold the rows' pages.
+      return true;
+    }
     if (!page) {
       unpin(region);
       return false;

@@ -81,6 +81,18 @@ TEST_F(KeptTablesTest, ATableStaysHoweverManyFeaturesPassBetweenItsReads) {
   }
 }
 
+TEST_F(KeptTablesTest, AReservationGivesAPinThePagesThatHeldSegmentsCannot) {
+  const ReservationId id = rig.pages.begin_reservation();
+  ASSERT_EQ(rig.reserve(id, 400), 400);
+  read_features(2);
+  for (RowSegment& segment : rig.rows.segments) {
+    if (segment.holder == 0) segment.holder = 2;
+  }
+  rig.pin(kTable, 300);
+  EXPECT_EQ(kept(kTable), 300);
+  EXPECT_THROW(rig.pin(kOtherTable, 400), Error);
+}
+
 TEST_F(KeptTablesTest, AReservationTakesWhatPinsLeaveAndGivesWayToThem) {
   const ReservationId first = rig.pages.begin_reservation();
   const ReservationId second = rig.pages.begin_reservation();
