@@ -19,7 +19,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr std::uint64_t kBlocks = 1024;
-// Each extent that is written takes over 1 KB of a server's heap. Its frames are mapped already.
+// Each extent that is written takes tens of bytes of a server's heap, in its indexes. Its records
+// and frames are mapped already.
 constexpr std::uint64_t kExtents = 400'000;
 constexpr std::uint64_t kExtentBytes = kExtentBlocks * kBlockBytes;
 
@@ -98,19 +99,6 @@ class DaemonMemory : public testing::Test {
     scrape(cluster->config().controllers[0].admin);
   }
 
-  // Until the only server hangs up.
-  static void use_up_heap(const fairfetch::Region& sparse) {
-    std::vector<std::uint64_t> offsets(1000);
-    std::vector<std::uint64_t> out(offsets.size());
-    ff_status status = FF_OK;
-    for (std::uint64_t extent = 0; extent < kExtents && status == FF_OK;) {
-      for (std::uint64_t& offset : offsets) offset = extent++ * kExtentBytes;
-      ff_scatter(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
-      status = ff_gather(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
-    }
-    EXPECT_EQ(status, FF_TIMEOUT);
-  }
-
   std::uint64_t capacity_blocks = kExtents * kExtentBlocks * 9 / 8;
   ScratchDirectory folder;
   std::optional<LocalCluster> cluster;
@@ -177,8 +165,6 @@ class Starved : public DaemonMemory {
     return wait_until(30 * kSecond,
                       [&] { return testing::Value(call, Not(testing::Throws<Error>())); });
   }
-
- private:
   std::filesystem::path order(Role role) {
     return folder.path() / std::to_string(cluster->pid(role, 0));
   }
@@ -226,10 +212,14 @@ TEST_F(Starved, DaemonsWithNoReserveLeftWait) {
   expect_saved(1, "shared");
 }
 
+std::string name_of_limit(const testing::TestParamInfo<__rlimit_resource>& each) {
+  return each.param == RLIMIT_DATA ? "Data" : "Addresses";
+}
+
 class AtALimit : public DaemonMemory, public testing::WithParamInterface<__rlimit_resource> {};
 
 INSTANTIATE_TEST_SUITE_P(DaemonMemory, AtALimit, testing::Values(RLIMIT_DATA, RLIMIT_AS),
-                         [](const auto& each) { return each.index == 0 ? "Data" : "Addresses"; });
+                         name_of_limit);
 
 TIMED_SUITE(AtALimit);
 
@@ -286,12 +276,36 @@ TEST_P(AtALimit, ADaemonThatStartsWithTooLittleEndsWithTheCause) {
   }
 }
 
-TEST_P(AtALimit, AServerThatIsShortRefusesCallsUntilThereIsMore) {
+// A server whose own growth, in the middle of its writes, leaves it short.
+class GrowingServer : public Starved, public testing::WithParamInterface<__rlimit_resource> {
+ protected:
+  // Until the only server hangs up. The hog takes 1 MiB less than would make it, and keeps that.
+  void use_up_heap(const fairfetch::Region& sparse) {
+    limit(Role::kServer, 0, GetParam(), kBlockBytes);
+    write_private_file(order(Role::kServer), std::string(15, '.'));
+    std::vector<std::uint64_t> offsets(1000);
+    std::vector<std::uint64_t> out(offsets.size());
+    ff_status status = FF_OK;
+    for (std::uint64_t extent = 0; extent < kExtents && status == FF_OK;) {
+      for (std::uint64_t& offset : offsets) offset = extent++ * kExtentBytes;
+      ff_scatter(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
+      status = ff_gather(sparse.get(), offsets.data(), offsets.size(), sizeof out[0], out.data());
+    }
+    EXPECT_EQ(status, FF_TIMEOUT);
+    std::filesystem::resize_file(order(Role::kServer), 0);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(DaemonMemory, GrowingServer, testing::Values(RLIMIT_DATA, RLIMIT_AS),
+                         name_of_limit);
+
+TIMED_SUITE(GrowingServer);
+
+TEST_P(GrowingServer, ThatIsShortRefusesCallsUntilThereIsMore) {
   start(1);
   const fairfetch::Job job = attach();
   const auto shared = store(job, "shared", FF_REGION_SHARED);
   const auto sparse = job.create("sparse", {.size_bytes = kExtents * kExtentBytes});
-  limit(Role::kServer, 0, GetParam(), kBlockBytes);
   use_up_heap(sparse);
 
   limit(Role::kServer, 0, GetParam(), RLIM_INFINITY);
@@ -301,13 +315,12 @@ TEST_P(AtALimit, AServerThatIsShortRefusesCallsUntilThereIsMore) {
   write(shared, 1, 78);
 }
 
-TEST_P(AtALimit, AServerThatIsShortAnswersItsOperatorAndSaves) {
+TEST_P(GrowingServer, ThatIsShortAnswersItsOperatorAndSaves) {
   start(1);
   {
     const fairfetch::Job job = attach();
     store(job, "shared", FF_REGION_SHARED);
     const auto sparse = job.create("sparse", {.size_bytes = kExtents * kExtentBytes});
-    limit(Role::kServer, 0, GetParam(), kBlockBytes);
     use_up_heap(sparse);
   }
   scrape_all();
