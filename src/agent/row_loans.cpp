@@ -16,7 +16,13 @@ void RowLoans::retire(HeldSegment segment) {
 }
 
 void RowLoans::claim_untouched() {
-  if (unclaimed_ == 0 || blocks_.free_frames() > unclaimed_ * rows_.layout.segment_pages()) return;
+  if (unclaimed_ == 0) return;
+  // Rows may take all of these, so pins and reservations must leave the blocks others.
+  const std::size_t at_risk = unclaimed_ * rows_.layout.segment_pages();
+  const std::size_t capacity = rows_.layout.capacity();
+  const bool has_enough =
+      capacity - blocks_.lent_pages() >= at_risk + RowLayout::least_block_pages(capacity);
+  if (has_enough && blocks_.free_frames() > at_risk) return;
   auto segment = HeldSegment::hold(rows_, unclaimed_ - 1, RowSegment::kAgent);
   if (!segment || segment->kind() != SegmentKind::kUntouched) return yield_untouched();
   --unclaimed_;

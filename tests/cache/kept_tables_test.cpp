@@ -15,6 +15,12 @@ constexpr RegionId kTable = 1;
 constexpr RegionId kOtherTable = 2;
 constexpr RegionId kFeatures = 3;
 
+void hold_every_segment(const RowRig& rig) {
+  for (RowSegment& segment : rig.rows.segments) {
+    if (segment.holder == 0) segment.holder = 2;
+  }
+}
+
 class KeptTablesTest : public testing::Test {
  protected:
   void TearDown() override {
@@ -85,12 +91,23 @@ TEST_F(KeptTablesTest, AReservationGivesAPinThePagesThatHeldSegmentsCannot) {
   const ReservationId id = rig.pages.begin_reservation();
   ASSERT_EQ(rig.reserve(id, 400), 400);
   read_features(2);
-  for (RowSegment& segment : rig.rows.segments) {
-    if (segment.holder == 0) segment.holder = 2;
-  }
+  hold_every_segment(rig);
   rig.pin(kTable, 300);
   EXPECT_EQ(kept(kTable), 300);
   EXPECT_THROW(rig.pin(kOtherTable, 400), Error);
+}
+
+TEST(Reservations, LeaveTheBlocksAFrameThoughRowsTakeAndHoldEveryUntouchedPage) {
+  for (std::size_t count = 380; count < 420; ++count) {
+    RowRig rig(kKeptPages);
+    RowReader reader(rig, 0);
+    rig.reserve(rig.pages.begin_reservation(), count);
+    for (std::uint32_t row = 0; row < 4 * kKeptPages; ++row) reader.hits(kFeatures, {row, 0, 1024});
+    hold_every_segment(rig);
+    rig.pages.before_block({kTable, 0});
+    ASSERT_LT(rig.blocks.lent_pages(), kKeptPages) << count;
+    for (std::uint32_t block = 0; block < 50; ++block) rig.read_block({kTable, block});
+  }
 }
 
 TEST_F(KeptTablesTest, AReservationTakesWhatPinsLeaveAndGivesWayToThem) {
