@@ -279,6 +279,10 @@ TEST_P(AtALimit, ADaemonThatStartsWithTooLittleEndsWithTheCause) {
 // A server whose own growth, in the middle of its writes, leaves it short.
 class GrowingServer : public Starved, public testing::WithParamInterface<__rlimit_resource> {
  protected:
+  // Otherwise its threads would have heaps of their own, which the hog can't reach.
+  GrowingServer() { setenv("MALLOC_ARENA_MAX", "1", 1); }
+  ~GrowingServer() override { unsetenv("MALLOC_ARENA_MAX"); }
+
   // Until the only server hangs up. The hog takes 1 MiB less than would make it, and keeps that.
   void use_up_heap(const fairfetch::Region& sparse) {
     limit(Role::kServer, 0, GetParam(), kBlockBytes);

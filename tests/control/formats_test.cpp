@@ -70,7 +70,7 @@ TIMED_TEST_F(Formats, TheFifthKeepsItsGrantsReceiptsAndStates) {
 
 // A table had taken a step of Adagrad with gradients of 3, and been copied by a snapshot, and that
 // by `get`. Its folder was renamed after the guest had lost its right to it.
-TIMED_TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInTheSixth) {
+TIMED_TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInTheSeventh) {
   put_in_place("5-released");
   up();
   const fairfetch::Job job = attach();
@@ -91,7 +91,7 @@ TIMED_TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInT
   EXPECT_EQ(revocation["read"], false);
   std::string head;
   ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHead).get<std::string>(), &head));
-  EXPECT_EQ((unpack<std::pair<Head, std::uint32_t>>(head).second), 6);
+  EXPECT_EQ((unpack<std::pair<Head, std::uint32_t>>(head).second), 7);
 }
 
 // Controllers of formats 1 and 2 read the head so, before they use any record.

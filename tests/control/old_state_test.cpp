@@ -115,6 +115,10 @@ TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
   ASSERT_TRUE(status_comes_to([](const Json& status) {
     return status.contains("servers") && status["servers"][0]["heard"];
   }));
+  // It may hear a server before it has read the catalog.
+  const auto is_unread = Fails(FF_UNAVAILABLE, "etcd has not answered yet");
+  ASSERT_TRUE(
+      wait_until(30 * kSecond, [&] { return !testing::Value([&] { add_tenant(); }, is_unread); }));
   EXPECT_THAT([&] { add_tenant(); }, Fails(FF_UNAVAILABLE, "waiting for servers 1, 2"));
   EXPECT_EQ(back_up(), records);
   cluster->start(Role::kServer, 1);
