@@ -69,12 +69,77 @@ A first idea was to sample where each thread sleeps, but most of them sleep on a
 Three metered runs took 32.9 to 38.4 s for training and 12.3 to 15.2 for serving, and one without meters 35.9 and 14.2. The alternatives took 9.3 to 9.5 and 11.3 to 11.7, and without meters 9.8 and 11.9. So no cost shows.
 On a machine of its own the meter took 0.06 of a core, until it left the kernel's threads out.
 
-## Separate machines
+## 255 separate virtual machines
 
 The question: one machine plays four servers and four tenants, with one group, one clock and no real network. Does the main job keep its times when 120 servers in 15 groups serve over a hundred tenants at once?
 Or do placement, the controller, or servers that are falsely suspected add a tail that four servers can't show?
 
-**This is a third of that size,** since no more machines could be had: 87 separate virtual machines. There were 40 servers of 2 cores in five groups, 36 nodes of 4 cores with nine tenants of each program, 10 flooders of 2 cores, and a controller.
+**No: at that size the control plane collapsed, and no trainer could finish.** No answer was wrong, but the answers of the 31 tenants that failed could not be checked.
+
+There were 120 servers of 2 cores, 104 nodes of 4 cores with 26 tenants of each program, 30 flooders of 2 cores, and one controller of 4 cores with its etcd. The product is 5113ee74. Each side ran once, with seeds from 2027 on, and no tenant that finished began late.
+Token buckets held every link to 1.5 Gb/s, the controller's too, with queues of 256 MiB. Between five pairs of idle machines, four TCP streams got 0.6 to 1.4 Gb/s, and a round trip took 1.5 to 5.9 ms.
+So this network is far slower than Tarnwell's, and slower than that of the [87 machines](#87-separate-virtual-machines) below. It took 0.1 to 0.45 of a core on each machine, and the machines' speeds differ.
+
+### The collapse
+
+| seconds from the start | what happened |
+|---|---|
+| Before it | While the tenants loaded their data, the controller made 378 maps, and suspected a live server 13 times. |
+| 0 to 70 | It made about six maps a second and sent 7.0 GB, which is 0.8 Gb/s. It suspected a live server 12 more times. By then the agents had logged 7,500 lapsed leases. |
+| 70 | The checks began. Each trainer restores and then deletes its tables, and one `status` and one `region list` of about 4,700 regions ran. The controller heard no server for 0.6 s. |
+| 84 to 99 | etcd, on the same machine, took up to 0.5 s for a read. Links to the controller broke and were made again. |
+| 111 to 114 | It suspected 104 live servers. From then on, nearly all shards were degraded, and servers were suspected and back several times a second. |
+| 160 | The last jobs were stopped. |
+| 200 | All 3,840 shards had no copy up. |
+| 230 | 280 MB waited in the controller's sockets, and 42 to 47 MB in its link's queue, while 0.9 Gb/s left. The daemons were then killed, so whether it would ever have recovered is not known. |
+
+22 trainers had finished their steps, and failed in the check or were stopped there. Four had not finished after 160 s. Of the columnar tenants, two got `EIO` in the check, and three had not finished.
+The errors were timeouts of reads, "no controller can help", and "servers are down, and the rest have no room".
+
+The likely cause is reasoned from those counts, and was not traced. `Controller::update` sends each map whole to each daemon, on the lane for demand, however many are still unsent.
+The 7.0 GB come to about 67 KB for each map and daemon, or 17 MB a map, so this link carries 11 maps a second at best. Suspicions and returns make more maps, which makes servers later still.
+A link of 25 Gb/s would carry 17 times as many, but Tarnwell also has twice the daemons. A map's changes in place of the map, and only the newest for a daemon that is behind, would end that loop.
+
+### The programs that finished
+
+| median seconds | fairfetch | alternative | ratio | the link's limit | the cores' limit | over the limit | ratio on 87 machines |
+|---|---|---|---|---|---|---|---|
+| training | **failed** | 26 | | | | | 2.9 |
+| serving | 48.1 | 40.4 | 1.19 | **7.8** | 5.3 | 6.1 | 1.8 |
+| graph | 17.4 | 35.0 | 0.50 | **5.0** | 3.2 | 3.5 | 1.3 |
+| columnar, 21 of 26 | 43.6 | 25.3 | 1.72 | 3.5 | **5.0** | 8.8 | 1.7 |
+
+The alternatives all finished, on daemons that had been started afresh. They were 1.2 to 1.8 times slower than on 87 machines, so the two runs' ratios are not strictly comparable.
+The cores' limit is the fewer CPU seconds of the two sides. The flooders got 39% of their links on fairfetch, and 88% on the alternatives.
+
+| phase, on fairfetch | half | 90% | last | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|---|
+| **training** | | | | 26.4, 37.5, 42.1 | | |
+| **serving** | 46.0 | 62.7 | 71.7 | 40.1, 54.2, 77.3 | 17.9, 99 | 16.1, 96 |
+| **graph** | 17.1 | 38.5 | 50.7 | 34.9, 41.8, 46.8 | | |
+| sampling | 14.5 | 32.7 | 43.9 | 13.8, 19.8, 21.8 | | |
+| walks | 16.1 | 36.9 | 49.0 | 32.5, 40.0, 44.9 | | |
+| **columnar** | 43.6 | 50.8 | 51.4 | 25.2, 32.3, 38.6 | | |
+| scans | 42.1 | 48.3 | 48.8 | 23.5, 30.1, 35.8 | 426, 3,448 | 70, 4,436 |
+| point queries | 42.9 | 49.7 | 50.7 | 24.8, 31.8, 37.9 | 114, 1,143 | 96, 504 |
+| written results | 43.6 | 50.8 | 51.4 | 25.2, 32.3, 38.6 | **1,615, 7,551** | 474, 1,477 |
+
+Written results took 17.5 s of a columnar tenant's 45, against 3.9 on 87 machines and 3.2 on nginx, whose result stays local. They need the controller's commits, so they probably waited behind its maps.
+
+| up to the 90% | cores busy | link out, in | waiting for messages | had finished | on the alternatives, a link was full | why the last was last, on fairfetch |
+|---|---|---|---|---|---|---|
+| servers | 55% | 31%, 14% | 100% | | 2% | |
+| the controller | 44% | **51%**, 3% | | | | |
+| serving | 29% | 1%, 17% | 78% | 22% | 10% | 1.55 times the median's time, with 1.26 times its CPU seconds: waiting |
+| graph | 22% | 1%, 20% | 52% | 46% | 16% | **2.92**, with 1.53: waiting |
+| columnar | 27% | 0%, 14% | 83% | 12% | 16% | 1.18, with 1.13: waiting |
+
+No link, cores or disk held a host back for more than 2% of the time. The servers' threads still wait for a core longer than they run: `ff-bulk` ran 0.24 and waited 0.34, and `ff-batch` 0.10 and 0.32.
+**The graph now has a long tail,** in its sampling, which the alternative's lacks. Which servers its last tenants waited for was not traced.
+
+## 87 separate virtual machines
+
+An earlier run at a third of that size, when no more machines could be had. There were 40 servers of 2 cores in five groups, 36 nodes of 4 cores with nine tenants of each program, 10 flooders of 2 cores, and a controller.
 Token buckets held each link to 1.5 Gb/s. Four TCP streams got 1.2 to 1.4 Gb/s through it, and a round trip took 1.7 to 3.2 ms, which is far longer than Tarnwell's. The network took 0.1 to 0.3 of a core on each machine, and the machines' speeds differ.
 The product is f00bfa5a, which has neither pooling at the servers, nor the one rule for polling, nor reading ahead by Parquet's footers. Each side ran once, with seeds from 2027 on.
 
