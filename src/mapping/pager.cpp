@@ -1,5 +1,6 @@
 #include "mapping/pager.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -261,9 +262,18 @@ void Pager::keep_to_budget(Nanos now) {
   }
 }
 
+// The oldest ends first, so that no parent outlives its children and ends as if all were well. One
+// that is stopped holds the others up only for a while.
 void Pager::give_up() {
+  constexpr Nanos kPatienceNs = 2 * kSecond;
   has_given_up_ = true;
-  for (const auto& [id, link] : links_) send_note(link.socket, {.kind = Note::Kind::kFatal});
+  const Nanos deadline = clock_now() + kPatienceNs;
+  for (const auto& [id, link] : links_) {
+    send_note(link.socket, {.kind = Note::Kind::kFatal});
+    pollfd hang_up{.fd = link.socket.get()};
+    ::poll(&hang_up, 1,
+           static_cast<int>(std::max<Nanos>(deadline - clock_now(), 0) / kMillisecond));
+  }
   halt_workers();
   links_.clear();
 }
