@@ -30,7 +30,7 @@ struct VectorOf {
   typedef Item Type __attribute__((vector_size(kLanes * sizeof(Item))));
 };
 template <typename Item, std::size_t kLanes>
-using Vector = VectorOf<Item, kLanes>::Type;
+using Vector = typename VectorOf<Item, kLanes>::Type;
 
 template <typename Item, std::size_t kLanes>
 INLINED inline Vector<Item, kLanes> load(const std::byte* from) {
@@ -95,7 +95,7 @@ INLINED inline void expect(const std::byte* bytes) {
 
 template <typename Format, bool kIsWeighted, typename Rows>
 INLINED inline void sum_rows_as(const BagLists lists, const Rows rows, const Matrix out) {
-  using Sum = Format::Sum;
+  using Sum = typename Format::Sum;
   constexpr std::size_t kBytes = sizeof(typename Format::Stored);
   for (std::size_t bag = 0; bag < lists.bags; ++bag) {
     const std::size_t begin = lists.starts[bag];
@@ -130,7 +130,7 @@ INLINED inline void sum_rows_as(const BagLists& lists, Matrix rows, Matrix out) 
 
 template <typename Format>
 INLINED inline void add_row_as(std::size_t width, const std::byte* row, std::byte* sums) {
-  using Sum = Format::Sum;
+  using Sum = typename Format::Sum;
   constexpr std::size_t kBytes = sizeof(typename Format::Stored);
   const auto add = [&]<std::size_t kLanes, std::size_t kVectors>(std::size_t column) INLINED {
 #pragma GCC unroll 8

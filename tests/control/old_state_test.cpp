@@ -115,7 +115,7 @@ TEST_F(OldState, OneServersSavedDataDoesNotVouchForALoneEtcd) {
   ASSERT_TRUE(status_comes_to([](const Json& status) {
     return status.contains("servers") && status["servers"][0]["heard"];
   }));
-  // It may hear a server before it has read the catalog.
+  // Its status shows the map a moment before its first read of etcd has ended.
   const auto is_unread = Fails(FF_UNAVAILABLE, "etcd has not answered yet");
   ASSERT_TRUE(
       wait_until(30 * kSecond, [&] { return !testing::Value([&] { add_tenant(); }, is_unread); }));

@@ -18,7 +18,7 @@ fairfetch_fuzzer(rings ${src}/agent_daemon/ring_reader.cpp)
 set(agent_parts agent_daemon/attached_job agent_daemon/ring_reader
                 agent_daemon/desk_keeper sim/node_machine sim/block_calls sim/library
                 sim/catalog_store sim/cluster sim/control_plane sim/daemons sim/disk sim/host
-                sim/processors sim/world)
+                sim/processors sim/staged_waits sim/trips sim/world)
 list(TRANSFORM agent_parts REPLACE "(.+)" "${PROJECT_SOURCE_DIR}/src/\\1.cpp")
 fairfetch_fuzzer(agent ${agent_parts})
 target_link_libraries(agent_fuzzer PRIVATE ff_agent ff_reading ff_server ff_controller)
