@@ -93,7 +93,10 @@ def test_two_runs_at_once_reach_every_store_through_their_own_links(start):
         [outcome] = cases[case.name]
         assert outcome["runs"].keys() == case.stores.keys()
         for name, least in outcome["least_bytes"].items():
-            assert outcome["traffic"][name]["received_bytes"] > least / 2 > 0, (case.name, name)
+            # That counts rows, and our trainers may get one sum for a bag of about eight.
+            is_pooled = name == "training" and case.stores[name] == main_job.OURS
+            received = outcome["traffic"][name]["received_bytes"]
+            assert received > least / (8 if is_pooled else 2) > 0, (case.name, name)
     assert cases["alternatives"][0]["flood_gbps"] > 0 == cases["prefetching off"][0]["flood_gbps"]
 
     printed, figures = small.finish()
