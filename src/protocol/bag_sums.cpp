@@ -20,6 +20,7 @@
 namespace ff {
 namespace {
 namespace bag_loops {
+// NOLINTBEGIN(readability-redundant-typename): Clang 14, which builds the fuzzers, needs it.
 
 constexpr std::size_t kVectorBytes = 32;
 constexpr std::size_t kMostVectors = 8;  // Half of the registers.
@@ -251,6 +252,7 @@ FOR_EACH_PROCESSOR void sum_any_gradients(const BagLists& lists, bool are_double
   sum_gradients_as<float>(lists, of_bags, of_rows);
 }
 
+// NOLINTEND(readability-redundant-typename)
 }  // namespace bag_loops
 }  // namespace
 
