@@ -39,7 +39,11 @@ class Benchmark:
         words = [sys.executable, main.__file__, *f"{TINY} {options} --json {self._figures}".split()]
         self.process = subprocess.Popen(
             [*launcher, *words],
-            env=os.environ | {"TMPDIR": str(self.folder), "BENCHMARK_MARK": self._mark},
+            env=os.environ | {
+                "TMPDIR": str(self.folder),
+                "BENCHMARK_MARK": self._mark,
+                "TORCHINDUCTOR_CACHE_DIR": str(folder / "torch"),  # PyTorch leaves it in TMPDIR.
+            },
             stdout=subprocess.PIPE,
             text=True,
             start_new_session=True,
