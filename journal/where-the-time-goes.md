@@ -4,6 +4,58 @@ Repeat this before choosing what to speed up, and after each big change. [benchm
 
 ## One machine
 
+5113ee74, real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The first table has all three runs. The others are of the first, which was the fastest. The parts of time in the other two were within 15 points of it.
+
+| seconds | fairfetch | alternative | all data local, once | the link's limit | the cores' limit | median over the limit | in 0.5.0 |
+|---|---|---|---|---|---|---|---|
+| training | 14.5, 16.5, 15.4 | 9.6, 9.5, 9.5 | 2.3 | **2.5** | 2.1 | 6.2 | 4.3, of the limit for rows |
+| serving | 8.4, 8.9, 8.4 | 11.8, 12.8, 11.6 | 2.0 | **2.9** | 1.9 | 2.9 | 4.4 |
+| graph | 4.6, 4.7, 4.6 | 10.8, 11.8, 10.4 | 3.0 | 1.9 | **2.1** | 2.2 | 8.4 |
+| columnar | 13.4, 14.6, 13.5 | 11.1, 11.9, 11.1 | 3.6 | 1.3 | **3.1** | 4.3 | 5.4 |
+
+The link's limit is the least bytes at 0.5 GB/s, and the cores' is the program's CPU seconds with all data local, over four cores. Training now moves bags: 240 steps of [at least 5.2 MB](bags-on-the-wire.md#how-few-bytes-there-can-be) are 1,250 MB each way.
+The benchmark itself still counts rows, and prints 7.6 s. Serving's limit counts rows too, so its true one is somewhat lower. **No program is within twice its limit.**
+
+| phase, on fairfetch | half had finished | 90%, and the last | seconds inside | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|---|
+| **training** | 14.2 | 14.5 | 14.2 | 9.5 | | |
+| forward | 14.0 | 14.0 | 0.5 | 2.3 | 6, 64 | 30, 181 |
+| backward | 14.0 | 14.0 | 1.1 | 7.0, with its step | 16, 36 | 118, 178 |
+| step | 14.1 | 14.1 | **12.5** | | 202, 337 | |
+| checkpoint | 14.2 | 14.5 | 0.1 | 0.0 | | |
+| **serving** | 8.1 | 8.3 | 8.2 | 11.6 | 3.3, 14 | 3.9, 22 |
+| **graph**, one process | | 4.6 | 4.6 | 10.8 | | |
+| sampling | | 2.9 | **2.9** | 4.0 | | |
+| walks | | 3.8 | 1.0 | 5.6 | | |
+| BFS and PageRank | | 4.6 | 0.8 | 1.1 | | |
+| **columnar**, one process | | 13.4 | 13.4 | 11.1 | | |
+| scans | | 12.7 | **7.6** | 5.9 | 161, 1,286 | 51, 1,110 |
+| joins | | 13.1 | 3.1 | 2.9 | 229, 561 | 178, 505 |
+| point queries | | 13.3 | 1.2 | 1.0 | 61, 136 | 57, 104 |
+| written results | | 13.4 | 1.6 | 1.2 | 227, 426 | 213, 253 |
+
+**There is no tail.** In every run the last process ended within 3% of the median one, with at most 6% more CPU seconds. No host waited for a disk.
+
+| up to the 90% | cores busy | link out, in | held back by | cores that each thread used + waited for |
+|---|---|---|---|---|
+| servers | 70% | 59%, 23% | their cores 11%, messages 89% | `ff-bulk` **0.82 + 0.16**, `ff-batch` 0.35 + **0.39**, `ff-demand` 0.15 + 0.05 |
+| training | 37% | 26%, 20% | a server's cores 14%, messages 86% | the program 0.80 + 0.49, the agent 0.65 + 0.27 |
+| serving | 75% | 2%, 40% | a server's cores 24%, messages 76% | the program 2.50 + 0.60, the agent 0.49 + 0.20 |
+| graph | 69% | 1%, 48% | a server's cores 44%, its own 10%, messages 46% | the program 1.69 + 0.48, the agent 0.51 + 0.09 |
+| columnar | 79% | 0%, 22% | its cores 42%, a server's 13%, messages 44% | the engines 1.45 + 2.23, the mount 0.90 + **8.28**, the agent 0.75 + 0.38 |
+
+The alternatives were held back by full links for 83 to 100% of their time.
+
+### What stands in the way
+
+1. **At full size, [the control plane](#the-collapse).** That comes before any speed.
+2. **Each server's one bulk thread.** It runs or waits for a core 98% of the time, which the meters call waiting for messages. It applies training's steps and sends the flood, so it probably bounds both: links are 59% full, and training takes 13.5 s even with no flood.
+3. **Columnar's own node.** The mount and the agent take more CPU than the engines, and eight of the mount's threads wait for a core on average. Polars takes 6.6 s against 4.6. Prefetching adds 400 MB and saves no time.
+4. **Serving's own work,** 21 CPU seconds against 8 with local data, and the servers' `ff-batch`, which still waits for a core longer than it runs.
+5. **Block jobs [gained nothing](../docs/performance.md#block-jobs)** on the reporting set, though [the tuning jobs did](one-polling-rule.md). Why was not traced.
+
+## One machine, in 0.5.0
+
 The product of 0.5.0 (59c6b787), real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The tables come from separate runs, so their times differ a little.
 
 | seconds | fairfetch | alternative | all data local | the link's limit | the cores' limit | over the limit |
