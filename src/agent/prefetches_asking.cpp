@@ -2,6 +2,7 @@
 // costs as much as five blocks at each of the four ends that it and its answer pass, and a job's
 // scattered blocks would otherwise go singly.
 #include "agent/prefetches.h"
+#include "base/knob.h"
 
 namespace ff {
 namespace {
@@ -37,13 +38,11 @@ bool Prefetches::board(Job& job, EntryId entry, LastRoute& last, Nanos now) {
   slot.voided = false;
   flight.passengers.push_back({key, lessors, entry});
   ++flight.unended;
-  // Nobody can tell when a block will come that waits in a server's queue.
-  const bool is_queueing = node_.routes().servers[to.server].fullness(now) != 0;
-  job.cache.mark_due(entry, now + (is_queueing ? kSecond : job.round_trip_ns));
+  job.cache.mark_due(entry, now + expected_ns(job, to.server, now));
 
   const std::size_t ahead = job.prefetches_in_flight++;
-  const bool may_wait = ahead >= kLeastAhead && flight.passengers.size() < kEnoughBlocks;
-  const Nanos wait_ns = std::min(static_cast<Nanos>(ahead) * kWaitPerBlockAhead, kLongestWait);
+  const bool may_wait = ahead >= kLeastAhead && std::ssize(flight.passengers) < KNOB("ENOUGH", 12);
+  const Nanos wait_ns = std::min(static_cast<Nanos>(ahead) * KNOB("PER", 2000), KNOB("WAIT", 120) * kMicrosecond);
   flight.leaves_at = std::min(flight.leaves_at, may_wait ? now + wait_ns : now);
   next_departure_ = std::min(next_departure_, flight.leaves_at);
   if (flight.passengers.size() == kExtentBlocks) {
@@ -51,6 +50,14 @@ bool Prefetches::board(Job& job, EntryId entry, LastRoute& last, Nanos now) {
     last.flight = kNoFlight;
   }
   return true;
+}
+
+// Without a recent answer, nobody can tell when a block will come that waits in a server's queue.
+Nanos Prefetches::expected_ns(const Job& job, ServerId server, Nanos now) const {
+  if (node_.routes().servers[server].fullness(now) == 0) return job.round_trip_ns;
+  const auto wait = waits_.find(server);
+  if (wait == waits_.end() || now > wait->second.known_until || !KNOB("DATE", 1)) return kSecond;
+  return job.round_trip_ns + wait->second.length_ns;
 }
 
 Prefetches::Route Prefetches::choose_route(Job& job, BlockKey key, const Slot& slot, Nanos now) {

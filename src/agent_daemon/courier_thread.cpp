@@ -302,6 +302,10 @@ void CourierThread::deliver(Line& line) {
     if (const auto* fragment = std::get_if<Fragment>(&message)) {
       courier_.on_landed(line.link, *fragment, now, lag.path_ns);
       note_work(now);
+      const bool was_queued = fragment->waited_us * kMicrosecond > kIdleCoreWorthNs;
+      if (was_queued && courier_.urgency() == Urgency::kPrefetch && !is_guest()) {
+        polling_->note_queueing();
+      }
     } else if (const auto answer = answer_to_echo(message, now - lag.socket_ns)) {
       send(line.link, *answer);
     } else {

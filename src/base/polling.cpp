@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/knob.h"
 #include "base/parallel.h"
 
 namespace ff {
@@ -70,6 +71,8 @@ void Polling::let_go() {
 // A host with one core needs it for the packets themselves, and may be stopped for using all of it.
 Nanos Polling::worth_ns() const {
   if (has_one_core_) return 0;
+  if (turn_began_ - queueing_at_ < kIdleCoreWorthNs && KNOB("U", 20)) return KNOB("U", 20) * kMicrosecond;
+  if (KNOB("FIX", 0)) return KNOB("FIX", 0) * kMicrosecond;
   const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
   return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();
 }

@@ -37,6 +37,8 @@ class Polling {
   void after_sleep(Nanos now) { turn_began_ = now; }
   // What it found since one of those two has ended its wait.
   void note_work();
+  // Its work waits for a full link, so for a while a quicker wake-up gains nobody anything.
+  void note_queueing() { queueing_at_ = turn_began_; }
   // Waits for an answer are far shorter than others, so it learns the two apart. A timer at `due`
   // would fire too late if that is a moment away.
   [[nodiscard]] bool should_poll(Nanos now, Nanos due, bool expects_answer);
@@ -77,6 +79,7 @@ class Polling {
   Nanos lulls_ns_ = 0;  // Those that were too long to poll through.
   float load_ = 0;      // In the last period.
   Nanos steady_until_ = 0;
+  Nanos queueing_at_ = 0;
 };
 
 }  // namespace ff

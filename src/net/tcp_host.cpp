@@ -41,6 +41,7 @@ class TcpHost final : public Host {
     Worker::Options bulk = carrier;
     bulk.name = options.thread_names[1];
     if (!options.only_serves_reads) bulk.duty = Duty::kPrefetches;
+    bulk.is_paced = bulk_threads_work && !options.only_serves_reads;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 

@@ -20,6 +20,8 @@ constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 // A bulk thread takes in what is at hand for up to this long before it sends again.
 constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
+// Prefetches that are due this soon are waiting for room on the link.
+constexpr Nanos kPacedNs = 200 * kMicrosecond;
 constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
@@ -392,10 +394,11 @@ Nanos Worker::machine_due() const {
 }
 
 bool Worker::should_poll(Nanos now) {
-  const bool keeps_time = options_.spin && !options_.only_helps;
-  const Nanos due = std::min(delay_line_.next_due(), keeps_time ? machine_due() : kNever);
+  if (options_.is_paced && machine_due() - now < kPacedNs) {
+    polling_->note_queueing();
+  }
   const bool expects_answer = std::ranges::any_of(sources_, &WorkSource::expects_answer);
-  return (polling_->should_poll(now, due, expects_answer) && !may_doze_) ||
+  return (polling_->should_poll(now, delay_line_.next_due(), expects_answer) && !may_doze_) ||
          !errands_.flushes.empty();
 }
 

@@ -22,6 +22,7 @@ class Worker {
     // It takes in the requests that are at hand before it answers any, so that they go in the
     // scheduler's order and not in that of their sockets.
     bool takes_in_first = true;
+    bool is_paced = false;         // Its due work is to send prefetches.
     Duty duty = Duty::kDemand;
     Bypass bypass;
     Nanos delay_ns = 0;

@@ -1,4 +1,5 @@
 #include "reading/block_reading.h"
+#include "base/knob.h"
 
 namespace ff {
 namespace {
@@ -52,6 +53,7 @@ void BlockReading::add(const CacheReader::Place& place, std::byte* out) {
 Nanos BlockReading::patience_for(Nanos due_in_ns) const {
   const Nanos miss_ns = reader_->miss_time.ns();
   if (is_batch_) return kBatchPatienceMisses * miss_ns;
+  if (KNOB("LATE", 0)) return std::abs(due_in_ns) > 2 * miss_ns ? 0 : std::clamp(due_in_ns + miss_ns, miss_ns / 2, 2 * miss_ns);
   if (std::abs(due_in_ns) > miss_ns) return 0;
   return std::max(std::min(due_in_ns + miss_ns / 2, miss_ns), kLeastWatchNs);
 }
