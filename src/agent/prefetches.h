@@ -104,6 +104,8 @@ class Prefetches {
   // False if no server can be asked now.
   bool board(Job& job, EntryId entry, LastRoute& last, Nanos now);
   [[nodiscard]] Route choose_route(Job& job, BlockKey key, const Slot& slot, Nanos now);
+  // In its queue. kNever: it has one, and no recent answer says how long.
+  [[nodiscard]] Nanos wait_at(ServerId server, Nanos now) const;
   FlightIndex flight_to(const Destination& to, Nanos now);
   void send(FlightIndex index, Nanos now);
   void withdraw(Slot& slot, Nanos now);
@@ -136,6 +138,12 @@ class Prefetches {
   std::vector<FlightIndex> free_;
   absl::flat_hash_map<Destination, FlightIndex> open_;  // Those that take more blocks.
   std::vector<FlightIndex> unsent_;
+  // How long the latest prefetch from each server had waited there.
+  struct Wait {
+    Nanos length_ns = 0;
+    Nanos known_until = 0;
+  };
+  absl::flat_hash_map<ServerId, Wait> waits_;
   Nanos next_departure_ = kNever;
   std::uint64_t messages_ = 0;
   // It waits for the blocks that follow its own.

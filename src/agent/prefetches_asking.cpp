@@ -2,6 +2,7 @@
 // costs as much as five blocks at each of the four ends that it and its answer pass, and a job's
 // scattered blocks would otherwise go singly.
 #include "agent/prefetches.h"
+#include "base/knob.h"
 
 namespace ff {
 namespace {
@@ -14,6 +15,11 @@ constexpr std::uint32_t kSpillMessages = 1;
 constexpr std::size_t kLeastAhead = 8;
 constexpr Nanos kWaitPerBlockAhead = 2 * kMicrosecond;
 constexpr Nanos kLongestWait = 120 * kMicrosecond;
+// While many of them stand in a server's queue, a part of their time there is as well spent here.
+constexpr std::size_t kLeastQueued = 2 * kExtentBlocks;
+constexpr std::size_t kEnoughQueued = kExtentBlocks;
+constexpr Nanos kQueuePerWait = 8;
+constexpr Nanos kLongestQueuedWait = 2 * kMillisecond;
 
 }  // namespace
 
@@ -37,20 +43,30 @@ bool Prefetches::board(Job& job, EntryId entry, LastRoute& last, Nanos now) {
   slot.voided = false;
   flight.passengers.push_back({key, lessors, entry});
   ++flight.unended;
-  // Nobody can tell when a block will come that waits in a server's queue.
-  const bool is_queueing = node_.routes().servers[to.server].fullness(now) != 0;
-  job.cache.mark_due(entry, now + (is_queueing ? kSecond : job.round_trip_ns));
+  const Nanos queue_ns = wait_at(to.server, now);
+  job.cache.mark_due(entry, now + (queue_ns == kNever ? kSecond : job.round_trip_ns + queue_ns));
 
   const std::size_t ahead = job.prefetches_in_flight++;
-  const bool may_wait = ahead >= kLeastAhead && flight.passengers.size() < kEnoughBlocks;
-  const Nanos wait_ns = std::min(static_cast<Nanos>(ahead) * kWaitPerBlockAhead, kLongestWait);
-  flight.leaves_at = std::min(flight.leaves_at, may_wait ? now + wait_ns : now);
+  Nanos wait_ns = 0;
+  if (ahead >= kLeastAhead && flight.passengers.size() < kEnoughBlocks) {
+    wait_ns = std::min(static_cast<Nanos>(ahead) * kWaitPerBlockAhead, kLongestWait);
+  }
+  if (ahead >= kLeastQueued && queue_ns != kNever && flight.passengers.size() < kEnoughQueued && KNOB("RUNS", 1)) {
+    wait_ns = std::max(wait_ns, std::min(queue_ns / kQueuePerWait, kLongestQueuedWait));
+  }
+  flight.leaves_at = std::min(flight.leaves_at, now + wait_ns);
   next_departure_ = std::min(next_departure_, flight.leaves_at);
   if (flight.passengers.size() == kExtentBlocks) {
     open_.erase(to);
     last.flight = kNoFlight;
   }
   return true;
+}
+
+Nanos Prefetches::wait_at(ServerId server, Nanos now) const {
+  if (node_.routes().servers[server].fullness(now) == 0) return 0;
+  const auto wait = waits_.find(server);
+  return wait == waits_.end() || now > wait->second.known_until ? kNever : wait->second.length_ns;
 }
 
 Prefetches::Route Prefetches::choose_route(Job& job, BlockKey key, const Slot& slot, Nanos now) {

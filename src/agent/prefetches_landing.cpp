@@ -7,6 +7,7 @@ namespace ff {
 namespace {
 
 constexpr std::size_t kBlocksAtOnce = kExtentBlocks;  // Bounds one hold of the lock.
+constexpr Nanos kRoundTripsKnown = 8;  // For so long, one wait at a server stands for the next.
 constexpr Nanos kSmoothing = 16;
 constexpr Nanos kMostWeight = 4;  // Of the blocks that arrive together, in the mean round trip.
 
@@ -78,6 +79,10 @@ void Prefetches::land(Flight& flight, Landing& landing, Nanos now) {
                  is_awaited ? Origin::kDemand : Origin::kPrefetch, now);
   }
   wake_readers(job);
+  if (!flight.was_expedited) {
+    waits_[flight.to.server] = {landing.waited_us * kMicrosecond,
+                                now + kRoundTripsKnown * job.round_trip_ns};
+  }
   note_round_trip(job, now - flight.begun_at, ended);
   tell_admission(flight, ended, Ending::kArrived, now, landing);
   free_if_ended(flight);

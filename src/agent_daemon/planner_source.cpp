@@ -13,6 +13,12 @@ constexpr std::size_t kIndexedPerTurn = 64;
 // Looking at every job's requests between turns takes time too, so many jobs get several turns.
 constexpr Nanos kPlanningPerJob = 150;
 
+// A program that is this far past an access, both in accesses and in time, has no use for guesses
+// from it. They would only keep the planner behind.
+constexpr std::uint32_t kStaleEvents = 256;
+constexpr Nanos kStaleNs = 2 * kMillisecond;
+constexpr int kStaleTurns = 16;  // Counting alone takes about that part of a turn.
+
 // A hit makes no system call, so the planner looks for them by itself: soon after the last one, and
 // less often as the quiet goes on, until the job is parked.
 constexpr Nanos kShortestNap = 100 * kMicrosecond;
@@ -61,7 +67,18 @@ bool PlannerSource::take_turn(AttachedJob& job, Nanos now) {
 }
 
 bool PlannerSource::plan(AttachedJob& job, Nanos now) {
-  if (!job.rings.take_events(kEventsPerTurn, now, events_)) return false;
+  for (int turn = 0; turn < kStaleTurns; ++turn) {
+    if (!job.rings.take_events(kEventsPerTurn, now, events_)) return turn != 0;
+    const bool is_stale = !events_.accesses.empty() &&
+                          now - events_.accesses.back().time > kStaleNs &&
+                          job.rings.has_backlog(kStaleEvents);
+    if (!observe(job, /*guesses=*/!is_stale)) return false;
+    if (!is_stale || job.has_planned()) break;
+  }
+  return true;
+}
+
+bool PlannerSource::observe(AttachedJob& job, bool guesses) {
   Conditions conditions;
   {
     const Host::Guard guard(host());
@@ -83,10 +100,12 @@ bool PlannerSource::plan(AttachedJob& job, Nanos now) {
     round_trip_ns_ = conditions.pressure < kMostNappingPressure ? conditions.round_trip_ns : 0;
   }
 
-  const Nanos start = clock_now();
-  job.guesses = job.planner.plan(events_.accesses, conditions);
-  job.predictor_ns.fetch_add(clock_now() - start, std::memory_order_relaxed);
-  job.predictor_bytes.store(job.planner.memory_bytes(), std::memory_order_relaxed);
+  if (guesses) {
+    const Nanos start = clock_now();
+    job.guesses = job.planner.plan(events_.accesses, conditions);
+    job.predictor_ns.fetch_add(clock_now() - start, std::memory_order_relaxed);
+    job.predictor_bytes.store(job.planner.memory_bytes(), std::memory_order_relaxed);
+  }
   job.indexed = job.planner.follow(links_, events_.accesses);
   if (!job.has_planned()) job.rings.release_events();
   return true;

@@ -19,6 +19,8 @@ class PlannerSource final : public RingSource {
   // Each takes one short step, and returns false if it had nothing to do.
   bool take_turn(AttachedJob& job, Nanos now);
   bool plan(AttachedJob& job, Nanos now);
+  // Counts the events just taken, and acts on them. False if the job has left.
+  bool observe(AttachedJob& job, bool guesses);
   bool request_planned(AttachedJob& job);
 
   alignas(kCacheLine) RingEvents events_;

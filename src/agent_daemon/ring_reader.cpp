@@ -115,6 +115,10 @@ bool RingReader::take_events(std::size_t limit, Nanos now, RingEvents& events) {
   return true;
 }
 
+bool RingReader::has_backlog(std::uint32_t events) const {
+  return event_after(event_channel_, events_taken_[event_channel_] + events) != nullptr;
+}
+
 void RingReader::release_events() {
   channels_[event_channel_].events_taken.store(events_taken_[event_channel_],
                                                std::memory_order_release);

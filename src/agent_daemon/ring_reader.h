@@ -61,6 +61,8 @@ class RingReader {
   // Replaces `events` with up to `limit` of one channel's. An access counts twice, since it goes to
   // the predictor too, but one that continues a run counts a quarter. False if there are none.
   bool take_events(std::size_t limit, Nanos now, RingEvents& events);
+  // Whether the channel of the events last taken has over so many more.
+  [[nodiscard]] bool has_backlog(std::uint32_t events) const;
   // Gives back the room of the events last taken, which also tells the program that they count.
   void release_events();
 

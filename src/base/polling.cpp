@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "base/knob.h"
 #include "base/parallel.h"
 
 namespace ff {
@@ -25,7 +26,7 @@ Polling::Polling(const Options& options)
       has_one_core_(usable_cores() == 1),
       core_(options.duty == Duty::kSingleReads ? OwnCore::Rank::kSingleReads
                                                : OwnCore::Rank::kSpare),
-      precedence_(options.may_claim && options.duty != Duty::kPrefetches) {
+      precedence_(options.may_claim && (options.duty != Duty::kPrefetches || KNOB("SLICE", 0))) {
   this_threads = this;
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/knob.h"
 #include "base/parallel.h"
 #include "cluster/local_etcd.h"
 
@@ -60,6 +61,8 @@ CpuPlan plan_cpus(std::size_t cores, const LocalOptions& options) {
   CpuPlan plan;
   if (cores < least) {
     plan.server = plan.agent = {.bulk_threads = 0, .spin = false};
+  } else if (cores < least + 2 * options.servers && KNOB("LEAN", 1)) {
+    plan.server.bulk_threads = 0;
   } else if (options.nodes > options.servers) {
     // One bulk thread sends about what one node takes in.
     const std::size_t spare_each = (cores - least) / options.servers;

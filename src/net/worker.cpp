@@ -392,10 +392,8 @@ Nanos Worker::machine_due() const {
 }
 
 bool Worker::should_poll(Nanos now) {
-  const bool keeps_time = options_.spin && !options_.only_helps;
-  const Nanos due = std::min(delay_line_.next_due(), keeps_time ? machine_due() : kNever);
   const bool expects_answer = std::ranges::any_of(sources_, &WorkSource::expects_answer);
-  return (polling_->should_poll(now, due, expects_answer) && !may_doze_) ||
+  return (polling_->should_poll(now, delay_line_.next_due(), expects_answer) && !may_doze_) ||
          !errands_.flushes.empty();
 }
 

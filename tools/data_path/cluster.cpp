@@ -241,7 +241,9 @@ void measure_crowd(const Settings& settings) {
     }
     return reads;
   };
-  const Throughput got = rig.fetched(run_threads(settings, kThreads, rig.daemons(), step));
+  const Throughput reads = run_threads(settings, kThreads, rig.daemons(), step);
+  const Throughput got = rig.fetched(reads);
+  report("100 scanning jobs, read", reads.per_second * kGigabitsPerBlock, "Gb/s");
   report("100 scanning jobs", got.per_second * kGigabitsPerBlock, "Gb/s");
   report("100 scanning jobs, agent CPU", got.cores[1] * 1e6 / got.per_second, "us/block");
 }
