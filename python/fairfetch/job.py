@@ -350,9 +350,20 @@ class Job:
         return _snapshots.step_of(self._handle)
 
     def stats(self) -> JobStats:
-        counters = (ctypes.c_uint64 * len(JobStats._fields))()
+        counters = (ctypes.c_uint64 * _abi.JOB_COUNTS)()
         check(lib.ff_stats(self._handle, counters))
-        return JobStats(*counters)
+        seconds = ctypes.c_double()
+        check(lib.ff_wait_seconds(self._handle, ctypes.byref(seconds)))
+        return JobStats._make([*counters, seconds.value])
+
+    def report(self) -> str:
+        """How long the job's calls have waited for each table, why, and what would help."""
+        report = ctypes.c_char_p()
+        check(lib.ff_report(self._handle, ctypes.byref(report)))
+        try:
+            return (report.value or b"").decode(errors="replace")
+        finally:
+            lib.ff_report_free(report)
 
     def close(self) -> None:
         """Closes the job's regions too, and deletes its private and unpublished ones."""

@@ -45,7 +45,7 @@ class Mapping:
 
     def stats(self) -> MappingStats:
         own = len(MappingStats._fields) - 1
-        counters = (ctypes.c_uint64 * (own + len(JobStats._fields)))()
+        counters = (ctypes.c_uint64 * (own + _abi.JOB_COUNTS))()
         check(lib.ff_mapping_get_stats(self._handle, counters))
         return MappingStats._make([*counters[:own], JobStats(*counters[own:])])
 

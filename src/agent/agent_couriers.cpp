@@ -5,6 +5,7 @@
 namespace ff {
 
 void Agent::serve_desks(Job& job, std::shared_ptr<JobDesks> desks) {
+  job.counts.emplace(desks->desks.counters());
   job.spare_pages = std::make_shared<SparePages>(job.cache.layout(), job.cache.memory(), desks);
   node_.couriers.tell_all(notice::Attached{job.id, job.tenant, std::move(desks)});
 }

@@ -82,8 +82,7 @@ Outcome Caches::note_access(Job& job, const Access& access, Nanos now) {
   // A miss was counted as a use when its block was admitted, unless a prefetch just beat it.
   if (job.cache.is_filled(entry) && (hit || slot.unused)) job.cache.touch(entry);
   if (std::exchange(slot.unused, false)) {
-    ++job.stats.used_prefetches;
-    if (!hit) ++job.stats.late_prefetches;
+    job.count_used(access.key.region, /*is_late=*/!hit);
     settle_waiting(job, slot, true, now);
   }
   if (!std::exchange(slot.unobserved, false)) return access.outcome;

@@ -1,6 +1,7 @@
 // The part of Courier that takes parcels from the jobs' desks, checks them and ends them.
 #include "agent/courier.h"
 #include "base/bits.h"
+#include "protocol/job_counters.h"
 
 namespace ff {
 namespace {
@@ -252,6 +253,9 @@ void Courier::end_parcel(const Flight& flight, Nanos now) {
     shared.prefetched_bytes += flight.arrived_bytes;
     shared.dropped_bytes += dropped_bytes;
     outcome.dropped_blocks = shared.blocks_of(dropped_bytes);
+  } else if (flight.sent_at != 0) {
+    shared.desks.counters().note_answer(flight.head.server, flight.arrived_bytes,
+                                        now - flight.sent_at);
   }
   start_polling(job);  // Its next parcel is often a moment away.
   flight.parcel->end = flight.end;

@@ -9,6 +9,7 @@
 #include "agent/job_pages.h"
 #include "cache/block_cache.h"
 #include "protocol/job_control.h"
+#include "protocol/job_counters.h"
 #include "protocol/machine.h"
 
 namespace ff {
@@ -132,6 +133,17 @@ struct Job {
     return region != nullptr && region->is_in_use();
   }
 
+  // These two count prefetched blocks, which have come or have been read.
+  void count_prefetched(RegionId region, ServerId server, std::uint32_t blocks) {
+    stats.prefetched_blocks += blocks;
+    if (counts) counts->note_fetched(region, server, std::uint64_t{blocks} * kBlockBytes, true);
+  }
+  void count_used(RegionId region, bool is_late) {
+    ++stats.used_prefetches;
+    if (is_late) ++stats.late_prefetches;
+    if (counts) counts->add_to_region(region, Count::kUsedBytes, kBlockBytes);
+  }
+
   [[nodiscard]] bool has_leased_region() const {
     return std::ranges::any_of(regions, [](const auto& open) { return open.second.is_leased(); });
   }
@@ -165,6 +177,7 @@ struct Job {
   Nanos least_round_trip_ns = kNever;
 
   FetchStats stats;
+  std::optional<CountWriter> counts;  // For its report, once it has desks.
 };
 
 }  // namespace ff

@@ -116,7 +116,7 @@ class Prefetches {
   void meet_gap(Flight& flight, const Gap& gap, Nanos now);
   // True if the block has been asked for elsewhere. Admission does not hear of that.
   bool redirect(const Flight& flight, EntryId entry, const Gap& gap, LastRoute& last, Nanos now);
-  void count_late(const Flight& flight, EntryId entry, Nanos now);
+  void count_late(const Flight& flight, const Passenger& passenger, Nanos now);
   static void end(Flight& flight, Passenger& passenger);
   // Tells admission that so many blocks of the message have ended.
   enum class Ending : std::uint8_t { kArrived, kWithdrawn, kDropped };

@@ -62,7 +62,8 @@ void Prefetches::land(Flight& flight, Landing& landing, Nanos now) {
     end(flight, passenger);
     const EntryId entry = passenger.entry;
     const bool is_awaited = entry == kNoEntry || job.slots[entry].wanted;
-    is_awaited ? count_late(flight, entry, now) : void(++job.stats.prefetched_blocks);
+    is_awaited ? count_late(flight, passenger, now)
+               : job.count_prefetched(passenger.key.region, flight.to.server, 1);
     if (entry == kNoEntry) continue;
     // An invalidation may overtake the answer that it ends.
     const bool is_void = job.slots[entry].voided;
@@ -95,7 +96,7 @@ void Prefetches::meet_gap(Flight& flight, const Gap& gap, Nanos now) {
     const EntryId entry = passenger.entry;
     if (passenger.is_withdrawn || entry == kNoEntry) {
       ++withdrawn;
-      count_late(flight, entry, now);
+      count_late(flight, passenger, now);
       if (entry != kNoEntry) discard(job, entry, now);
     } else if (!redirect(flight, entry, gap, last, now)) {
       ++dropped;
@@ -126,11 +127,11 @@ bool Prefetches::redirect(const Flight& flight, EntryId entry, const Gap& gap, L
   return board(job, entry, last, now);
 }
 
-void Prefetches::count_late(const Flight& flight, EntryId entry, Nanos now) {
+void Prefetches::count_late(const Flight& flight, const Passenger& passenger, Nanos now) {
   Job& job = *flight.to.job;
-  ++job.stats.prefetched_blocks;
-  ++job.stats.used_prefetches;
-  ++job.stats.late_prefetches;
+  const EntryId entry = passenger.entry;
+  job.count_prefetched(passenger.key.region, flight.to.server, 1);
+  job.count_used(passenger.key.region, /*is_late=*/true);
   caches_.settle(job, flight.to.server, true, now);
   if (entry != kNoEntry) caches_.pass_hint(job, job.slots[entry], now);
 }

@@ -1,1 +1,1 @@
-fairfetch_module(agent_daemon ff_daemon ff_agent)
+fairfetch_module(agent_daemon ff_daemon ff_agent ff_account)

@@ -10,6 +10,7 @@
 #include "agent_daemon/job_session.h"
 #include "agent_daemon/reopener.h"
 #include "agent_daemon/term_record.h"
+#include "base/pack.h"
 #include "daemon/daemons.h"
 #include "daemon/life_sign.h"
 #include "daemon/repeat.h"
@@ -207,6 +208,8 @@ bool serve_until_ousted(const ClusterConfig& config, NodeId id, const StopSignal
   TallyRecorder recorder(tally_file(config, Role::kAgent, id), [&] { return runtime.tally(); });
   const auto admin = std::move(bound_admin);  // Its handlers must end before all of the above.
   recorder.serve(*admin);
+  admin->handle(kJobAccountsPath,
+                [&](const Json& /*request*/) { return Json(pack(runtime.accounts())); });
   admin->start([&] { return runtime.epoch() != 0; }, [&] { return runtime.stats(); });
   spdlog::info("agent {} is serving", id);
   // Tidying up may take minutes, and suspended handles must not wait for it.

@@ -3,6 +3,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
+#include "account/account.h"
 #include "agent_daemon/agent_threads.h"
 #include "daemon/catalog_client.h"
 #include "link/tally.h"
@@ -33,6 +34,8 @@ class AgentRuntime {
   AgentThreads& threads() { return threads_; }
   nlohmann::json stats();
   Tally tally();
+  JobAccount account_of(AttachedJob& job);
+  std::vector<JobAccount> accounts();
   // Drops what it keeps of removed tenants whose jobs have left.
   void forget_removed_tenants();
 

@@ -22,7 +22,45 @@ std::pair<Nanos, WireLoad> look_at_wire(AgentThreads& threads) {
       [&](Agent& /*agent*/, Nanos now) { return std::pair(now, threads.wire(now)); });
 }
 
+nlohmann::json metrics_of(const JobAccount& job) {
+  const TableAccount total = job.total();
+  return {{"name", job.name},
+          {"id", std::to_string(job.id)},
+          {"wait_seconds_total", total.wait_seconds()},
+          {"read_bytes_total", total[Count::kReadBytes]},
+          {"missed_bytes_total", total[Count::kMissedBytes]},
+          {"fetched_bytes_total", total[Count::kFetchedBytes]},
+          {"prefetched_bytes_total", total[Count::kPrefetchedBytes]},
+          {"used_prefetch_bytes_total", total[Count::kUsedBytes]},
+          {"written_bytes_total", total[Count::kWrittenBytes]}};
+}
+
 }  // namespace
+
+JobAccount AgentRuntime::account_of(AttachedJob& job) {
+  const JobDesks& desks = job.desk_keeper.desks();
+  JobAccount account{.name = job.name,
+                     .tenant = job.tenant,
+                     .id = job.id,
+                     .began_at = job.began_at,
+                     .seconds = static_cast<double>(clock_now() - job.began_at) / kSecond,
+                     .cache_bytes = std::uint64_t{job.layout.capacity()} * kBlockBytes,
+                     .predicts = job.predicts,
+                     .link_bytes_per_second = config_.link.gbps * 1e9 / 8};
+  account.prefetches = desks.added_to(threads_.locked([&](Agent& /*agent*/, Nanos /*now*/) {
+    return job.state != nullptr ? job.state->stats : FetchStats{};
+  }));
+  account.read(desks.desks.counters());
+  return account;
+}
+
+std::vector<JobAccount> AgentRuntime::accounts() {
+  std::vector<JobAccount> accounts;
+  for (const auto& each : threads_.jobs()) {
+    if (const auto job = each.lock()) accounts.push_back(account_of(*job));
+  }
+  return accounts;
+}
 
 AgentCounters AgentRuntime::counters() {
   return threads_.locked([](Agent& agent, Nanos /*now*/) { return agent.counters(); });
@@ -61,6 +99,8 @@ nlohmann::json AgentRuntime::stats() {
   lock.unlock();
 
   auto use = use_by_tenant(counters);
+  std::map<TenantId, std::vector<nlohmann::json>> jobs;
+  for (const JobAccount& job : accounts()) jobs[job.tenant].push_back(metrics_of(job));
   auto tenants = nlohmann::json::array();
   std::uint64_t corrupt_blocks = counters.corrupt_blocks + corrupt_answers_of_removed_;
   for (const auto& [id, tenant] : meters) {
@@ -69,6 +109,7 @@ nlohmann::json AgentRuntime::stats() {
     tenants.push_back(
         {{"tenant", std::to_string(id)},
          {"jobs", holdings[id].jobs},
+         {"job", jobs[id]},
          {"cache_blocks", holdings[id].cache_blocks},
          {"reads_total", tenant.reads},
          {"misses_total", tenant.misses},

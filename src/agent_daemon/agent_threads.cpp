@@ -90,11 +90,13 @@ void AgentThreads::desert_desks(AttachedJob& job, MemberId member) {
   }
 }
 
+std::vector<std::weak_ptr<AttachedJob>> AgentThreads::jobs() {
+  const std::scoped_lock lock(jobs_mutex_);
+  return {jobs_.begin(), jobs_.end()};
+}
+
 void AgentThreads::sweep_desks() {
-  std::unique_lock lock(jobs_mutex_);
-  const std::vector<std::weak_ptr<AttachedJob>> jobs(jobs_.begin(), jobs_.end());
-  lock.unlock();
-  for (const auto& each : jobs) {
+  for (const auto& each : jobs()) {
     if (const auto job = each.lock()) job->desk_keeper.sweep();
   }
 }

@@ -33,6 +33,8 @@ class AgentThreads {
 
   // Cancels the reads of a process that has gone.
   static void desert_desks(AttachedJob& job, MemberId member);
+  // A job can't finish detaching while one of these is locked.
+  std::vector<std::weak_ptr<AttachedJob>> jobs();
   // See DeskKeeper::sweep.
   void sweep_desks();
 

@@ -27,7 +27,9 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
 
 AttachedJob::AttachedJob(const AttachCall& call, Staff staff,
                          std::unique_ptr<MemoryCharge> memory_charge)
-    : charge(std::move(memory_charge)),
+    : name(call.name),
+      predicts(call.prefetch != FF_PREFETCH_OFF),
+      charge(std::move(memory_charge)),
       layout(call.cache_blocks),
       cache_memory("fairfetch-cache", layout.writable_bytes(), layout.bytes()),
       ring_file(ChannelTable::make_file()),

@@ -10,6 +10,7 @@
 #include "agent/planner.h"
 #include "agent_daemon/desk_keeper.h"
 #include "agent_daemon/memory_charge.h"
+#include "base/clock.h"
 #include "base/local_socket.h"
 #include "base/shared_memory.h"
 #include "base/warmer.h"
@@ -72,7 +73,10 @@ class AttachedJob final : public JobPort {
   }
   [[nodiscard]] bool has_planned() const { return !guesses.empty() || !indexed.empty(); }
 
-  // First, so that it is given back only once the memory has been.
+  const std::string name;
+  const bool predicts;
+  const Nanos began_at = clock_now();
+  // Before the memory, so that it is given back only once the memory has been.
   const std::unique_ptr<MemoryCharge> charge;
   const CacheLayout layout;
   const PartlyWritableMemory cache_memory;

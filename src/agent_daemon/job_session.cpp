@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "account/report.h"
 #include "admin/admin_client.h"
 #include "admin/wait_until.h"
 #include "agent_daemon/session_snapshots.h"
@@ -159,6 +160,8 @@ class JobSession {
         return unpin(handle(call.handle));
       case JobVerb::kReserve:
         return reserve(call.handle, call.size_bytes);
+      case JobVerb::kReport:
+        return {.message = format_report(node_.runtime.account_of(job_))};
       case JobVerb::kStats:
         return {.start = node_.runtime.incarnation(),
                 .stats = job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {

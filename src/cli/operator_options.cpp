@@ -51,6 +51,8 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name,
   return command.add_option_function<std::string>(name, parse, description)->type_name("SIZE");
 }
 
-void print_json(const nlohmann::json& value) { fmt::print("{}\n", value.dump(2)); }
+void print_json(const nlohmann::json& value) {
+  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+}
 
 }  // namespace ff

@@ -3,10 +3,11 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/size.h"
 #include "base/table.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
-#include "cluster/activity.h"
+#include "cluster/job_activity.h"
 
 namespace ff {
 namespace {
@@ -17,9 +18,10 @@ struct TopArguments {
   double interval_s = 1;
   bool once = false;
   bool json = false;
+  bool jobs = false;
 };
 
-enum class Format : std::uint8_t { kPlain, kCount, kPercent };
+enum class Format : std::uint8_t { kPlain, kCount, kPercent, kBytes };
 
 // Several keys share a cell, with slashes between them.
 struct Column {
@@ -33,6 +35,8 @@ std::string cell(const Json& value, Format format) {
   if (value.is_string()) return value;
   const double number = value;
   if (format == Format::kPercent) return fmt::format("{:.0f}%", 100 * number);
+  if (format == Format::kBytes)
+    return format_size(static_cast<std::uint64_t>(std::min(number, 1e18)));
   if (format == Format::kPlain) return fmt::format("{:g}", std::round(number * 1000) / 1000);
   if (number >= 1e6) return fmt::format("{:.1f}M", number / 1e6);
   return number >= 1e4 ? fmt::format("{:.0f}k", number / 1e3) : fmt::format("{:.0f}", number);
@@ -55,7 +59,25 @@ std::string section(const Json& rows, const std::vector<Column>& columns, std::s
          "\n";
 }
 
-std::string screen(const Json& activity, std::size_t most_rows) {
+std::string jobs_screen(const Json& activity, std::size_t most_rows) {
+  return section(activity["jobs"],
+                 {{"job", {"name"}},
+                  {"tenant", {"tenant"}},
+                  {"node", {"node"}},
+                  {"waiting", {"waiting"}, Format::kPercent},
+                  {"read/s", {"read_bytes_per_s"}, Format::kBytes},
+                  {"hits", {"hit_rate"}, Format::kPercent},
+                  {"fetched/s", {"fetched_bytes_per_s"}, Format::kBytes},
+                  {"prefetched/s", {"prefetched_bytes_per_s"}, Format::kBytes},
+                  {"used", {"used"}, Format::kPercent},
+                  {"written/s", {"written_bytes_per_s"}, Format::kBytes},
+                  {"slowest server", {"slowest_server"}},
+                  {"waits most for", {"table"}},
+                  {"cause", {"cause"}}},
+                 most_rows, 2);
+}
+
+std::string links_screen(const Json& activity, std::size_t most_rows) {
   const Column prefetched{"prefetch/s", {"prefetch_blocks_per_s"}};
   const Column accuracy{"accuracy", {"accuracy"}, Format::kPercent};
   const Column dropped{"dropped full/late/busy",
@@ -104,6 +126,16 @@ std::string screen(const Json& activity, std::size_t most_rows) {
                    prefetched,
                    dropped},
                   most_rows, 2);
+  return text;
+}
+
+// `lines` are those of the terminal. Each table takes three besides its rows.
+std::string screen(const Json& activity, std::size_t lines) {
+  const auto rows_of_each = [&](std::size_t tables) {
+    return std::max<std::size_t>(lines / tables, 6) - 4;
+  };
+  std::string text = activity.contains("jobs") ? jobs_screen(activity, rows_of_each(1))
+                                               : links_screen(activity, rows_of_each(4));
   if (const Json& silent = activity["silent"]; !silent.empty()) {
     text += fmt::format("No answer from {}{}\n", silent[0].get<std::string>(),
                         silent.size() > 1 ? fmt::format(" and {} more", silent.size() - 1) : "");
@@ -111,23 +143,28 @@ std::string screen(const Json& activity, std::size_t most_rows) {
   return text;
 }
 
-// For each of the four tables, which take three lines besides.
-std::size_t rows_that_fit() {
+std::size_t terminal_lines() {
   winsize window{};
   ioctl(STDOUT_FILENO, TIOCGWINSZ, &window);
-  return std::max(window.ws_row / 4 - 4, 2);
+  return window.ws_row;
 }
 
 void top(const ClusterConfig& config, const TopArguments& arguments) {
   const bool live = !arguments.once && !arguments.json && isatty(STDOUT_FILENO) != 0;
-  Snapshot before = take_snapshot(config);
-  if (before.controller.is_null() && std::ranges::all_of(before.servers, &Json::is_null)) {
-    fail(FF_UNAVAILABLE, "the cluster is not running: no server or controller answers");
+  const auto look = [&] {
+    return arguments.jobs ? take_snapshot_of_jobs(config) : take_snapshot(config);
+  };
+  Snapshot before = look();
+  const auto& others = arguments.jobs ? before.agents : before.servers;
+  if (before.controller.is_null() && std::ranges::all_of(others, &Json::is_null)) {
+    fail(FF_UNAVAILABLE, "the cluster is not running: no {} or controller answers",
+         arguments.jobs ? "agent" : "server");
   }
   while (true) {
     std::this_thread::sleep_for(std::chrono::duration<double>(arguments.interval_s));
-    Snapshot after = take_snapshot(config);
-    const Json activity = describe_activity(before, after, config.link.gbps);
+    Snapshot after = look();
+    const Json activity = arguments.jobs ? describe_jobs(before, after)
+                                         : describe_activity(before, after, config.link.gbps);
     before = std::move(after);
     if (arguments.json) {
       print_json(activity);
@@ -135,7 +172,7 @@ void top(const ClusterConfig& config, const TopArguments& arguments) {
       // Lines that wrapped on a narrow terminal would push the first table off the screen.
       constexpr std::string_view kClearAndClip = "\x1b[H\x1b[2J\x1b[?7l";
       constexpr std::string_view kWrap = "\x1b[?7h";
-      fmt::print("{}{}{}", kClearAndClip, screen(activity, rows_that_fit()), kWrap);
+      fmt::print("{}{}{}", kClearAndClip, screen(activity, terminal_lines()), kWrap);
     } else {
       fmt::print("{}", screen(activity, SIZE_MAX));
     }
@@ -147,10 +184,11 @@ void top(const ClusterConfig& config, const TopArguments& arguments) {
 void add_top(CLI::App& app) {
   auto arguments = std::make_shared<TopArguments>();
   CLI::App* command =
-      add_cluster_command(app, "top", "Watch each tenant and link",
+      add_cluster_command(app, "top", "Watch each tenant and link, or each job",
                           [arguments](const ClusterConfig& config) { top(config, *arguments); });
   command->add_option("--interval", arguments->interval_s, "Seconds between looks. Default: 1")
       ->check(CLI::Range(0.1, 3600.0));
+  command->add_flag("--jobs", arguments->jobs, "Show each job, and why it waits");
   command->add_flag("--once", arguments->once, "Print every row once, as when output is piped");
   command->add_flag("--json", arguments->json, "The same, as JSON");
 }

@@ -15,6 +15,7 @@ namespace ff {
 namespace {
 
 thread_local std::array<PollWindow, 4> windows_by_kind;
+thread_local Nanos waited_ns = 0;
 thread_local Crowding waiters_crowding;
 // If more polled than there are cores, they would keep out the agent, and the threads whose answers
 // have come.
@@ -35,7 +36,13 @@ std::uint32_t cores_of_process() {
 AgentWait::AgentWait(For what, Nanos now)
     : window_(windows_by_kind[static_cast<std::size_t>(what)]), began_(now) {}
 
-AgentWait::~AgentWait() { window_.note_wait(clock_now() - began_); }
+AgentWait::~AgentWait() {
+  const Nanos lasted_ns = clock_now() - began_;
+  window_.note_wait(lasted_ns);
+  waited_ns += lasted_ns;
+}
+
+Nanos take_waited_ns() { return std::exchange(waited_ns, 0); }
 
 // If the agent is on another core, polling holds nothing up. A crowded thread that slept would then
 // wait for its core again after each miss, and not only at the end of a time slice.

@@ -29,4 +29,7 @@ class AgentWait {
   const Nanos began_;
 };
 
+// How long this thread's waits have lasted since it last asked.
+Nanos take_waited_ns();
+
 }  // namespace ff

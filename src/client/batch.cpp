@@ -83,6 +83,7 @@ class BlockGather {
 void read_batch(Cursor& cursor, const std::shared_ptr<RegionHandle>& region, Numbers blocks,
                 std::byte* out) {
   region->check(blocks);
+  cursor.call_counts().count_read(*region, blocks.size() * kBlockBytes);
   BlockReads reads(cursor, region);
   for (const std::uint64_t block : blocks) {
     reads.add(block, 0, kBlockBytes, std::exchange(out, out + kBlockBytes));

@@ -70,6 +70,9 @@ struct ClientJob::Local {
   std::uint32_t counting_start = 0;
   ff_job_stats earlier{};
   ff_job_stats last{};
+  std::weak_ptr<Attachment> waits_counted_at;
+  std::uint64_t earlier_wait_ns = 0;
+  std::uint64_t last_wait_ns = 0;
 
   // A ForkGuard guards these.
   std::list<Cursor> cursors;
@@ -154,12 +157,26 @@ std::uint64_t ClientJob::demand_reads() {
   return misses;
 }
 
-ff_job_stats ClientJob::stats() {
+std::uint64_t ClientJob::wait_ns() {
+  Local& own = local();
+  const auto agent = own.link->attachment();
+  const std::scoped_lock lock(own.mutex);
+  if (own.waits_counted_at.lock() != agent) own.earlier_wait_ns = own.last_wait_ns;
+  own.waits_counted_at = agent;
+  return own.last_wait_ns = own.earlier_wait_ns + agent->desks().counters().wait_ns();
+}
+
+JobReply ClientJob::ask_after_events(JobVerb verb) {
   Local& own = local();
   const Nanos deadline = clock_now() + own.link->identity().timeout_ns();
   const Nanos whole_deadline = call_deadline();
   own.link->attachment()->await_events(deadline);
-  const JobReply reply = own.link->call({.verb = JobVerb::kStats}, whole_deadline);
+  return own.link->call({.verb = verb}, whole_deadline);
+}
+
+ff_job_stats ClientJob::stats() {
+  Local& own = local();
+  const JobReply reply = ask_after_events(JobVerb::kStats);
   ff_job_stats stats{.fetched_blocks = reply.stats.fetched_blocks,
                      .prefetched_blocks = reply.stats.prefetched_blocks,
                      .used_prefetches = reply.stats.used_prefetches,

@@ -33,6 +33,9 @@ class ClientJob {
   void close(RegionHandle& handle, Nanos deadline);
   ff_job_stats stats();
   std::uint64_t demand_reads();
+  std::uint64_t wait_ns();
+  // The agent has then counted all of this process's accesses so far.
+  JobReply ask_after_events(JobVerb verb);
 
  private:
   struct Local;

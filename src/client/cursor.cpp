@@ -97,7 +97,9 @@ void Cursor::touch(const RegionHandle& region, BlockKey key) {
 
 std::optional<ff_ticket> Cursor::start_read(const std::shared_ptr<RegionHandle>& region,
                                             BlockKey key, std::byte* out) {
+  call_counts_.count_read(*region, kBlockBytes);
   if (try_hit(*region, key, out)) return std::nullopt;
+  call_counts_.add(*region, Count::kMissedBytes, kBlockBytes);
   const ff_ticket ticket = take_ticket({});
   try {
     Ticket& details = tickets_[ticket];
@@ -160,6 +162,7 @@ ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_bloc
 
 void Cursor::count_write(const RegionHandle& region, std::uint32_t block, std::size_t patch_bytes) {
   bump(counts_.writes);
+  call_counts_.add(region, Count::kWrittenBytes, patch_bytes);
   if (trace_ == nullptr) return;
   const bool is_rows = patch_bytes <= kMostTracedRowBytes;
   trace_->record(is_rows ? TracedOp::kWriteRows : TracedOp::kWrite, region, block, 0, stream_);
@@ -179,7 +182,18 @@ void Cursor::tally(std::size_t reads, std::size_t misses) {
   bump(counts_.misses, misses);
 }
 
+void Cursor::begin_gather() {
+  call_counts_.begin_parts();
+  const RowParts& call = rows().parts();
+  for (std::size_t part = 0; part < call.parts.size(); ++part) {
+    call_counts_.add_part(*call.handles[part], call.parts[part].bytes());
+  }
+  is_gathering_ = true;
+}
+
 void Cursor::end_gather(std::size_t ranges) {
+  if (is_gathering_ && ranges != 0) call_counts_.count_parts_read();
+  call_counts_.charge_parts();
   is_gathering_ = false;
   tally(ranges, std::min(ranges, std::exchange(missed_parts_, 0)));
 }
@@ -248,6 +262,7 @@ void Cursor::note(const RegionHandle& region, const Run& run, Nanos now) {
   agent_->recall_planner();
   const bool is_write = kind == EventKind::kWrite;
   is_write ? bump(counts_.writes) : tally(blocks, kind == EventKind::kMiss ? blocks : 0);
+  if (is_write) call_counts_.add(region, Count::kWrittenBytes, kBlockBytes);
   const bool is_index = region.is_index.load(std::memory_order_relaxed) && !is_write;
   if (!is_index && trace_ == nullptr) return;
   const TracedOp read = is_row ? TracedOp::kReadRow : TracedOp::kRead;
@@ -288,6 +303,7 @@ void Cursor::hint(const RegionHandle& region, std::span<const std::uint64_t> blo
   const Nanos now = clock_now();
   const auto drop_rest = [&] { count_dropped_hints(blocks.size() * kBlockBytes); };
   if (!has_agent(now)) return drop_rest();
+  call_counts_.enter(region);
   for (; !blocks.empty(); blocks = blocks.subspan(1)) {
     while (!push_event(EventKind::kHint, region.key(blocks.front()), now)) {
       wake_planner();

@@ -7,6 +7,7 @@
 
 #include "client/agent_clock.h"
 #include "client/agent_link.h"
+#include "client/call_counts.h"
 #include "client/density.h"
 #include "client/open_call.h"
 #include "client/stalls.h"
@@ -153,11 +154,12 @@ class Cursor {
   void count_misses(std::size_t misses) { tally(0, misses); }
   void count_dropped_hints(std::size_t bytes);
   // In between, reads count as a gather's ranges, however those are cut, joined or read again.
-  void begin_gather() { is_gathering_ = true; }
+  void begin_gather();
   void end_gather(std::size_t ranges);
   [[nodiscard]] bool is_tracing() const { return trace_ != nullptr; }
 
   [[nodiscard]] const Counts& counts() const { return counts_; }
+  [[nodiscard]] CallCounts& call_counts() { return call_counts_; }
 
  private:
   // These keep apart the streams that threads get by default, and the small numbers that each of a
@@ -278,6 +280,7 @@ class Cursor {
   std::unique_ptr<PendingReads> reads_;
   std::optional<Density> density_;
   Counts counts_;
+  CallCounts call_counts_;
   std::array<Ticket, kTickets> tickets_;
 };
 

@@ -121,6 +121,9 @@ void Cursor::wait(ff_ticket ticket) {
   if (ticket < kTickets && tickets_[ticket].read != nullptr)
     return void(poll_read(ticket, /*waits=*/true));
   if (poll(ticket)) return;
+  const absl::Cleanup count = [this, region = tickets_[ticket].region] {
+    call_counts_.charge(*region, Count::kWriteWaitNs);
+  };
   const int agent_core = agent_->rings().demand_core.load(std::memory_order_relaxed) - 1;
   Whereabouts agent = agent_core == kNoCore ? Whereabouts::kRoaming : Whereabouts::kElsewhere;
   if (agent_core != kNoCore && agent_core == sched_getcpu()) agent = Whereabouts::kOnThisCore;

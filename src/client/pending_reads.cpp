@@ -1,5 +1,7 @@
 #include "client/pending_reads.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/cursor.h"
 #include "client/parcel_waits.h"
 #include "client/refusals.h"
@@ -68,6 +70,9 @@ bool PendingReads::poll(PendingRead& read) {
 }
 
 void PendingReads::wait(PendingRead& read, Until until) {
+  const absl::Cleanup count = [&] {
+    cursor_.call_counts().charge(*read.region, Count::kReadWaitNs);
+  };
   const BlockReading& reading = read.reading;
   for (Nanos others_due = 0;;) {
     Nanos due = 0;

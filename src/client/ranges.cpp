@@ -149,6 +149,7 @@ void hint_ranges(Cursor& cursor) {
     return;
   }
   for (std::size_t part = 0; part < rows.parts.size(); ++part) {
+    cursor.call_counts().enter(*rows.handles[part]);
     cursor.prefetcher().hint(cursor.attachment(), rows.parts[part], *rows.regions[part]);
   }
   if (!rows.parts.empty()) cursor.prefetcher().wake();

@@ -75,6 +75,10 @@ bool RowReads::pool(BagReading& reading, std::span<const BagPart> bags) {
     }
   }
   cursor_.count_misses(reading.missed_pieces());
+  for (std::size_t part = 0; part < bags.size() && !reading.has_declined(); ++part) {
+    cursor_.call_counts().miss_of_part(part, reading.missed_rows(part) * bags[part].rows.row_bytes,
+                                       /*is_batched=*/true);
+  }
   return !reading.has_declined();
 }
 
@@ -145,6 +149,10 @@ std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t>
       from_blocks_.push_back({static_cast<std::uint32_t>(looked_up.part), bytes, excerpt.at});
     }
     missed = missed.first(left);
+  }
+  if (!missed.empty()) {
+    cursor_.call_counts().miss_of_part(looked_up.part, looked_up.bytes_of(missed),
+                                       parts_.ranges > kMostObservedRanges);
   }
   if (!is_observed_) return missed.size();
   for (std::size_t index = 0, next_miss = 0; index < looked_up.pieces.size(); ++index) {

@@ -16,6 +16,9 @@ void StartedReading::add(const RowPart& part, const std::shared_ptr<RegionHandle
   parts_.push_back(owned_.emplace_back(part, region).part());
   handles_.push_back(region.get());
   ranges_ += part.ids.size();
+  if (parts_.size() == 1) counts_.write_with(CountWriter(first_agent_->desks().counters()));
+  counted_at_ = first_agent_;
+  counts_.add_part(*region, part.bytes());
 }
 
 void StartedReading::hurry() noexcept {
@@ -32,6 +35,9 @@ bool StartedReading::await(Nanos until) {
   ++waiters_;
   const absl::Cleanup leave = [&] { --waiters_; };
   std::unique_lock lock(mutex_);
+  const absl::Cleanup count = [&] {
+    if (const auto agent = lock ? counted_at_.lock() : nullptr) counts_.charge_parts();
+  };
   try {
     if (!drive(lock, until)) return false;
   } catch (const std::exception&) {
@@ -108,6 +114,13 @@ bool StartedReading::may_hit() {
   return site.desk().agent().has_permit(now()) && !site.agent()->has_dropped_cache();
 }
 
+std::size_t StartedReading::screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) {
+  if (const auto agent = missed.empty() ? nullptr : counted_at_.lock()) {
+    counts_.miss_of_part(looked_up.part, looked_up.bytes_of(missed), /*is_batched=*/false);
+  }
+  return missed.size();
+}
+
 bool StartedReading::has_its_turn() {
   const std::uint64_t ended = tally_.ended;
   if (call_ || is_hurried_ || tally_.begun - ended < kMostBegunByLooks) return true;
@@ -122,6 +135,7 @@ RowCall& StartedReading::call() {
   if (!call_) {
     call_ = std::make_unique<RowCall>(link_, std::move(first_agent_));
     ++tally_.begun;
+    counts_.count_parts_read();
     call_->start(parts_, handles_.data(), is_hurried_);
   }
   return *call_;
@@ -149,6 +163,7 @@ void StartedReading::settle(bool is_used) noexcept {
   const std::size_t bytes = std::exchange(prefetched_bytes_, 0);
   const std::shared_ptr<Attachment> agent = bytes == 0 ? nullptr : prefetched_at_.lock();
   if (!agent) return;
+  if (is_used && agent == counted_at_.lock()) counts_.add_to_parts(Count::kUsedBytes, bytes);
   ReadCounts& counts = agent->desks().counts();
   (is_used ? counts.used_prefetch_bytes : counts.wasted_prefetch_bytes) += bytes;
 }

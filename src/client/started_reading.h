@@ -4,6 +4,7 @@
 
 #include <exception>
 
+#include "client/call_counts.h"
 #include "client/row_call.h"
 
 namespace ff {
@@ -42,6 +43,7 @@ class StartedReading final : private ReadingDriver {
  private:
   Nanos now() override;
   bool may_hit() override;
+  std::size_t screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) override;
 
   // These need the mutex.
   bool has_its_turn();
@@ -71,6 +73,9 @@ class StartedReading final : private ReadingDriver {
   SinkOf<CopyRows> sink_;
   std::exception_ptr error_;
   const char* cancelled_because_ = nullptr;
+  // It may be used only while `counted_at_` lives.
+  CallCounts counts_;
+  std::weak_ptr<Attachment> counted_at_;
   // What came as a prefetch, until it is known whether anybody wanted it.
   std::weak_ptr<Attachment> prefetched_at_;
   std::size_t prefetched_bytes_ = 0;

@@ -1,1 +1,1 @@
-fairfetch_module(cluster ff_controller_daemon)
+fairfetch_module(cluster ff_controller_daemon ff_account)

@@ -67,10 +67,8 @@ void add_drops(Json& row, Figures& from) {
   add_rates(row, from, {"dropped_queue_full", "dropped_late", "dropped_busy"});
 }
 
-Json busiest_first(Json rows, const char* key) {
-  std::stable_sort(rows.begin(), rows.end(),
-                   [&](const Json& one, const Json& other) { return one[key] > other[key]; });
-  return rows;
+std::string name_among(const std::map<std::string, Json>& known, const std::string& id) {
+  return known.contains(id) ? known.at(id).at("name").get<std::string>() : "#" + id;
 }
 
 class Activity {
@@ -152,9 +150,7 @@ class Activity {
   }
 
  private:
-  [[nodiscard]] std::string name(const std::string& id) const {
-    return known_.contains(id) ? known_.at(id).at("name").get<std::string>() : "#" + id;
-  }
+  [[nodiscard]] std::string name(const std::string& id) const { return name_among(known_, id); }
   [[nodiscard]] double weight(const std::string& id) const {
     return known_.contains(id) ? known_.at(id).at("weight").get<double>() : 1;
   }
@@ -175,10 +171,23 @@ class Activity {
 
 }  // namespace
 
-Snapshot take_snapshot(const ClusterConfig& config) {
-  const auto stats = [&](const std::string& address) {
+Json busiest_first(Json rows, const char* key) {
+  std::stable_sort(rows.begin(), rows.end(),
+                   [&](const Json& one, const Json& other) { return one[key] > other[key]; });
+  return rows;
+}
+
+std::function<std::string(TenantId)> tenant_names(const Snapshot& snapshot) {
+  return [known = tenants_of(snapshot.controller)](TenantId tenant) {
+    return name_among(known, std::to_string(tenant));
+  };
+}
+
+Snapshot take_snapshot(const ClusterConfig& config, const std::string& agents_path,
+                       bool asks_servers) {
+  const auto stats = [&](const std::string& address, const std::string& path = "/stats") {
     try {
-      return admin_call(address, config.secret, "/stats", {}, config.timing.lease_ns);
+      return admin_call(address, config.secret, path, {}, config.timing.lease_ns);
     } catch (const Error& error) {
       if (error.status() != FF_UNAVAILABLE) throw;
       return Json();
@@ -189,10 +198,10 @@ Snapshot take_snapshot(const ClusterConfig& config) {
   snapshot.agents.resize(config.nodes.size());
   parallel_for(config.servers.size() + config.nodes.size(), kCallers, [&](std::size_t index) {
     if (index < config.servers.size()) {
-      snapshot.servers[index] = stats(config.servers[index].admin);
+      if (asks_servers) snapshot.servers[index] = stats(config.servers[index].admin);
     } else {
       const std::size_t node = index - config.servers.size();
-      snapshot.agents[node] = stats(config.nodes[node].admin);
+      snapshot.agents[node] = stats(config.nodes[node].admin, agents_path);
     }
   });
   for (const ControllerConfig& controller : config.controllers) {

@@ -15,7 +15,12 @@ struct Snapshot {
   std::vector<nlohmann::json> agents;
 };
 
-Snapshot take_snapshot(const ClusterConfig& config);
+Snapshot take_snapshot(const ClusterConfig& config, const std::string& agents_path = "/stats",
+                       bool asks_servers = true);
+
+// It gives "#ID" for one that no controller has named.
+std::function<std::string(TenantId)> tenant_names(const Snapshot& snapshot);
+nlohmann::json busiest_first(nlohmann::json rows, const char* key);
 
 // An object with the arrays "tenants", "links", "nodes" and "shares" (one row for each tenant that
 // prefetches on each link), busiest first, and "silent", the daemons that missed either look.

@@ -1,7 +1,14 @@
 #include "protocol/desks.h"
 
+#include "protocol/job_counters.h"
+
 namespace ff {
 namespace {
+
+struct AfterDesks {
+  DeskIndex index;
+  JobCounters counters;
+};
 
 // False if it was set already.
 bool set_bit(std::span<std::atomic<std::uint64_t>> words, std::uint32_t index) {
@@ -11,9 +18,17 @@ bool set_bit(std::span<std::atomic<std::uint64_t>> words, std::uint32_t index) {
 
 }  // namespace
 
+FileDescriptor Desks::make_file() {
+  return make_shared_file("fairfetch-desks", Array::kBytes + sizeof(AfterDesks));
+}
+
+JobCounters& Desks::counters() const {
+  return reinterpret_cast<AfterDesks*>(index_.data())->counters;
+}
+
 Desks::Desks(int file, Staff staff, Ring ring)
     : desks_(file),
-      index_(map_part(file, Array::kBytes, sizeof(DeskIndex))),
+      index_(map_part(file, Array::kBytes, sizeof(AfterDesks))),
       staff_(staff),
       ring_(std::move(ring)) {}
 

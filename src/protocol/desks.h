@@ -8,15 +8,15 @@
 
 namespace ff {
 
+struct JobCounters;
+
 // Thread-safe. The parcels of one desk are posted by one thread at a time.
 class Desks {
  public:
   // Wakes a courier that is not polling the job.
   using Ring = std::function<void(std::uint32_t courier)>;
 
-  static FileDescriptor make_file() {
-    return make_shared_file("fairfetch-desks", Array::kBytes + sizeof(DeskIndex));
-  }
+  static FileDescriptor make_file();
 
   // The descriptor must stay open until `forget_file`. It may be kNoFile.
   Desks(int file, Staff staff, Ring ring);
@@ -24,6 +24,7 @@ class Desks {
 
   Desk& operator[](std::uint32_t desk) const { return desks_[desk]; }
   [[nodiscard]] DeskIndex& index() const { return *reinterpret_cast<DeskIndex*>(index_.data()); }
+  [[nodiscard]] JobCounters& counters() const;
   [[nodiscard]] ReadCounts& counts() const { return index().counts; }
   [[nodiscard]] const Staff& staff() const { return staff_; }
   // How many have ever been taken, as far as they can be mapped.

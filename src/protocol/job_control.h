@@ -15,7 +15,7 @@
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 8;
+inline constexpr std::uint32_t kJobProtocolVersion = 9;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
@@ -75,6 +75,7 @@ enum class JobVerb : std::uint8_t {
   kClose,
   kDelete,
   kStats,
+  kReport,  // The reply's message is the text.
   kList,
   kDeclareIndex,
   kRestore,   // Opens again what the process had open with an earlier agent, or inherited.

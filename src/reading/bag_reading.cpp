@@ -126,6 +126,7 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
     for (RowPlace& place : table.places) place.forget();
   } else if (const std::size_t bytes = lookup.find(pieces, places, RowLookup::Purpose::kRead)) {
     agent.desks->counts().used_prefetch_bytes += bytes;
+    desk_->counts().add_to_region(region.id, Count::kUsedBytes, bytes);
   }
   Piece* const missed = missed_.data();
   std::uint32_t* const miss_of = table.miss_of.data();

@@ -38,6 +38,9 @@ class BagReading {
   [[nodiscard]] Urgency urgency() const { return urgency_; }
   [[nodiscard]] bool has_unconfirmed_hits() const { return stage_ == Stage::kConfirming; }
   [[nodiscard]] std::size_t missed_pieces() const { return missed_pieces_; }
+  [[nodiscard]] std::size_t missed_rows(std::size_t part) const {
+    return tables_[part].missed.size();
+  }
   [[nodiscard]] std::size_t arrived_bytes() const { return arrived_bytes_ + sums_.arrived_bytes(); }
   [[nodiscard]] std::size_t summed_rows() const { return sums_.summed_rows(); }
 

@@ -141,6 +141,7 @@ void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
   }
   Piece* const pieces = desk_->arrived_pieces_.data();
   std::uint32_t* const tags = desk_->arrived_tags_.data();
+  const CountWriter counts = desk_->counts();
   while (!entries.empty()) {
     const std::uint16_t region = entries.front().region;
     const std::byte* const bytes = room(answer_at);
@@ -150,11 +151,13 @@ void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
       tags[count] = entries[count].tag;
       answer_at += entries[count].piece.length;
     }
+    const auto size = static_cast<std::size_t>(room(answer_at) - bytes);
+    counts.note_fetched(regions_[region]->id, entries.front().server, size, was_prefetched);
     recipient({*regions_[region],
                {pieces, count},
                {tags, count},
                bytes,
-               static_cast<std::size_t>(room(answer_at) - bytes),
+               size,
                are_uncached_[region] ? std::nullopt : asked,
                was_prefetched,
                [&](std::size_t piece) { return entries[piece].lessors; }});

@@ -7,6 +7,7 @@
 
 #include "cache/row_writer.h"
 #include "protocol/crowds.h"
+#include "protocol/job_counters.h"
 #include "reading/agent_view.h"
 
 namespace ff {
@@ -29,6 +30,11 @@ class HeldDesk {
   // These three take one if none is held.
   std::uint32_t number();
   Desk& desk();
+  // For the job's report.
+  [[nodiscard]] CountWriter counts() const {
+    JobCounters& counters = agent_->desks->counters();
+    return is_held() ? CountWriter::of_desk(counters, number_) : CountWriter(counters);
+  }
   // Adds the rows to the row cache. The desk's number is its seat, so the cache too has as many
   // writers as there are reads.
   void cache(const Delivery& delivery, RowWriter::Arrival arrival);

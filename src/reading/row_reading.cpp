@@ -168,7 +168,11 @@ bool RowReading::take_pinned(ReadingDriver& driver, const RowLookup& lookup) {
 
 std::size_t RowReading::find(Run& run) {
   RowPlace* const places = &places_[run.begin];
-  used_hint_bytes_ += run.lookup.find(pieces_of(run), places, RowLookup::Purpose::kRead);
+  if (const std::size_t bytes =
+          run.lookup.find(pieces_of(run), places, RowLookup::Purpose::kRead)) {
+    used_hint_bytes_ += bytes;
+    desk_->counts().add_to_region(parts_[run.part].region->id, Count::kUsedBytes, bytes);
+  }
   std::uint16_t* const missed = missed_.data();
   std::size_t count = 0;
   for (std::uint32_t index = 0, size = run.end - run.begin; index < size; ++index) {

@@ -18,6 +18,13 @@ struct LookedUp {
   const Excerpt* excerpts;
   const RowPlace* places;
   bool is_pinned;
+
+  // What the caller wanted of these.
+  [[nodiscard]] std::uint64_t bytes_of(std::span<const std::uint16_t> indexes) const {
+    std::uint64_t bytes = 0;
+    for (const std::uint16_t index : indexes) bytes += excerpts[index].size;
+    return bytes;
+  }
 };
 
 // What a reading asks of whoever drives it.

@@ -154,7 +154,7 @@ void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
   const std::byte* const gaps = end.has_gaps ? &desk.room[flight.gaps_at()] : nullptr;
   const bool is_usable = end.status == FF_OK && is_good(flight, end, gaps, clock);
   const std::byte* bytes = &desk.room[flight.room_at];
-  for (std::size_t next = 0; const Sum& sum : sums_of(flight)) {
+  for (std::size_t next = 0, uncounted_bytes = 0; const Sum& sum : sums_of(flight)) {
     std::uint32_t rows = sum.rows;
     for (std::size_t at = next; at < next + sum.rows && (gaps != nullptr || !is_usable); ++at) {
       if (is_usable && has_come(gaps, at)) continue;
@@ -165,7 +165,12 @@ void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
       add_row(sum_element(table.element), table.row_bytes / stored_bytes(table.element), bytes,
               table.out[sum.bag]);
       arrived_bytes_ += bytes_of(sum);
+      uncounted_bytes += bytes_of(sum);
       summed_rows_ += rows;
+    }
+    if (&sum == &sums_of(flight).back() || (&sum)[1].table != sum.table) {
+      desk_->counts().note_fetched(tables_[sum.table].region, flight.server,
+                                   std::exchange(uncounted_bytes, 0), /*is_prefetch=*/false);
     }
     next += sum.rows;
     bytes += bytes_of(sum);

@@ -5,6 +5,7 @@ import enum
 import functools
 import importlib.util
 import operator
+import math
 import os
 from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
@@ -58,6 +59,10 @@ class JobStats(NamedTuple):
     dropped_prefetches: int
     predictor_ns: int
     predictor_bytes: int
+    wait_seconds: float = math.nan  # A mapping doesn't count it.
+
+
+JOB_COUNTS = len(JobStats._fields) - 1  # Those of ff_job_stats.
 
 
 class MappingStats(NamedTuple):
@@ -205,6 +210,9 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_join": (c_int, c_char_p, c_char_p, c_void_p),
     "ff_detach": (None, c_void_p),
     "ff_stats": (c_int, c_void_p, c_void_p),
+    "ff_wait_seconds": (c_int, c_void_p, c_void_p),
+    "ff_report": (c_int, c_void_p, c_void_p),
+    "ff_report_free": (None, c_void_p),
     "ff_create": (c_int, c_void_p, c_char_p, c_void_p, c_void_p),
     "ff_create_wide": (c_int, c_void_p, c_char_p, c_void_p, c_size_t, ctypes.c_uint32, c_void_p),
     "ff_first_block_bytes": (c_size_t, c_void_p),

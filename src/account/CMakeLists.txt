@@ -1,0 +1,1 @@
+fairfetch_module(account ff_protocol)

@@ -1,0 +1,1 @@
+fairfetch_tests(account ff_account)
