@@ -92,6 +92,7 @@ LocalOptions cluster_options(const ClusterSpec& spec, const std::filesystem::pat
                        .slowdown = std::llround(spec.slowdown),
                        .job_threads = job_threads};
   options.link.gbps = spec.link_gbps;
+  options.racks = spec.racks;
   return options;
 }
 

@@ -140,8 +140,8 @@ class ScenarioReader {
   Scenario read(const toml::table& document) {
     const TomlTable root(document, "the scenario",
                          {"cluster", "region", "job", "flooder", "fault"});
-    read_cluster(root.table(
-        "cluster", {"servers", "nodes", "link_gbps", "delay_us", "jitter_us", "slowdown"}));
+    read_cluster(root.table("cluster", {"servers", "nodes", "racks", "link_gbps", "delay_us",
+                                        "jitter_us", "slowdown"}));
     for (const TomlTable& region : root.tables(
              "region", {"name", "blocks", "sealed", "server", "row_bytes", "min_servers"})) {
       read_region(region);
@@ -165,7 +165,7 @@ class ScenarioReader {
       read_flooder(flooder);
     }
     for (const TomlTable& fault :
-         root.tables("fault", {"kind", "server", "at_ms", "duration_ms"})) {
+         root.tables("fault", {"kind", "server", "rack", "at_ms", "duration_ms"})) {
       read_fault(fault);
     }
     make_traces();
@@ -180,6 +180,7 @@ class ScenarioReader {
     cluster.servers = read_count(table, "servers", kMaxServers, cluster.servers, overrides_.size);
     written_nodes_ = read_count(table, "nodes", kMaxNodes, cluster.nodes, 1);
     cluster.nodes = read_count(table, "nodes", kMaxNodes, cluster.nodes, overrides_.size);
+    if (table.has("racks")) cluster.racks = read_count(table, "racks", kMaxServers, 0, 1);
     cluster.slowdown = table.number("slowdown", 1.0, 1e4, 1);
     cluster.link_gbps = table.number("link_gbps", 0.001, 1e4, cluster.link_gbps) / cluster.slowdown;
     cluster.delay_us = table.number("delay_us", 0.0, 1e5, cluster.delay_us) * cluster.slowdown;
@@ -264,11 +265,26 @@ class ScenarioReader {
   void read_fault(const TomlTable& table) {
     const std::string kind = table.text("kind");
     if (kind != "kill" && kind != "pause") table.reject("kind", "kind must be kill or pause");
-    scenario_.faults.push_back(
-        {.kind = kind == "kill" ? FaultSpec::Kind::kKill : FaultSpec::Kind::kPause,
-         .server = read_index(table, "server", scenario_.cluster.servers),
-         .at_ns = std::llround(static_cast<double>(read_ms(table, "at_ms")) * overrides_.length),
-         .duration_ns = table.has("duration_ms") ? read_ms(table, "duration_ms") : kNever});
+    for (const ServerId server : read_victims(table)) {
+      scenario_.faults.push_back(
+          {.kind = kind == "kill" ? FaultSpec::Kind::kKill : FaultSpec::Kind::kPause,
+           .server = server,
+           .at_ns = std::llround(static_cast<double>(read_ms(table, "at_ms")) * overrides_.length),
+           .duration_ns = table.has("duration_ms") ? read_ms(table, "duration_ms") : kNever});
+    }
+  }
+
+  [[nodiscard]] std::vector<ServerId> read_victims(const TomlTable& fault) const {
+    const ClusterSpec& cluster = scenario_.cluster;
+    if (!fault.has("rack")) return {read_index(fault, "server", cluster.servers)};
+    if (fault.has("server")) fault.reject("rack", "a fault has either a server or a rack");
+    if (cluster.racks == 0) fault.reject("rack", "the cluster has no racks");
+    std::vector<ServerId> servers;
+    for (std::size_t server = read_index(fault, "rack", cluster.racks); server < cluster.servers;
+         server += cluster.racks) {
+      servers.push_back(static_cast<ServerId>(server));
+    }
+    return servers;
   }
 
   // A table with a count stands for that many jobs, on consecutive nodes.

@@ -15,6 +15,7 @@ namespace ff {
 struct ClusterSpec {
   std::size_t servers = 4;
   std::size_t nodes = 4;
+  std::size_t racks = 0;  // Servers take them in turn. 0: they name none.
   double link_gbps = 25;
   double delay_us = 10;  // One way.
   double jitter_us = 0;  // The median of a further delay, which has a long tail.

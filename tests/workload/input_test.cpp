@@ -229,6 +229,8 @@ TEST_F(ScenarioFile, AMistakeIsNamedByFileAndLine) {
                   "9\nrow_bytes = 64",
             "16: region 't' is a table"},
            {"[[fault]]\nkind = 'melt'", "16: kind must be kill or pause"},
+           {"[[fault]]\nkind = 'kill'\nrack = 0", "17: the cluster has no racks"},
+           {"[[fault]]\nkind = 'kill'\nrack = 0\nserver = 0", "17: a fault has either a server"},
        }) {
     EXPECT_THAT(failure_of([&] { load(test.first); }), HasSubstr("s.toml:" + test.second));
   }

@@ -39,6 +39,7 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
           .servers = spec.servers,
           .nodes = spec.nodes,
           .capacity_blocks = 2 * blocks + kExtentBlocks,
+          .racks = spec.racks,
           .timing = Timing{}.slowed(slowdown_of(scenario)),
           .link = {.gbps = spec.link_gbps, .protect = options.protect},
           .server_costs = options.charges_work ? kServerCosts : DaemonCosts{},
