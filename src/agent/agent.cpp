@@ -31,6 +31,7 @@ void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos
                    node_.network.send(link, Lane::kDemand, Invalidated{invalidation.sequence});
                  },
                  [&](const Grant& grant) {
+                   node_.admission->set_payload_part(node_.network.wire(now).payload_part);
                    if (server) on_grant(*server, link, grant, now);
                  },
                  [&](const Hold& hold) { gate_.on_hold(link, hold, now); },

@@ -38,7 +38,13 @@ Nanos time_to_drain(double bytes, double bytes_per_ns) {
 
 }  // namespace
 
-Pacer::Pacer(double ceiling_gbps) : ceiling_(ceiling_gbps / 8 * kUtilization), control_(ceiling_) {}
+Pacer::Pacer(double ceiling_gbps)
+    : line_rate_(ceiling_gbps / 8), ceiling_(line_rate_ * kUtilization), control_(ceiling_) {}
+
+void Pacer::set_payload_part(double part) {
+  const double ceiling = line_rate_ * kUtilization * part;
+  if (std::exchange(ceiling_, ceiling) != ceiling) control_.set_ceiling(ceiling);
+}
 
 void Pacer::advance(Nanos now, double other_bytes) {
   const auto passed_ns = static_cast<double>(now - std::exchange(now_, now));

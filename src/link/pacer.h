@@ -20,6 +20,8 @@ class Pacer {
  public:
   explicit Pacer(double ceiling_gbps);
 
+  // As in WireLoad.
+  void set_payload_part(double part);
   // Call before asking for room. `other_bytes` have crossed since the last call, and were not
   // spent.
   void advance(Nanos now, double other_bytes = 0);
@@ -69,7 +71,8 @@ class Pacer {
   [[nodiscard]] Nanos wire_drained_to(double level) const;
   [[nodiscard]] Nanos path_due() const;
 
-  double ceiling_;  // Bytes a nanosecond.
+  double line_rate_;  // Bytes a nanosecond, like the next.
+  double ceiling_;
   RateControl control_;
   double wire_level_ = 0;
   double path_level_ = 0;

@@ -26,6 +26,10 @@ class RateControl {
   explicit RateControl(double ceiling_bytes_per_ns)
       : ceiling_(ceiling_bytes_per_ns), limit_(ceiling_) {}
 
+  void set_ceiling(double bytes_per_ns) {
+    ceiling_ = bytes_per_ns;
+    limit_ = limit_of(hop_);
+  }
   // `sent_bytes` is the count of PathSample::bytes, with all that is on its way.
   void add(const PathSample& sample, double sent_bytes, Nanos now);
   // The lag on the demand lane. A queue that is not there too may be in a thread's socket, where it

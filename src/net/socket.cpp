@@ -135,6 +135,12 @@ bool is_remote(int socket) {
   }
 }
 
+std::size_t segment_bytes(int socket) {
+  int bytes = 0;
+  socklen_t length = sizeof bytes;
+  return getsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &bytes, &length) == 0 ? bytes : 0;
+}
+
 void limit_silence(int socket, Nanos lease_ns, bool even_when_idle) {
   const Nanos silence_ns = std::clamp(2 * lease_ns, kShortestSilenceNs, kLongestSilenceNs);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(silence_ns / kMillisecond));

@@ -32,6 +32,8 @@ FileDescriptor accept_from(int listener);
 
 // Whether the peer is on another host.
 bool is_remote(int socket);
+// What one full packet of a connected socket carries. 0 if the kernel does not say.
+std::size_t segment_bytes(int socket);
 // Makes a connected socket fail once its peer has taken nothing for 4 s, or two leases if that is
 // longer. The kernel then has no need to probe a link on which leases are being renewed.
 void limit_silence(int socket, Nanos lease_ns, bool even_when_idle);

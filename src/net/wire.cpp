@@ -27,6 +27,15 @@ void Wire::send(std::string& head, std::size_t payload_bytes, Nanos now) {
   stamp_times(head, now, carried_at - now);
 }
 
+// A sender that left the headers out would meet a queue at 94% of its rate, and take that for a
+// slow hop. See journal/long-sends.md.
+void Wire::note_segment_bytes(std::size_t bytes) {
+  constexpr double kPacketOverheadBytes = 38 + 20 + 32;  // Ethernet with its gaps, IP and TCP.
+  if (is_emulated() || bytes == 0) return;
+  const auto payload = static_cast<double>(bytes);
+  shared_->payload_part = payload / (payload + kPacketOverheadBytes);
+}
+
 void Wire::throttle(double gbps, Nanos now) {
   if (!is_emulated()) fail(FF_INVALID, "only an emulated link can be throttled");
   if (!(gbps > 0)) fail(FF_INVALID, "a link's rate must be above 0 Gb/s");

@@ -31,8 +31,11 @@ class Wire {
   // Throws unless the wire is emulated.
   void throttle(double gbps, Nanos now);
   [[nodiscard]] WireLoad load() const {
-    return {shared_->offered_bytes.load(std::memory_order_relaxed)};
+    return {shared_->offered_bytes.load(std::memory_order_relaxed),
+            shared_->payload_part.load(std::memory_order_relaxed)};
   }
+  // A connection to another host has been made, whose packets each carry this much.
+  void note_segment_bytes(std::size_t bytes);
 
  private:
   using Contended = HostOptions::Contended;
@@ -40,6 +43,7 @@ class Wire {
   struct alignas(64) Shared {
     std::optional<WireEmulator> emulator;
     std::atomic<std::uint64_t> offered_bytes = 0;
+    std::atomic<double> payload_part = 1;
   };
 
   const Contended contended_;

@@ -42,6 +42,7 @@ Worker::Worker(Options options, Switchboard& board, Wire& wire,
                std::function<void(Errands&)> wake_others)
     : options_(std::move(options)),
       board_(board),
+      wire_(wire),
       wake_others_(std::move(wake_others)),
       may_doze_(!options_.spin && options_.delay_ns >= kLongDelayNs),
       poller_(may_doze_),
@@ -69,7 +70,10 @@ void Worker::adopt(ConnectionPtr connection, FileDescriptor socket) {
   if (remote)
     limit_silence(socket.get(), options_.lease_ns,
                   connection->lane == Lane::kDemand || connection->is_line);
-  if (remote && connection->lane == Lane::kBulk) mark_as_bulk(socket.get());
+  if (remote && connection->lane == Lane::kBulk) {
+    mark_as_bulk(socket.get());
+    wire_.note_segment_bytes(segment_bytes(socket.get()));
+  }
   connection->socket = std::move(socket);
   connection->poller = &poller_;
   connection->is_remote = remote;

@@ -79,6 +79,7 @@ class Worker {
 
   const Options options_;
   Switchboard& board_;
+  Wire& wire_;
   const std::function<void(Errands&)> wake_others_;
   bool may_doze_;         // Whether it may leave its sockets alone: see DelayLine.
   Nanos drained_at_ = 0;  // When they were last known to hold nothing more.

@@ -69,7 +69,7 @@ void DemandReads::advance(Lane lane, Nanos now) {
   for (const OrderPtr& order : relayed_.take_all()) queue_.push(order, now);
   picked_.clear();
   if (const auto question = scheduler_->pick(lane, now, network_.wire(now), picked_, picked_)) {
-    network_.send(question->link, question->lane, question->echo);
+    queue_.ask(*question, picked_.front());
   }
   for (const Transfer& transfer : picked_) queue_.serve(transfer, now);
   queue_.flush();

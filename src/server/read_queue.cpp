@@ -71,6 +71,15 @@ class ReadChore final : public Chore {
   Grace::Visit visit_;  // The outlet may have frames until the chore is destroyed.
 };
 
+class EchoChore final : public Chore {
+ public:
+  explicit EchoChore(const Echo& echo) : echo_(echo) {}
+  void run(Outlet& outlet) override { outlet.send(echo_); }
+
+ private:
+  const Echo echo_;
+};
+
 }  // namespace
 
 void ReadQueue::take(Asker asker, const Gather& gather, bool is_machines, Nanos now) {
@@ -196,6 +205,16 @@ void ReadQueue::serve(const Transfer& transfer, Nanos now) {
 }
 
 void ReadQueue::refuse(const Transfer& transfer, Reason reason) { add_to_run(transfer, reason); }
+
+void ReadQueue::ask(const Question& question, const Transfer& first) {
+  const bool is_read =
+      first.kind == TransferKind::kPrefetchSlice || first.kind == TransferKind::kDemandSlice;
+  if (is_read && question.link == first.link && question.lane == Lane::kBulk) {
+    network_.hand_out(question.link, question.lane, std::make_unique<EchoChore>(question.echo));
+  } else {
+    network_.send(question.link, question.lane, question.echo);
+  }
+}
 
 bool ReadQueue::is_outdated(const Transfer& transfer, const ClusterMap& map) const {
   const ReadOrder& order = *queued_.at(transfer.task / kMostGatherPieces).order;

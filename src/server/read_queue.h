@@ -31,6 +31,8 @@ class ReadQueue {
   // must follow.
   void serve(const Transfer& transfer, Nanos now);
   void refuse(const Transfer& transfer, Reason reason);
+  // Sends it ahead of the transfers that were picked with it: in their first send, if it can.
+  void ask(const Question& question, const Transfer& first);
   void flush();
   // Whether each of its pieces' shards has changed since it was routed.
   [[nodiscard]] bool is_outdated(const Transfer& transfer, const ClusterMap& map) const;

@@ -57,7 +57,7 @@ void Server::pick_batch(Nanos now) {
   dropped_.clear();
   const auto question =
       replica_.scheduler->pick(Lane::kBulk, now, replica_.network.wire(now), batch_, dropped_);
-  if (question) replica_.network.send(question->link, question->lane, question->echo);
+  if (question) reads_.ask(*question, batch_.front());
   for (const Transfer& transfer : dropped_) drop(transfer);
 }
 

@@ -27,6 +27,7 @@ LinkRig::LinkRig(const RigOptions& options)
   }
   for (std::size_t i = 0; i < options.nodes; ++i) {
     nodes_.push_back({make_admission(options.node_link, i), WireEmulator(options.wire_gbps)});
+    nodes_.back().admission->set_payload_part(options.payload_part);
   }
   schedule({.at = now_, .kind = Kind::kSample});
 }
@@ -195,8 +196,8 @@ void LinkRig::advance(Server& server, Lane lane) {
   if (server.scheduler->next_due(lane) > now_) return;
   send_.clear();
   dropped_.clear();
-  if (const auto question =
-          server.scheduler->pick(lane, now_, server.wire.load(), send_, dropped_)) {
+  const WireLoad load{server.wire.load().offered_bytes, options_.payload_part};
+  if (const auto question = server.scheduler->pick(lane, now_, load, send_, dropped_)) {
     send_echo(server, *question);
   }
   for (const Transfer& transfer : send_) transmit(server, transfer);

@@ -27,6 +27,7 @@ struct RigOptions {
   Nanos jitter_ns = 0;       // Each way. See jitter_at.
   std::uint64_t seed = 1;
   Nanos even_jitter_ns = 0;  // Up to this much more each way, with no tail.
+  double payload_part = 1;   // As the hosts are told it. See WireLoad.
 };
 
 // A job that always has more to prefetch, from all servers in turn.
@@ -67,6 +68,10 @@ class LinkRig {
 
   void run_for(Nanos period);
 
+  [[nodiscard]] bool has_limit() const {
+    return servers_[0].scheduler->limit_bytes_per_ns() > 0 ||
+           nodes_[0].admission->limit_bytes_per_ns() > 0;
+  }
   [[nodiscard]] Nanos now() const { return now_; }
   // The probe's reads since the last call, shortest first.
   std::vector<Nanos> take_waits();

@@ -30,6 +30,24 @@ INSTANTIATE_TEST_SUITE_P(Paths, Gates,
                                   std::to_string(static_cast<int>(std::get<Hop>(each.param)));
                          });
 
+TEST(PacketHeaders, AreNotTakenForASlowHop) {
+  constexpr double kPayloadPart = 1448.0 / 1538;
+  for (const bool is_told : {false, true}) {
+    LinkRig rig({.payload_part = is_told ? kPayloadPart : 1});
+    rig.server_hop(0).limit(kPayloadPart * LinkOptions().gbps, kWireBurstBytes);
+    rig.node_hop(0).limit(kPayloadPart * LinkOptions().gbps, kWireBurstBytes);
+    rig.add_job({});
+    rig.start_probe(1);
+    bool had_limit = false;
+    for (int look = 0; look < 200; ++look) {
+      rig.run_for(kMillisecond);
+      had_limit |= rig.has_limit();
+    }
+    EXPECT_EQ(had_limit, !is_told);
+    EXPECT_GE(rig.utilization(100 * kMillisecond, kPayloadPart * LinkOptions().gbps), 0.9);
+  }
+}
+
 constexpr double kLightProbe = Path().probe_part / 3;
 constexpr Path kRack{"Rack", 2.5, 100 * kMicrosecond, 15 * kMicrosecond};
 constexpr Path kTunnel{"Tunnel", 0.25, 750 * kMicrosecond, 375 * kMicrosecond};

@@ -127,6 +127,7 @@ class FairAdmission final : public Admission {
                     pauses_.empty() ? kNever : pauses_.begin()->first);
   }
 
+  void set_payload_part(double part) override { pacer_.set_payload_part(part); }
   void set_weights(const std::vector<TenantWeight>& weights) override {
     shares_.set_weights(weights);
     for (const TrafficClass traffic : {TrafficClass::kBatch, TrafficClass::kPrefetch}) {

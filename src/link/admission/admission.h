@@ -53,6 +53,8 @@ class Admission {
   virtual void answered(const Answer& answer, Nanos now) = 0;
   [[nodiscard]] virtual Nanos next_due() const = 0;
 
+  // As in WireLoad.
+  virtual void set_payload_part(double /*part*/) {}
   virtual void set_weights(const std::vector<TenantWeight>& weights) = 0;
   virtual void settle(const Usage& usage, Nanos now) = 0;
   // From 0, idle links, to 1, the job's prefetches being held back or dropped.

@@ -94,6 +94,7 @@ class SharedAdmission::Seat final : public Admission {
  public:
   Seat(const SharedAdmission& shared, TrafficClass traffic, std::function<void()> wake)
       : table_(traffic == TrafficClass::kPrefetch ? *shared.prefetches_ : *shared.batches_),
+        batches_(*shared.batches_),
         prefetches_(*shared.prefetches_),
         takes_turns_(traffic != TrafficClass::kDemand),
         wake_(std::move(wake)) {
@@ -126,6 +127,14 @@ class SharedAdmission::Seat final : public Admission {
     });
     inner().remove_job(asker);
     table_.askers.erase(asker);
+  }
+  // For all seats.
+  void set_payload_part(double part) override {
+    if (std::exchange(payload_part_, part) == part) return;
+    for (Table* table : {&batches_, &prefetches_}) {
+      const auto lock = table->lock();
+      table->admission->set_payload_part(part);
+    }
   }
   void set_weights(const std::vector<TenantWeight>& weights) override {
     if (!takes_turns_) return;
@@ -265,6 +274,7 @@ class SharedAdmission::Seat final : public Admission {
   }
 
   Table& table_;
+  Table& batches_;
   Table& prefetches_;
   const bool takes_turns_;
   const std::function<void()> wake_;
@@ -274,6 +284,7 @@ class SharedAdmission::Seat final : public Admission {
   mutable absl::flat_hash_map<ServerId, Known<std::uint64_t>> allowances_;
   Nanos now_ = 0;
   Nanos due_ = kNever;
+  double payload_part_ = 1;
   bool must_look_ = false;
 
   alignas(kCacheLine) std::atomic<bool> has_turns_ = false;

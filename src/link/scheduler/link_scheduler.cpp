@@ -75,6 +75,7 @@ class FairScheduler final : public LinkScheduler {
                                std::vector<Transfer>& dropped) override {
     FF_ASSERT(demand_.is_in_order(now) && batch_.is_in_order(now));
     FF_ASSERT(is_prefetcher_in_order(now));
+    pacer_.set_payload_part(wire.payload_part);
     unspent_bytes_ +=
         static_cast<double>(wire.offered_bytes - std::exchange(offered_bytes_, wire.offered_bytes));
     pacer_.advance(now, std::max(unspent_bytes_, 0.0));
