@@ -46,6 +46,7 @@ void BlockReads::miss(const CacheReader::Place& place, std::byte* out) {
   if (misses_ == nullptr) misses_ = &cursor_.pending_reads().begin(region_, is_long_, deadline_);
   cursor_.call_counts().add(*region_, Count::kMissedBytes, place.size);
   misses_->reading.add(place, out);
+  if (!offers_) misses_->reading.pass_cache_by();
 }
 
 }  // namespace ff

@@ -17,6 +17,8 @@ class BlockReads {
   BlockReads(const BlockReads&) = delete;
   BlockReads& operator=(const BlockReads&) = delete;
 
+  // For a caller with a cache of its own. What misses is not offered to the job's.
+  void pass_cache_by() { offers_ = false; }
   void add(std::uint64_t block, std::size_t offset, std::size_t size, std::byte* out);
   // Waits for all that were added. More may follow.
   void finish();
@@ -33,6 +35,7 @@ class BlockReads {
   std::array<std::byte*, kExtentBlocks> outs_;
   std::size_t count_ = 0;
   bool is_long_ = false;
+  bool offers_ = true;
   PendingRead* misses_ = nullptr;
 };
 

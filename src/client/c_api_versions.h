@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "controller/receipts.h"
 #include "fairfetch/fairfetch.h"
@@ -20,6 +21,11 @@ ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor
 
 // Gives a sealed version the time that every mount shows for it from then on.
 ff_status set_time(const ff_region& region, std::int64_t modified_at);
+
+// As ff_gather of one range, for a caller that caches it and reads ahead by itself. Prefetched
+// blocks are used, but the job's cache gets no others, and the agent makes no guesses from it.
+ff_status read_for_other_cache(const ff_region& region, std::uint64_t offset,
+                               std::span<std::byte> out);
 
 // Whether a failing disk has kept one of this thread's calls from replacing a synced region, since
 // it last asked. Their status is that of an outage.

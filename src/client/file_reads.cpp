@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/batch.h"
+#include "client/block_reads.h"
+#include "client/c_api_rows.h"
+#include "client/c_api_versions.h"
 #include "client/ranges.h"
 
 namespace ff {
@@ -113,6 +116,24 @@ void read_one_range(ClientJob& job, Cursor& cursor, const std::shared_ptr<Region
   }
   const auto ahead = job.columns().foresee(region->id, *layout, {offset, offset + out.size()});
   ahead ? read_foreseen(cursor, region, offset, out, *ahead) : read_ranges(cursor);
+}
+
+ff_status read_for_other_cache(const ff_region& region, std::uint64_t offset,
+                               std::span<std::byte> out) {
+  return guarded([&] {
+    Cursor& cursor = begin_rows_call(&region);
+    region.handle->check({&offset, 1}, out.size());
+    cursor.use_stream(kForeseenStream);
+    cursor.begin_gather();
+    const absl::Cleanup count = [&] { cursor.end_gather(1); };
+    BlockReads reads(cursor, region.handle);
+    reads.pass_cache_by();
+    std::byte* next = out.data();
+    region.handle->layout.for_each_part(offset, out.size(), [&](auto block, auto at, auto size) {
+      reads.add(block, at, size, std::exchange(next, next + size));
+    });
+    reads.finish();
+  });
 }
 
 }  // namespace ff

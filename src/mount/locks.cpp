@@ -94,13 +94,13 @@ std::optional<Lock> Locks::obstacle_to(const Lock& wanted) {
   return obstacle == nullptr ? std::nullopt : std::optional(*obstacle);
 }
 
-std::uint64_t Locks::latest_grant(const void* file, const void* handle, std::uint64_t owner) {
+std::uint64_t Locks::latest_grant(const void* file, absl::FunctionRef<bool(const Lock&)> counts) {
   const std::scoped_lock guard(mutex_);
   const auto found = held_.find(file);
   if (found == held_.end()) return 0;
   std::uint64_t latest = 0;
   for (const Lock& held : found->second) {
-    if (held.handle == handle || held.owner == owner) latest = std::max(latest, held.grant);
+    if (counts(held)) latest = std::max(latest, held.grant);
   }
   return latest;
 }

@@ -2,6 +2,7 @@
 // inode for each version and another for its writers, so they would not exclude one another.
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <fcntl.h>
 
 #include <cstdint>
@@ -26,10 +27,9 @@ struct Lock {
   off_t first = 0;
   off_t last = kNoEnd;
   pid_t process = 0;
-  std::uint64_t grant = 0;  // Later ones have higher numbers.
-  // The inode of its handle's version and the process that asked for it, until it has been read.
-  std::uint64_t unread_inode = 0;
-  pid_t asker = 0;
+  std::uint64_t grant = 0;         // Later ones have higher numbers.
+  std::uint64_t unread_inode = 0;  // That of its handle's version, until it has been read.
+  pid_t asker = 0;                 // A process.
 };
 
 // Thread-safe. A request that waits takes no thread.
@@ -47,8 +47,8 @@ class Locks {
   // Answers EINTR, if that request is waiting.
   void interrupt(const void* id);
   std::optional<Lock> obstacle_to(const Lock& wanted);
-  // The number of the latest lock that this handle or this owner holds on the file, or 0.
-  std::uint64_t latest_grant(const void* file, const void* handle, std::uint64_t owner);
+  // The number of the latest such lock on the file, or 0.
+  std::uint64_t latest_grant(const void* file, absl::FunctionRef<bool(const Lock&)> counts);
   void note_read(const void* file, const void* handle);
   // The file on which the process holds a lock that has this unread inode, or null.
   const void* unread_file(std::uint64_t inode, pid_t process);

@@ -1,5 +1,5 @@
-// Reads pass the kernel's cache by, but mmap can't. This counts the pages that the kernel has been
-// given, and has it drop the oldest once they are too many.
+// Reads of files other than Parquet pass the kernel's cache by, but mmap can't. This counts the
+// pages that the kernel has been given of those, and has it drop the oldest once they are too many.
 #pragma once
 
 #include <condition_variable>
@@ -33,6 +33,10 @@ class MappedPages {
     bytes_ += range.bytes;
     if (bytes_ > most_bytes_) too_many_.notify_one();
   }
+  // What they leave of their room.
+  [[nodiscard]] std::uint64_t spare_bytes() const {
+    return most_bytes_ - std::min(most_bytes_, bytes_.load());
+  }
   // While reads are still answered, since a drop may be waiting for one. It drops drafts' pages,
   // which makes the kernel hand over those that mappings have changed.
   void stop() {
@@ -65,7 +69,7 @@ class MappedPages {
   std::mutex mutex_;
   std::condition_variable_any too_many_;
   std::deque<Range> ranges_;
-  std::uint64_t bytes_ = 0;
+  std::atomic<std::uint64_t> bytes_ = 0;
   std::jthread thread_;
 };
 

@@ -5,12 +5,16 @@
 #include <linux/fuse.h>
 #include <malloc.h>
 #include <spawn.h>
+#include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "base/error.h"
 #include "daemon/stop_signal.h"
@@ -35,6 +39,8 @@ constexpr unsigned kMostIdleThreads = 32;
 constexpr int kLeastBufferBytes = 256 << 10;
 // For the kernel's queue of requests to be empty for a moment.
 constexpr Nanos kMostDrainingNs = 10 * kSecond;
+// For the threads of a mount that has been killed to end.
+constexpr int kMostDyingMs = 2000;
 
 // One that is still dying gives ECONNABORTED.
 void remove_dead_mount(const std::string& folder) {
@@ -47,18 +53,42 @@ void remove_dead_mount(const std::string& folder) {
   }
 }
 
-// Starts a process that removes the mount if it is dead once the result has been closed. libfuse's
-// auto_unmount would miss one that is still dying. Call it before any thread starts.
+// Fails all its requests. That takes root, or the kernel's fusectl filesystem.
+void abort_mount(const std::string& folder) {
+  struct statx status {};
+  if (statx(AT_FDCWD, folder.c_str(), AT_STATX_DONT_SYNC, 0, &status) != 0) return;
+  const auto control = fmt::format("/sys/fs/fuse/connections/{}/abort", status.stx_dev_minor);
+  if (!(std::ofstream(control) << 1 << std::flush)) umount2(folder.c_str(), MNT_FORCE);
+}
+
+// A thread that pushes or drops a page waits while the kernel asks for that page, and no signal
+// ends its wait. So a mount that is killed may keep its device open, with nobody to answer.
+void await_end(pid_t mount, const FileDescriptor& life, const std::string& folder) {
+  sigset_t first_threads_end;
+  sigemptyset(&first_threads_end);
+  sigaddset(&first_threads_end, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &first_threads_end, nullptr);
+  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  siginfo_t sender{};
+  while (getppid() == mount && sender.si_pid != mount) sigwaitinfo(&first_threads_end, &sender);
+  pollfd end{life.get(), POLLIN};
+  while (TEMP_FAILURE_RETRY(poll(&end, 1, kMostDyingMs)) == 0) abort_mount(folder);
+}
+
+// Starts a process that removes the mount if it is dead once this one has ended, and closed the
+// result. libfuse's auto_unmount would miss one that is still dying. Call it before any thread
+// starts.
 FileDescriptor watch_for_death(const std::string& folder) {
   std::array<int, 2> ends{};
   check_system(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const FileDescriptor watched(ends[0]);
   FileDescriptor life(ends[1]);
+  const pid_t mount = getpid();
   if (check_system(fork(), "fork") != 0) return life;
   life = {};
   setsid();
-  char unused = 0;
-  if (TEMP_FAILURE_RETRY(read(watched.get(), &unused, 1)) == 0) remove_dead_mount(folder);
+  await_end(mount, watched, folder);
+  remove_dead_mount(folder);
   _exit(0);
 }
 
@@ -93,6 +123,18 @@ ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
 ssize_t receive_from_kernel(int device, void* buffer, std::size_t size, void* served) {
   static Listeners listeners(device);
   return listeners.receive(buffer, size, static_cast<Served*>(served)->tree.releases());
+}
+
+void push_pages(fuse_session* session, const ChunkCache::Range& pages, Bytes bytes) {
+  fuse_bufvec all{.count = 1,
+                  .buf = {{.size = bytes.size(), .mem = const_cast<std::byte*>(bytes.data())}}};
+  fuse_lowlevel_notify_store(session, pages.file, static_cast<off_t>(pages.begin), &all, {});
+}
+
+// An empty range is the whole file.
+void drop_pages(fuse_session* session, const ChunkCache::Range& pages) {
+  fuse_lowlevel_notify_inval_inode(session, pages.file, static_cast<off_t>(pages.begin),
+                                   static_cast<off_t>(pages.end - pages.begin));
 }
 
 // Programs that have ended may have left files for their releases to publish.
@@ -148,9 +190,13 @@ void serve(const Options& options) {
   fuse_opt_free_args(&words);
   fuse_session* session = owner.get();
   MappedPages pages(mapped_bytes, [&](const MappedPages::Range& range) {
-    fuse_lowlevel_notify_inval_inode(session, range.inode, static_cast<off_t>(range.offset),
-                                     static_cast<off_t>(range.bytes));
+    drop_pages(session, {range.inode, range.offset, range.offset + range.bytes});
   });
+  ParquetPages parquet(
+      options.local_bytes, std::bind_front(&MappedPages::spare_bytes, &pages),
+      std::bind_front(&Tree::lend_cache, &tree),
+      {std::bind_front(push_pages, session), std::bind_front(drop_pages, session)});
+  served.parquet = &parquet;
   served.pages = &pages;
   served.session = session;
 
@@ -163,6 +209,7 @@ void serve(const Options& options) {
     while (!stop.stop_requested()) {
       if (ending.wait_for(kKeepingNs) && !served.is_ending.exchange(true)) {
         finish_releases(session, tree.releases());
+        parquet.stop();
         pages.stop();
         fuse_session_exit(session);
       }

@@ -10,7 +10,7 @@ namespace ff::mount {
 
 struct Options {
   std::string folder;
-  std::uint64_t local_bytes = 0;  // For the job's cache and the kernel's mapped pages together.
+  std::uint64_t local_bytes = 0;  // For the job's cache and the kernel's pages together.
   std::uint32_t node = 0;
   ff_prefetch prefetch = FF_PREFETCH_AUTO;
   bool allows_others = false;

@@ -15,7 +15,9 @@ struct Content {
 
 // Its address stands for a file in the table of locks. Openings share it if they have one name or
 // one file id, so it follows other nodes' replacements and their renamings.
-struct Lockable {};
+struct Lockable {
+  mutable bool has_been_locked = false;  // The tree's mutex guards it.
+};
 
 // What has been opened of one file. The tree's mutex guards it.
 struct Opened {
@@ -40,6 +42,10 @@ struct OpenFile : Content {
       0;  // The last lock since which it is known to be current.
   std::atomic<bool> has_read = false;
   std::atomic<bool> has_faulted = false;
+  bool is_paged = false;  // Its reads go through the kernel's cache: see parquet_pages.h.
+  // Of the latest fills that have followed each other.
+  std::atomic<std::uint64_t> run_end = 0;
+  std::atomic<std::uint64_t> run_bytes = 0;
 };
 
 }  // namespace ff::mount

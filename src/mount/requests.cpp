@@ -1,13 +1,13 @@
 #include "mount/requests.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/container/fixed_array.h>
 
 #include <cstring>
 #include <filesystem>
 
 #include "controller/catalog.h"
 #include "mount/callers.h"
+#include "mount/read_buffer.h"
 #include "mount/unmappable.h"
 
 namespace ff::mount {
@@ -130,8 +130,9 @@ std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
 
 void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
   if (file->draft) file->process = process_of(file->opener);
+  info->direct_io = file->is_paged ? 0 : 1;
+  info->keep_cache = file->is_paged ? 1 : 0;
   info->fh = reinterpret_cast<std::uint64_t>(file.release());
-  info->direct_io = 1;
 }
 
 void on_init(void* /*served*/, fuse_conn_info* connection) {
@@ -146,7 +147,7 @@ void on_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
 }
 
 void on_forget(fuse_req_t request, fuse_ino_t inode, std::uint64_t references) {
-  tree(request).forget(inode, references);
+  if (tree(request).forget(inode, references)) served(request).parquet->forget(inode);
   fuse_reply_none(request);
 }
 
@@ -155,12 +156,30 @@ void reply_attributes(fuse_req_t request, const Facts& facts) {
   fuse_reply_attr(request, &entry.attr, entry.attr_timeout);
 }
 
+// A lock's holder must not miss what the holders before it have written. The lock itself can't be
+// refused, since many take it only to exclude others, and then open the file again.
+void check_after_lock(fuse_req_t request, OpenFile& file,
+                      absl::FunctionRef<bool(const Lock&)> is_callers) {
+  const std::uint64_t grant = served(request).locks.latest_grant(
+      file.lockable.get(),
+      [&](const Lock& held) { return held.handle == &file || is_callers(held); });
+  if (grant <= file.checked_grant) return;
+  tree(request).refuse_if_outdated(file);
+  file.checked_grant = grant;
+  served(request).locks.note_read(file.lockable.get(), &file);
+}
+
 // The kernel doesn't say which descriptor an fstat is of, so a lock's holder is known by its
-// process.
-void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* /*info*/) {
+// process. It does name the one of a read from its cache, before each of which it asks.
+void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   const Facts facts = tree(request).facts(inode);
   if (facts.has_been_locked) {
-    const void* file = served(request).locks.unread_file(inode, process_of(caller(request)));
+    const pid_t process = process_of(caller(request));
+    if (info != nullptr && file_of(info).is_paged) {
+      check_after_lock(request, file_of(info),
+                       [&](const Lock& held) { return !held.is_flock && held.asker == process; });
+    }
+    const void* file = served(request).locks.unread_file(inode, process);
     if (file != nullptr) tree(request).refuse_if_resized(inode, file);
   }
   reply_attributes(request, facts);
@@ -266,30 +285,24 @@ bool is_vain_advice(OpenFile& file, bool is_for_cache, std::size_t size) {
   return is_for_cache && file.has_read && !file.has_faulted && file.version;
 }
 
-// It is left unwritten, so that a read takes no memory while it waits for its turn.
-std::span<std::byte> read_buffer(std::size_t size) {
-  thread_local std::optional<absl::FixedArray<std::byte, 0>> buffer;
-  if (!buffer || buffer->size() < size) buffer.emplace(size);
-  return {buffer->data(), size};
-}
-
-// A lock's holder must not miss what the holders before it have written. The lock itself can't be
-// refused, since many take it only to exclude others, and then open the file again.
-void check_after_lock(fuse_req_t request, OpenFile& file, std::uint64_t owner) {
-  const std::uint64_t grant = served(request).locks.latest_grant(file.lockable.get(), &file, owner);
-  if (grant <= file.checked_grant) return;
-  tree(request).refuse_if_outdated(file);
-  file.checked_grant = grant;
-  served(request).locks.note_read(file.lockable.get(), &file);
-}
-
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
              fuse_file_info* info) {
-  const std::span out = read_buffer(size);
   OpenFile& file = file_of(info);
   ff_set_stream(file.stream);
   // The kernel names an owner unless it reads for its own cache.
   const bool is_for_cache = info->lock_owner == 0;
+  const auto reply = [&](Bytes bytes) {
+    fuse_reply_buf(request, reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  };
+  const auto check_locks = [&] {
+    check_after_lock(request, file,
+                     [&](const Lock& held) { return held.owner == info->lock_owner; });
+  };
+  if (is_for_cache && file.is_paged) {
+    check_locks();
+    const auto begin = static_cast<std::uint64_t>(offset);
+    return served(request).parquet->read(file, {inode, begin, begin + size}, reply);
+  }
   const MappedPages::Range pages{inode, static_cast<std::uint64_t>(offset), size,
                                  file.draft != nullptr};
   if (is_vain_advice(file, is_for_cache, size)) {
@@ -305,11 +318,13 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
                             "a region that is not sealed can't be mapped or spliced, since its "
                             "pages would miss later writes: read it, or map a snapshot");
   }
-  check_after_lock(request, file, info->lock_owner);
+  check_locks();
+  const std::span out = read_buffer(size);
   const std::size_t length = file.draft ? file.draft->read(offset, out, is_for_cache)
                                         : read_version(*file.version, offset, out);
   if (is_for_cache) served(request).pages->add(pages);
-  fuse_reply_buf(request, reinterpret_cast<const char*>(out.data()), length);
+  if (!file.draft) served(request).parquet->note_other_read(length);
+  reply(out.first(length));
 }
 
 void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::size_t size,
@@ -431,12 +446,10 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
     fuse_reply_err(request, 0);
     return;
   }
-  if (is_sealed(file.version)) {
-    lock.unread_inode = inode;
-    lock.asker = process_of(caller(request));
-    tree(request).note_lock_on(inode);
-    drop_attributes(request, inode);
-  }
+  if (is_sealed(file.version)) lock.unread_inode = inode;
+  lock.asker = process_of(caller(request));
+  for (const InodeNumber each : tree(request).note_lock_on(inode, file))
+    drop_attributes(request, each);
   Locks& locks = served(request).locks;
   const auto interrupt = [](fuse_req_t id, void* all) { static_cast<Locks*>(all)->interrupt(id); };
   if (waits) fuse_req_interrupt_func(request, interrupt, &locks);

@@ -7,6 +7,7 @@
 #include "mount/exits.h"
 #include "mount/locks.h"
 #include "mount/mapped_pages.h"
+#include "mount/parquet_pages.h"
 
 namespace ff::mount {
 
@@ -14,6 +15,7 @@ namespace ff::mount {
 struct Served {
   Tree& tree;
   MappedPages* pages = nullptr;
+  ParquetPages* parquet = nullptr;
   fuse_session* session = nullptr;
   std::atomic<bool> is_ending = false;  // No request may wait out an outage.
   std::atomic<bool> has_lost_changes = false;

@@ -47,10 +47,13 @@ Found found_in(const Version& version) {
   return {version->id(), version->info().size_bytes, is_sealed(version), version};
 }
 
-void read_range(const fairfetch::Region& version, std::uint64_t offset,
-                std::span<std::byte> out) try {
+void read_range(const fairfetch::Region& version, std::uint64_t offset, std::span<std::byte> out,
+                Caching caching) try {
   static TransferTurns turns;
-  turns.run(out.size(), [&] { version.gather({&offset, 1}, out.size(), out); });
+  turns.run(out.size(), [&] {
+    if (caching == Caching::kInJob) return version.gather({&offset, 1}, out.size(), out);
+    fairfetch::check(read_for_other_cache(*version.get(), offset, out));
+  });
 } catch (const fairfetch::Error& error) {
   // So that signals end the waits of those behind it.
   if (error.status() == FF_TIMEOUT || error.status() == FF_UNAVAILABLE) Patience::note_outage();
@@ -71,12 +74,12 @@ std::optional<Nanos> OpenVersion::modified_at() const {
   return states_ ? std::nullopt : region_->get()->handle->info().modified_at;
 }
 
-std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
-                         std::span<std::byte> out) try {
+std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out,
+                         Caching caching) try {
   if (const auto& states = version.states()) return states->read(offset, out);
   const std::size_t head = head_bytes(version.region());
   const std::size_t first = std::min(head - std::min(head, offset), out.size());
-  if (first != 0) read_range(version.region(), offset, out.first(first));
+  if (first != 0) read_range(version.region(), offset, out.first(first), caching);
   offset += first;
   out = out.subspan(first);
   if (version.info().kind != FF_REGION_SEALED && offset + out.size() > version.info().size_bytes) {
@@ -84,7 +87,7 @@ std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
   }
   const std::uint64_t size = version.info().size_bytes;
   const std::size_t length = std::min(out.size(), size - std::min(size, offset));
-  read_range(version.region(), offset, out.first(length));
+  read_range(version.region(), offset, out.first(length), caching);
   return first + length;
 } catch (const fairfetch::Error& error) {
   if (error.status() != FF_NOT_FOUND) throw;
@@ -110,7 +113,20 @@ void set_time(const Version& version, Nanos modified_at) {
 }
 
 Store::Store(const ff_job_options& options)
-    : reads_(options), changes_(fairfetch::Job::join(reads_.token(), options.credential)) {}
+    : reads_(options),
+      changes_(fairfetch::Job::join(reads_.token(), options.credential)),
+      loans_(fairfetch::Job::join(reads_.token(), options.credential)) {
+  ff_reservation* loan = nullptr;
+  fairfetch::check(ff_reservation_new(loans_.get(), &loan));
+  loan_.reset(loan);
+}
+
+std::optional<std::uint64_t> Store::lend_cache(std::uint64_t bytes) {
+  std::uint64_t granted = 0;
+  std::uint64_t most = 0;
+  if (ff_reservation_resize(loan_.get(), bytes, &granted, &most) != FF_OK) return std::nullopt;
+  return granted;
+}
 
 Version Store::open(const std::string& path) const {
   Version states = open_states(path);

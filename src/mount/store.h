@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "controller/receipts.h"
+#include "fairfetch/rows.h"
 #include "files/listing.h"
 #include "files/states.h"
 #include "mount/patience.h"
@@ -51,9 +52,11 @@ inline bool is_sealed(const Version& version) {
   return version && version->info().kind == FF_REGION_SEALED;
 }
 
+enum class Caching : std::uint8_t { kInJob, kElsewhere };
+
 // Fills as much of `out` as the file has, and returns how much.
-std::size_t read_version(const OpenVersion& version, std::uint64_t offset,
-                         std::span<std::byte> out);
+std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out,
+                         Caching caching = Caching::kInJob);
 
 // It must outlast the result.
 inline ByteSource bytes_of(const Version& version) {
@@ -129,6 +132,10 @@ class Store {
   void rename_folder(const std::string& from, const std::string& to, bool replaces);
   void remove(const std::string& path);
 
+  // Has the job's cache leave so many of its bytes free, and returns how many it does. Empty in an
+  // outage. One thread at a time.
+  std::optional<std::uint64_t> lend_cache(std::uint64_t bytes);
+
  private:
   // These know only of regions, and nothing of the files of states.
   [[nodiscard]] Version open_region(const std::string& path) const;
@@ -165,9 +172,11 @@ class Store {
   // replaced, if any. It never throws.
   void join_states(const std::string& path, const Version& earlier);
 
-  // Two ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
+  // Three ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;
   fairfetch::Job changes_;
+  fairfetch::Job loans_;
+  std::unique_ptr<ff_reservation, void (*)(ff_reservation*)> loan_{nullptr, ff_reservation_free};
   std::atomic<Nanos> last_change_at_ = 0;
 };
 

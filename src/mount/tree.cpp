@@ -22,7 +22,8 @@ using Chance = ComingWriters::Chance;
 bool opens_to_write(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
 
 // Numbers begin at random, so that one tells a descriptor from those of other filesystems.
-Tree::Tree(const ff_job_options& options) : store_(options) {
+Tree::Tree(const ff_job_options& options)
+    : store_(options), pages_parquet_(options.prefetch == FF_PREFETCH_AUTO) {
   refer_to_folder("");
   std::random_device random;
   last_number_ = std::uniform_int_distribution<InodeNumber>(1U << 30, 1U << 31)(random);
@@ -96,14 +97,15 @@ Facts Tree::refer_to_version(const std::string& path, const Found& found, bool m
   return refer(found.id, path, facts, {found.version}, may_be_twin);
 }
 
-void Tree::forget(InodeNumber number, std::uint64_t references) {
+bool Tree::forget(InodeNumber number, std::uint64_t references) {
   const std::scoped_lock lock(mutex_);
   auto& [identity, inode] = inodes_.at(number);
   inode.references -= references;
-  if (inode.references != 0) return;
+  if (inode.references != 0) return false;
   const auto known = numbers_.find(identity);
   if (known != numbers_.end() && known->second == number) numbers_.erase(known);
   inodes_.erase(number);
+  return true;
 }
 
 void Tree::let_go() {
@@ -384,6 +386,9 @@ void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, In
   }
   std::erase_if(file.identity->inodes, [&](InodeNumber each) { return !inodes_.contains(each); });
   file.identity->inodes.insert(number);
+  file.is_paged = pages_parquet_ && path.ends_with(".parquet") && is_sealed(file.version) &&
+                  !file.version->states() && !file.lockable->has_been_locked;
+  inodes_.at(number).second.is_paged |= file.is_paged;
   const bool is_overtaken = identities_[path].lock() != file.identity;
   if (is_overtaken) inodes_.at(number).second.unlinking = ++unlinkings_;
 }

@@ -61,7 +61,8 @@ class Tree {
   Facts look_up(InodeNumber parent, const std::string& name, pid_t caller);
   Facts make_folder(InodeNumber parent, const std::string& name);
   Facts create(InodeNumber parent, const std::string& name, int flags, OpenFile& file);
-  void forget(InodeNumber number, std::uint64_t references);
+  // True if that was its last.
+  bool forget(InodeNumber number, std::uint64_t references);
 
   Facts facts(InodeNumber number);
   Facts::Kind kind_of(InodeNumber number) { return find(number).facts.kind; }
@@ -80,7 +81,9 @@ class Tree {
   void refuse_if_outdated(const OpenFile& file);
   // The same for the size of a version that is locked, if one of another size has been published.
   void refuse_if_resized(InodeNumber number, const void* lockable);
-  void note_lock_on(InodeNumber number);
+  // Returns the inodes whose facts the kernel must no longer keep: the locked one, if it is sealed,
+  // and the file's others that are read through the kernel's cache.
+  std::set<InodeNumber> note_lock_on(InodeNumber number, const OpenFile& file);
   // Comes before each append, so that all of this mount's keep their order.
   void publish_earlier_appends(const OpenFile& file);
   void remove_folder(InodeNumber parent, const std::string& name);
@@ -97,6 +100,8 @@ class Tree {
   // has, or has had to be set aside before.
   bool set_drafts_aside();
 
+  std::optional<std::uint64_t> lend_cache(std::uint64_t bytes) { return store_.lend_cache(bytes); }
+
   Releases& releases() { return releases_; }
 
  private:
@@ -107,6 +112,7 @@ class Tree {
     std::uint64_t references = 0;
     std::uint64_t version_id = 0;
     bool is_twin = false;
+    bool is_paged = false;        // Some opening has been.
     std::uint64_t unlinking = 0;  // Which one has taken its name, if any.
     Version::weak_type version;
     std::weak_ptr<Draft> draft;
@@ -183,6 +189,7 @@ class Tree {
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;
+  const bool pages_parquet_;
   std::atomic<bool> has_set_aside_ = false;
   const Outcomes outcomes_{std::bind_front(&Tree::note_publication, this),
                            [this] { has_set_aside_ = true; }};

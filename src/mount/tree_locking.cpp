@@ -28,9 +28,21 @@ void Tree::note_publication(const std::string& path, std::uint64_t file_id) {
   if (const auto identity = identities_[path].lock()) lockables_[file_id] = identity->lockable;
 }
 
-void Tree::note_lock_on(InodeNumber number) {
+std::set<InodeNumber> Tree::note_lock_on(InodeNumber number, const OpenFile& file) {
+  std::set<InodeNumber> numbers;
+  if (is_sealed(file.version)) numbers.insert(number);
   const std::scoped_lock lock(mutex_);
-  inodes_.at(number).second.facts.has_been_locked = true;
+  file.lockable->has_been_locked = true;
+  const auto add_paged = [&](const FileIdentity& identity) {
+    if (!identity || (identity != file.identity && identity->lockable != file.lockable)) return;
+    for (const InodeNumber each : identity->inodes) {
+      if (inodes_.contains(each) && inodes_.at(each).second.is_paged) numbers.insert(each);
+    }
+  };
+  add_paged(file.identity);
+  for (const auto& [path, known] : identities_) add_paged(known.lock());
+  for (const InodeNumber each : numbers) inodes_.at(each).second.facts.has_been_locked = true;
+  return numbers;
 }
 
 std::vector<Found> Tree::latest_versions_of(const void* lockable) {

@@ -21,6 +21,7 @@ void BlockReading::reset(BlockReader& reader, HeldDesk& desk, const RegionInfo& 
   region_ = &region;
   is_batch_ = is_batch;
   is_flushed_ = false;
+  offers_ = true;
   leg_blocks_ = kExtentBlocks;
   most_blocks_ = kLegsAhead * leg_blocks_;
   blocks_ = blocks_come_ = legs_under_way_ = 0;
@@ -138,7 +139,7 @@ void BlockReading::take(Leg& leg, const Delivery& delivery) {
       note_come();
     }
   };
-  agent.write_cache([&] { copy_out(delivery.asked); });
+  agent.write_cache([&] { copy_out(offers_ ? delivery.asked : std::nullopt); });
   copy_out(std::nullopt);
   if (leg.misses.size() == 1) reader_->miss_time.add(reader_->now() - leg.begun_at);
 }

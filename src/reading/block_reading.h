@@ -52,6 +52,8 @@ class BlockReading {
   // All three must last until it is done, or the desk has been released.
   void reset(BlockReader& reader, HeldDesk& desk, const RegionInfo& region, bool is_batch);
   void add(const CacheReader::Place& place, std::byte* out);
+  // What it fetches is not offered to the cache.
+  void pass_cache_by() { offers_ = false; }
   // No more are added for now, so the last need not wait for company.
   void flush() { is_flushed_ = true; }
 
@@ -100,6 +102,7 @@ class BlockReading {
   const RegionInfo* region_ = nullptr;
   bool is_batch_ = false;
   bool is_flushed_ = false;
+  bool offers_ = true;
   std::size_t leg_blocks_ = 0;
   std::size_t most_blocks_ = 0;
   std::size_t blocks_ = 0;  // That have not come.

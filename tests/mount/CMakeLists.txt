@@ -1,0 +1,1 @@
+fairfetch_tests(mount ff_mount)
