@@ -66,8 +66,9 @@ void IdleCores::note(const CoreTimes& times) {
   const std::scoped_lock lock(mutex_);
   const CoreTimes last = std::exchange(last_, times);
   if (times.cores != last.cores || times.all <= last.all || times.idle < last.idle) return;
-  const bool is_one_idle = (times.idle - last.idle) * times.cores >= times.all - last.all;
-  worth_ns_ = std::clamp(is_one_idle ? worth_ns() * 3 / 2 : worth_ns() / 2, kBusyCoreWorthNs,
+  const std::uint64_t idle = (times.idle - last.idle) * times.cores / (times.all - last.all);
+  if (idle == 0 || idle >= kSeveral) are_to_spare_ = idle != 0;
+  worth_ns_ = std::clamp(idle != 0 ? worth_ns() * 3 / 2 : worth_ns() / 2, kBusyCoreWorthNs,
                          kIdleCoreWorthNs);
 }
 

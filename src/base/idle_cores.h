@@ -25,10 +25,19 @@ CoreTimes read_core_times(std::istream& stat, const cpu_set_t& cores);
 // woken then waits behind those that poll, and raises it again while more is. Thread-safe.
 class IdleCores {
  public:
+  static constexpr std::size_t kSeveral = 4;
+
   static IdleCores& of_this_process();
 
   [[nodiscard]] Nanos worth_ns() const { return worth_ns_.load(std::memory_order_relaxed); }
   [[nodiscard]] bool are_scarce() const { return worth_ns() == kBusyCoreWorthNs; }
+  // From when several are idle, until none is.
+  [[nodiscard]] bool are_to_spare() const { return are_to_spare_.load(std::memory_order_relaxed); }
+  // Only a process in which some thread has brisk work may use those.
+  void note_brisk_work(Nanos until) { brisk_until_.store(until, std::memory_order_relaxed); }
+  [[nodiscard]] bool has_brisk_work(Nanos now) const {
+    return now < brisk_until_.load(std::memory_order_relaxed);
+  }
   // Asks the kernel, which takes tens of microseconds, unless a thread has done so lately.
   void look(Nanos now);
   // Times that stand still, as where the kernel keeps none, change nothing.
@@ -36,6 +45,8 @@ class IdleCores {
 
  private:
   std::atomic<Nanos> worth_ns_ = kIdleCoreWorthNs;
+  std::atomic<bool> are_to_spare_ = false;
+  std::atomic<Nanos> brisk_until_ = 0;
   std::atomic<Nanos> next_look_ = 0;
   std::mutex mutex_;
   CoreTimes last_;

@@ -15,14 +15,21 @@ constexpr Nanos kFreshNs = 50 * kMicrosecond;
 constexpr Nanos kPeriodNs = 4 * kMillisecond;
 // It keeps its core for this long afterwards, since claiming one may mean moving to it.
 constexpr Nanos kLongestLullNs = 100 * kMillisecond;
+// Work is brisk if waits of over this length took less than half of such a period. Requests that
+// come at random, 1,000 times a second, must not seem so by chance.
+constexpr Nanos kLongLullNs = 700 * kMicrosecond;
+constexpr Nanos kLongPeriodNs = 32 * kMillisecond;
+// With fewer cores, none is to spare for long.
+constexpr std::size_t kAmpleCores = 8;
 
 thread_local const Polling* this_threads = nullptr;
 
 }  // namespace
 
-Polling::Polling(const Options& options)
+Polling::Polling(const Options& options, IdleCores& idle_cores)
     : options_(options),
-      has_one_core_(usable_cores() == 1),
+      cores_(usable_cores()),
+      idle_cores_(idle_cores),
       core_(options.duty == Duty::kSingleReads ? OwnCore::Rank::kSingleReads
                                                : OwnCore::Rank::kSpare),
       precedence_(options.may_claim && options.duty != Duty::kPrefetches) {
@@ -39,7 +46,8 @@ void Polling::begin_turn(Nanos now) {
   if (!options_.may_claim) return;
   const bool stands_ground = options_.stands_ground && is_crowded(now);
   const bool is_spare = is_exempt || !idle_cores_.are_scarce();
-  core_.want(now < steady_until_ && is_spare && (!is_crowded(now) || stands_ground), now);
+  const bool has_use = now < steady_until_ || (now < frequent_until_ && may_use_spare_core(now));
+  core_.want(has_use && is_spare && (!is_crowded(now) || stands_ground), now);
   if (crowding_.take_rival()) core_.move_on();
   precedence_.want(stands_ground);
 }
@@ -50,26 +58,44 @@ void Polling::note_work() {
   if (PollWindow* window = std::exchange(waiting_in_, nullptr)) {
     const Nanos wait_ns = std::max<Nanos>(now - waiting_since_, 0);
     window->note_wait(wait_ns);
-    waits_ns_ += wait_ns;
-    if (wait_ns > kIdleCoreWorthNs) lulls_ns_ += wait_ns;
+    short_period_.waits_ns += wait_ns;
+    if (wait_ns > kIdleCoreWorthNs) short_period_.lulls_ns += wait_ns;
+    if (wait_ns > kLongLullNs) long_period_.lulls_ns += wait_ns;
+    if (wait_ns > kSpareCoreWorthNs) long_period_.rests_ns += wait_ns;
   }
-  if (now - period_began_ < kPeriodNs) return;
-  if (2 * std::exchange(lulls_ns_, 0) < now - period_began_) steady_until_ = now + kLongestLullNs;
-  load_ =
-      1 - static_cast<float>(std::exchange(waits_ns_, 0)) / static_cast<float>(now - period_began_);
-  period_began_ = now;
+  if (now - short_period_.began < kPeriodNs) return;
+  const Period last = std::exchange(short_period_, {now});
+  if (last.is_minor(last.lulls_ns, now)) steady_until_ = now + kLongestLullNs;
+  load_ = 1 - static_cast<float>(last.waits_ns) / static_cast<float>(now - last.began);
+
+  if (now - long_period_.began < kLongPeriodNs) return;
+  const Period period = std::exchange(long_period_, {now});
+  if (period.is_minor(period.rests_ns, now)) frequent_until_ = now + kLongestLullNs;
+  if (!period.is_minor(period.lulls_ns, now)) return;
+  brisk_until_ = now + kLongestLullNs;
+  idle_cores_.note_brisk_work(brisk_until_);
 }
 
-float Polling::load(Nanos now) const { return now - period_began_ < 2 * kPeriodNs ? load_ : 0; }
+float Polling::load(Nanos now) const {
+  return now - short_period_.began < 2 * kPeriodNs ? load_ : 0;
+}
 
 void Polling::let_go() {
   core_.want(false);
   precedence_.want(false);
 }
 
+bool Polling::may_use_spare_core(Nanos now) const {
+  if (cores_ < kAmpleCores) return false;
+  if (options_.duty == Duty::kSingleReads && now < brisk_until_) return true;
+  return idle_cores_.are_to_spare() && idle_cores_.has_brisk_work(now);
+}
+
 // A host with one core needs it for the packets themselves, and may be stopped for using all of it.
-Nanos Polling::worth_ns() const {
-  if (has_one_core_) return 0;
+// A thread that polled for long on a core of others' would wait out their time slices.
+Nanos Polling::worth_ns(Nanos now) const {
+  if (cores_ == 1) return 0;
+  if (core_.is_held() && may_use_spare_core(now)) return kSpareCoreWorthNs;
   const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
   return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();
 }
@@ -81,7 +107,7 @@ bool Polling::should_poll(Nanos now, Nanos due, bool expects_answer) {
   if (waiting_in_ == nullptr) {
     waiting_in_ = &windows_[static_cast<std::size_t>(expects_answer)];
     waiting_since_ = now;
-    polls_until_ = now + waiting_in_->length_ns(worth_ns());
+    polls_until_ = now + waiting_in_->length_ns(worth_ns(now));
   }
   if (owes_its_core) return false;
   if (is_crowded(now)) return options_.may_claim && options_.stands_ground && is_fresh(now);
@@ -100,7 +126,8 @@ void Polling::end_poll(Nanos start) {
 
 Nanos Polling::before_sleep(Nanos now) const {
   owes_its_core = false;
-  const bool holds_any = options_.may_claim && (now < steady_until_ || is_crowded(now));
+  const bool holds_any =
+      options_.may_claim && (now < steady_until_ || core_.is_held() || is_crowded(now));
   return holds_any ? now + kLongestLullNs : kNever;
 }
 

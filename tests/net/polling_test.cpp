@@ -73,6 +73,20 @@ TEST(IdleCores, AreScarceWhileLessThanOneIsIdle) {
   EXPECT_EQ(cores.worth_ns(), kIdleCoreWorthNs);
 }
 
+TEST(IdleCores, AreToSpareFromWhenSeveralAreIdleUntilNoneIs) {
+  IdleCores cores;
+  CoreTimes times{.cores = 20};
+  const auto are_to_spare_after = [&](std::uint64_t idle_cores) {
+    cores.note({times.idle += idle_cores, times.all += 20, times.cores});
+    return cores.are_to_spare();
+  };
+  EXPECT_FALSE(are_to_spare_after(1));
+  EXPECT_FALSE(are_to_spare_after(IdleCores::kSeveral - 1));
+  EXPECT_TRUE(are_to_spare_after(IdleCores::kSeveral));
+  EXPECT_TRUE(are_to_spare_after(1));
+  EXPECT_FALSE(are_to_spare_after(0));
+}
+
 // Works for 10 us at a time, with waits of this length between. Returns the time.
 Nanos work_with_waits(Polling& polling, Nanos now, Nanos wait_ns) {
   for (int count = 0; count < 1000; ++count) {
@@ -112,6 +126,27 @@ TEST(Polling, ClaimsACoreOnlyWhileWorkIsSteady) {
     EXPECT_NE(claimed_core, kNoCore);
     EXPECT_NEAR(polling.load(now), 0.25, 0.01);
     work_with_waits(polling, now, kMillisecond);
+    EXPECT_EQ(claimed_core, kNoCore);
+  }).join();
+}
+
+TEST(Polling, CoversLongWaitsOnlyWhileAnotherThreadHasBriskWork) {
+  std::jthread([] {
+    if (usable_cores() < 8 || unshare(CLONE_NEWNET) != 0)
+      GTEST_SKIP() << "it needs root and eight cores";
+    IdleCores cores;
+    cores.note({10, 20, 20});
+    cores.note({20, 40, 20});
+    Polling rare({.duty = Duty::kSingleReads, .may_claim = true}, cores);
+    Polling other({.duty = Duty::kSingleReads}, cores);
+    const auto polls_beside = [&](Nanos start, Nanos others_wait_ns) {
+      const Nanos end = work_with_waits(other, start, others_wait_ns);
+      return rare.should_poll(work_with_waits(rare, end - kSecond, kMillisecond), kNever, false);
+    };
+    EXPECT_FALSE(polls_beside(2 * kSecond, kMillisecond));
+    EXPECT_TRUE(polls_beside(10 * kSecond, 400 * kMicrosecond));
+    EXPECT_NE(claimed_core, kNoCore);
+    EXPECT_FALSE(polls_beside(20 * kSecond, kMillisecond));
     EXPECT_EQ(claimed_core, kNoCore);
   }).join();
 }
