@@ -151,7 +151,7 @@ class Starved : public DaemonMemory {
   ~Starved() override { unsetenv("LD_PRELOAD"); }
 
   void starve(Role role, std::size_t mebibytes, const std::string& line) {
-    limit(role, 0, RLIMIT_DATA, kBlockBytes);
+    ASSERT_NO_FATAL_FAILURE(limit(role, 0, RLIMIT_DATA, kBlockBytes));
     write_private_file(order(role), std::string(mebibytes, '.'));
     const auto log = cluster->directory() / fmt::format("logs/{}-0.log", role_name(role));
     ASSERT_TRUE(
@@ -285,7 +285,7 @@ class GrowingServer : public Starved, public testing::WithParamInterface<__rlimi
 
   // Until the only server hangs up. The hog takes 1 MiB less than would make it, and keeps that.
   void use_up_heap(const fairfetch::Region& sparse) {
-    limit(Role::kServer, 0, GetParam(), kBlockBytes);
+    ASSERT_NO_FATAL_FAILURE(limit(Role::kServer, 0, GetParam(), kBlockBytes));
     write_private_file(order(Role::kServer), std::string(15, '.'));
     std::vector<std::uint64_t> offsets(1000);
     std::vector<std::uint64_t> out(offsets.size());
