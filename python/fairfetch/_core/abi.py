@@ -156,8 +156,9 @@ PREFIX = _find_prefix()
 lib = ctypes.CDLL(str(PREFIX / _LIBRARY))
 
 
-def _load_rows() -> Any:
-    spec = importlib.util.spec_from_file_location("_rows", PREFIX / "lib/fairfetch/_rows.abi3.so")
+def load_native(name: str) -> Any:
+    """One of the compiled modules, which share a file."""
+    spec = importlib.util.spec_from_file_location(name, PREFIX / "lib/fairfetch/_rows.abi3.so")
     assert spec and spec.loader
     module = importlib.util.module_from_spec(spec)
     spec.loader.exec_module(module)
@@ -193,7 +194,7 @@ if TYPE_CHECKING:
     def answer_parent() -> None: ...
 
 else:
-    _rows = _load_rows()
+    _rows = load_native("_rows")
     Rows, Owner = _rows.Rows, _rows.Owner
     prepare_fork, await_child = _rows.prepare_fork, _rows.await_child
     answer_parent = _rows.answer_parent

@@ -3,22 +3,14 @@
 import ctypes
 import dataclasses
 import functools
-import importlib.util
 from typing import Any, Optional
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fairfetch._core.abi import NUMPY_API, PREFIX
+from fairfetch._core.abi import NUMPY_API, load_native
 
-
-def _load() -> Any:
-    spec = importlib.util.spec_from_file_location("_bags", PREFIX / "lib/fairfetch/_rows.abi3.so")
-    assert spec
-    return importlib.util.module_from_spec(spec)
-
-
-native = _load()
+native = load_native("_bags")
 
 
 class CBags(ctypes.Structure):

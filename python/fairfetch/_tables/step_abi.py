@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Optional
 import numpy as np
 from numpy.typing import NDArray
 
-from fairfetch._core.abi import Handle, check, lib, text, unsigned
+from fairfetch._core.abi import Handle, RowsPart, check, lib, text, unsigned
 from fairfetch._core.elements import element_of
 from fairfetch._core.layout import Layout
 from fairfetch._tables.kernels import LIBRARY, Ids, Rows
@@ -54,23 +54,11 @@ class Terms(NamedTuple):
                 raise ValueError(f"{name} must be from 0 to below {end:g}, not {value}")
 
 
-class CRows(ctypes.Structure):
-    _fields_ = [
-        ("region", c_void_p),
-        ("first_byte", c_uint64),
-        ("row_bytes", c_uint64),
-        ("ids", c_void_p),
-        ("stops", c_void_p),
-        ("count", c_size_t),
-        ("data", c_void_p),
-    ]
-
-
 class CStep(ctypes.Structure):
     """It keeps alive all that it points to, unless it is copied."""
 
     _fields_ = [
-        ("rows", CRows),
+        ("rows", RowsPart),
         ("state", c_void_p),
         ("element", c_int),
         ("rule", c_int),
@@ -82,7 +70,7 @@ class CStep(ctypes.Structure):
         element = element_of(table.dtype)
         if element is None:
             raise TypeError(f"a step needs little-endian floats, not {table.dtype}")
-        rows = CRows(row_bytes=table.shape[1] * table.dtype.itemsize)
+        rows = RowsPart(row_bytes=table.shape[1] * table.dtype.itemsize)
         super().__init__(rows, None, element, *terms)
         if not isinstance(table, np.ndarray):
             self.handle = table.region._handle
@@ -111,9 +99,9 @@ def create_for_steps(
     return Region(name, handle)
 
 
-def open_state(table: "Table", method: Method, creates: bool = True) -> tuple[Region, CRows]:
+def open_state(table: "Table", method: Method, creates: bool = True) -> tuple[Region, RowsPart]:
     """Its `first_byte` is 0 if its rows lie in the table's blocks."""
-    job, found = table.region._job, CRows()
+    job, found = table.region._job, RowsPart()
     handle = Handle(lib.ff_close, job)
     try:
         call = lib.ff_open_state if creates else lib.ff_find_state
