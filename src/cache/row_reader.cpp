@@ -1,10 +1,12 @@
 #include "cache/row_reader.h"
 
+#include "base/expect_pages.h"
+
 namespace ff {
 namespace {
 
 // So many lookups wait for memory together.
-constexpr std::size_t kLead = 16;
+constexpr std::size_t kLead = 32;
 
 RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
   if (purpose == RowLookup::Purpose::kRead) {
@@ -64,9 +66,11 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
 void RowLookup::start(std::span<const Piece> pieces, Group& group) const {
   const RowIndex index = cache_->index();
   const RegionId region = region_;
+  std::array<const void*, kLead> homes;
   for (std::size_t at = 0; at < pieces.size(); ++at) {
-    expect_read(&index.home(group.hashes[at] = RowIndex::hash(region, pieces[at])));
+    homes[at] = &index.home(group.hashes[at] = RowIndex::hash(region, pieces[at]));
   }
+  expect_pages(std::span(homes).first(pieces.size()));
   if (written_ <= dropped_) return;
   const Stamps::OfBlocks writes = cache_->stamps.of_blocks(region);
   for (const Piece piece : pieces) expect_read(&writes[piece.block]);
@@ -78,6 +82,8 @@ void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects
   const bool has_just_grown = cache_->state->overlap_bytes > 0;
   // A row that starts below this may run on into the tables, which is harmless.
   const std::size_t limit = cache_->layout.page_limit() << cache_->layout.page_shift();
+  std::array<const void*, kLead> headers;
+  std::size_t found = 0;
   for (std::size_t at = 0; at < pieces.size(); ++at) {
     RowSlot* slot = index.find(group.hashes[at]);
     if (slot == nullptr && has_just_grown) [[unlikely]] {
@@ -93,9 +99,14 @@ void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects
     const RowCell cell{slot != nullptr ? slot->load(std::memory_order_acquire) : 0};
     const bool is_found = !cell.is_empty() && cell.address() < limit;
     group.cells[at] = is_found ? cell.bits : 0;
-    if (!is_found) continue;
-    expect_read(bytes + cell.address());
-    if (expects_rows) expect_bytes({bytes + cell.address() + sizeof(RowHeader), pieces[at].length});
+    headers[found] = bytes + RowCell{group.cells[at]}.address();
+    found += is_found ? 1 : 0;
+  }
+  expect_pages(std::span(headers).first(found));
+  for (std::size_t at = 0; expects_rows && at < pieces.size(); ++at) {
+    if (const RowCell cell{group.cells[at]}; cell.bits != 0) {
+      expect_bytes({bytes + cell.address() + sizeof(RowHeader), pieces[at].length});
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include <absl/base/dynamic_annotations.h>
 
+#include "base/expect_pages.h"
 #include "server/read_access.h"
 
 namespace ff {
@@ -84,15 +85,16 @@ class PartReader {
       indexes[at] = index_for(pieces[at]);
       if (indexes[at] != nullptr) indexes[at]->expect(extent_of(key_of(pieces[at])));
     }
+    std::array<const void*, 2 * kGroupPieces> lines;
+    std::size_t count = 0;
     for (std::size_t at = 0; at < pieces.size(); ++at) {
       blocks[at] = indexes[at] != nullptr ? find(*indexes[at], pieces[at]) : nullptr;
       if (blocks[at] == nullptr) continue;
-      expect_read(&blocks[at]->state);
-      expect_read(&blocks[at]->crc);
+      lines[count++] = &blocks[at]->state;
+      lines[count++] = &blocks[at]->crc;
     }
-    for (std::size_t at = 0; at < pieces.size() && will_copy; ++at) {
-      if (blocks[at] != nullptr) expect(blocks[at]->frame, pieces[at].piece());
-    }
+    expect_pages(std::span(lines).first(count));
+    if (will_copy) expect_bytes_of(pieces, blocks);
   }
 
   // Copies the piece to `out`, or with none sets `page` to its whole frame, which it freezes.
@@ -133,14 +135,26 @@ class PartReader {
     return extent != nullptr ? &(*extent)[piece.block % kExtentBlocks] : nullptr;
   }
 
-  // With the rest of the sectors that it lies in.
-  void expect(FramePool::Id frame, Piece piece) const {
-    const Bytes block = frames_.at(frame);
-    const std::size_t first = piece.offset - piece.offset % kSectorBytes;
-    const std::size_t end =
-        (piece.offset + piece.length + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
-    expect_bytes(block.subspan(first, std::min(end, block.size()) - first));
-    if (piece.length != block_bytes_) sums_.expect(frame, piece);
+  // With the rest of the sectors that they lie in.
+  void expect_bytes_of(std::span<const RoutedPiece> pieces, Block* const* blocks) const {
+    std::array<const void*, 2 * kGroupPieces> firsts;
+    std::array<Bytes, kGroupPieces> rests;
+    std::size_t count = 0;
+    for (std::size_t at = 0; at < pieces.size(); ++at) {
+      if (blocks[at] == nullptr) continue;
+      const Piece piece = pieces[at].piece();
+      const FramePool::Id frame = blocks[at]->frame;
+      const Bytes block = frames_.at(frame);
+      const std::size_t first = piece.offset - piece.offset % kSectorBytes;
+      const std::size_t end =
+          (piece.offset + piece.length + kSectorBytes - 1) / kSectorBytes * kSectorBytes;
+      firsts[2 * count] = block.data() + first;
+      firsts[2 * count + 1] =
+          piece.length != block_bytes_ ? sums_.place_of(frame, piece) : firsts[2 * count];
+      rests[count++] = block.subspan(first, std::min(end, block.size()) - first);
+    }
+    expect_pages(std::span(firsts).first(2 * count));
+    for (const Bytes bytes : std::span(rests).first(count)) expect_bytes(bytes);
   }
 
   Outcome read_unwritten(RoutedPiece piece, std::byte* out, Bytes& page, std::uint32_t& sum) const {

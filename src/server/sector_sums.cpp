@@ -39,8 +39,8 @@ bool SectorSums::move(FramePool::Id from, FramePool::Id to) {
   return true;
 }
 
-std::optional<std::uint32_t> SectorSums::sum(FramePool::Id frame, BlockKey key, Bytes block,
-                                             Piece piece) const {
+std::optional<std::uint32_t> SectorSums::sum_parts(FramePool::Id frame, BlockKey key, Bytes block,
+                                                   Piece piece) const {
   const std::size_t end = std::size_t{piece.offset} + piece.length;
   std::uint32_t total = 0;
   for (std::size_t at = piece.offset; at < end;) {

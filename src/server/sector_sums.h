@@ -1,6 +1,8 @@
 // The sums that let a reader check a piece of a block. See protocol/pieces.h.
 #pragma once
 
+#include <numeric>
+
 #include "base/expect.h"
 #include "base/memory_map.h"
 #include "protocol/pieces.h"
@@ -39,16 +41,22 @@ class SectorSums {
   // For a block that moves to a frame that it has just taken. False if they are lost.
   [[nodiscard]] bool move(FramePool::Id from, FramePool::Id to);
 
-  void expect(FramePool::Id frame, Piece piece) const {
-    expect_read(of(frame) + piece.offset / kSectorBytes);
+  [[nodiscard]] const void* place_of(FramePool::Id frame, Piece piece) const {
+    return of(frame) + piece.offset / kSectorBytes;
   }
+  void expect(FramePool::Id frame, Piece piece) const { expect_read(place_of(frame, piece)); }
   void expect_change(FramePool::Id frame, std::size_t offset) const {
     expect_write(of(frame) + offset / kSectorBytes);
   }
   // What the piece's sum was when the frame's were derived. Empty if a sector that the piece only
   // partly covers, and that must therefore be read, has changed since.
   [[nodiscard]] std::optional<std::uint32_t> sum(FramePool::Id frame, BlockKey key, Bytes block,
-                                                 Piece piece) const;
+                                                 Piece piece) const {
+    if ((piece.offset | piece.length) % kSectorBytes != 0)
+      return sum_parts(frame, key, block, piece);
+    const std::uint32_t* first = of(frame) + piece.offset / kSectorBytes;
+    return std::accumulate(first, first + piece.length / kSectorBytes, 0U);
+  }
 
   [[nodiscard]] const MemoryMap& memory() const { return memory_; }
   [[nodiscard]] std::span<std::byte> of_last(std::size_t frames) const {
@@ -56,6 +64,8 @@ class SectorSums {
   }
 
  private:
+  [[nodiscard]] std::optional<std::uint32_t> sum_parts(FramePool::Id frame, BlockKey key,
+                                                       Bytes block, Piece piece) const;
   [[nodiscard]] std::uint32_t* of(FramePool::Id frame) const {
     return reinterpret_cast<std::uint32_t*>(memory_.data()) + frame * sectors_;
   }
