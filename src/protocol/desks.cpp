@@ -63,23 +63,29 @@ void Desks::desert(std::uint32_t desk, MemberId member) const {
   index().owners[desk].compare_exchange_strong(member, kDeserted);
 }
 
-void Desks::post(std::uint32_t desk, std::uint32_t parcel) const {
+std::uint32_t Desks::lay(std::uint32_t desk, std::uint32_t parcel) const {
   Parcel& posted = desks_[desk].parcels[parcel];
   posted.order.store(desks_[desk].posts.fetch_add(1, std::memory_order_relaxed),
                      std::memory_order_relaxed);
-  hand_to(staff_.courier_for(posted.head.urgency, posted.head.server), desk, parcel);
+  const std::uint32_t courier = staff_.courier_for(posted.head.urgency, posted.head.server);
+  put_in_tray(courier, desk, parcel);
+  return courier;
 }
 
 void Desks::hand_to(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const {
+  put_in_tray(courier, desk, parcel);
+  announce(courier, desk);
+}
+
+void Desks::put_in_tray(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const {
   desks_[desk].parcels[parcel].state.store(kParcelPosted | courier, std::memory_order_release);
-  notify(courier, desk, parcel);
+  set_bit(desks_[desk].trays[courier].parcels, parcel);
 }
 
 // A courier says that it is leaving and then looks for parcels, so one of the two sees the other.
 // Each desk rings for itself, so nobody counts on a process that may stop before it has rung.
-void Desks::notify(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const {
+void Desks::announce(std::uint32_t courier, std::uint32_t desk) const {
   Pigeonhole& pigeonhole = index().pigeonholes[courier];
-  set_bit(desks_[desk].trays[courier].parcels, parcel);
   if (set_bit(pigeonhole.desks, desk) && pigeonhole.is_polled == 0) ring_(courier);
 }
 
@@ -90,7 +96,9 @@ bool Desks::take_back_or_flag(std::uint32_t desk, std::uint32_t parcel, std::uin
   // If this fails, it has ended.
   if ((was & (kParcelSent | flag)) == kParcelSent &&
       state.compare_exchange_strong(was, was | flag)) {
-    notify((was & kParcelCourier) % staff_.size(), desk, parcel);
+    const std::uint32_t courier = (was & kParcelCourier) % staff_.size();
+    set_bit(desks_[desk].trays[courier].parcels, parcel);
+    announce(courier, desk);
   }
   return false;
 }

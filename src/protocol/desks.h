@@ -45,7 +45,11 @@ class Desks {
   void desert(std::uint32_t desk, MemberId member) const;
 
   // Its head, parts and pieces have been written.
-  void post(std::uint32_t desk, std::uint32_t parcel) const;
+  void post(std::uint32_t desk, std::uint32_t parcel) const { announce(lay(desk, parcel), desk); }
+  // Its two halves. The first returns the parcel's courier, which need not see it before the
+  // second.
+  [[nodiscard]] std::uint32_t lay(std::uint32_t desk, std::uint32_t parcel) const;
+  void announce(std::uint32_t courier, std::uint32_t desk) const;
   // The same for a courier that passes on a parcel which it has taken.
   void hand_to(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const;
   // Somebody now waits for this prefetch. Harmless for any other parcel, and when repeated. True if
@@ -60,7 +64,7 @@ class Desks {
   bool try_take(std::uint32_t desk, MemberId member) const;
   // False if it has been sent, and now has the flag, or if it has ended.
   bool take_back_or_flag(std::uint32_t desk, std::uint32_t parcel, std::uint32_t flag) const;
-  void notify(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const;
+  void put_in_tray(std::uint32_t courier, std::uint32_t desk, std::uint32_t parcel) const;
 
   Array desks_;
   MemoryMap index_;

@@ -9,6 +9,8 @@ namespace {
 constexpr int kMostLooks = 4;
 // A server's message of sums must save so many blocks' bytes, which is about what it costs.
 constexpr std::size_t kLeastSavedBlocks = 1;
+// Misses are sent before all have been looked up only if they fill so many legs, as rows.
+constexpr std::size_t kLegsPerSending = 2;
 // If most of so many misses have their whole blocks cached, the job reads the table by blocks.
 constexpr std::size_t kSampledMisses = 4;
 // Another reading's parcels may end after this one has looked.
@@ -60,6 +62,7 @@ ReadFailure BagReading::lacking(ff_status status) const {
 // ---- Hits ----
 
 // The longest tables have most of the misses, so those travel while the others are looked up.
+// Each sending costs every server a wake-up, so the next waits until it has as much as all before.
 void BagReading::look_up(ReadingDriver& driver) {
   const AgentView& agent = desk_->agent();
   turns_.resize(parts_.size());
@@ -70,6 +73,7 @@ void BagReading::look_up(ReadingDriver& driver) {
   std::size_t reads = 0;
   std::size_t missed_bytes = 0;  // These two are of the tables that have yet to be asked for.
   std::size_t saved_bytes = 0;
+  std::size_t sent_bytes = 0;
   for (std::size_t turn = 0, asked = 0; turn < turns_.size();) {
     const BagPart& part = parts_[turns_[turn]];
     Table& table = tables_[turns_[turn++]];
@@ -82,16 +86,21 @@ void BagReading::look_up(ReadingDriver& driver) {
     saved_bytes += plan(part, table, now);
     missed_bytes += table.missed.size() * part.rows.row_bytes;
     reads += table.pieces.size();
-    if (turn != turns_.size() && missed_bytes < desk_->leg_bytes(asked_.size())) continue;
+    const std::size_t worthwhile_bytes =
+        std::max(kLegsPerSending * desk_->leg_bytes(asked_.size()), sent_bytes);
+    if (turn != turns_.size() && missed_bytes < worthwhile_bytes) continue;
     const bool takes_sums = saved_bytes >= asked_.size() * kLeastSavedBlocks * agent.block_bytes();
     const bool is_all = asked == 0 && turn == turns_.size();
     for (; asked < turn; ++asked) order(turns_[asked], tables_[turns_[asked]], takes_sums);
     if (is_all && sums_.is_done() && missed_bytes <= most_answer_bytes(Urgency::kSingle)) {
       urgency_ = Urgency::kSingle;
     }
+    sent_bytes += missed_bytes;
     missed_bytes = saved_bytes = 0;
-    sums_.ask();
-    send_legs(driver);
+    desk_->post_together([&] {
+      sums_.ask();
+      send_legs(driver);
+    });
   }
   stage_ = Stage::kConfirming;
   for (const std::uint32_t at : turns_) add_hits(parts_[at], tables_[at]);
@@ -272,8 +281,9 @@ Nanos BagReading::fetch(ReadingDriver& driver) {
 // A Fetch's first `advance` only asks, so nothing is delivered here.
 void BagReading::send_legs(ReadingDriver& driver) {
   while (sent_ != singles_.size()) {
-    const std::size_t usual_bytes = desk_->leg_bytes(servers_);
-    if (!flying_.empty() && flying_bytes_ + usual_bytes > desk_->window_bytes()) return;
+    const std::size_t window_bytes = desk_->widest_window_bytes();
+    const std::size_t usual_bytes = std::min(window_bytes, Fetch::kMostBytes) / 2;
+    if (!flying_.empty() && flying_bytes_ + usual_bytes > window_bytes) return;
     if (spare_legs_.empty()) spare_legs_.push_back(std::make_unique<Fetch>());
     Fetch& leg = *flying_.emplace_back(std::move(spare_legs_.back()));
     spare_legs_.pop_back();
@@ -288,7 +298,6 @@ void BagReading::send_legs(ReadingDriver& driver) {
     }
     flying_bytes_ += leg.bytes();
     advance(leg, driver);
-    servers_ = leg.servers();
   }
 }
 

@@ -126,7 +126,6 @@ class BagReading {
   std::uint32_t sent_ = 0;  // The singles before this one have been given to legs.
   std::vector<std::unique_ptr<Fetch>> flying_;
   std::vector<std::unique_ptr<Fetch>> spare_legs_;
-  std::size_t servers_ = 1;  // That the last leg went to.
   SumFetch sums_;
 
   std::size_t missed_pieces_ = 0;

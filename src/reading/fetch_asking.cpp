@@ -220,7 +220,7 @@ Fetch::Span Fetch::post(Span span, std::uint32_t parcel) {
   posted.end = span.begin += count;
   posted.bytes = bytes;
   posted.parcel = parcel;
-  agent.desks->post(desk_->number_, parcel);
+  desk_->post(parcel);
   span.answer_at += bytes;
   span.bytes -= bytes;
   return span;

@@ -1,5 +1,8 @@
 #include "reading/held_desk.h"
 
+#include <absl/cleanup/cleanup.h>
+
+#include "base/bits.h"
 #include "reading/fetch.h"
 
 namespace ff {
@@ -80,10 +83,18 @@ void HeldDesk::widen_for(std::size_t arrived_bytes) {
   if (bytes >= 2 * kLeastWindowBytes && bytes >= 2 * window_bytes()) widened_bytes_ = bytes;
 }
 
+std::size_t HeldDesk::share_bytes() {
+  return agent_->cache_bytes() / kCachePerWindow / (number() + 1);
+}
+
+std::size_t HeldDesk::widest_window_bytes() {
+  return std::clamp(std::max(share_bytes(), widened_bytes_), kLeastWindowBytes, kMostWindowBytes);
+}
+
 std::size_t HeldDesk::window_bytes() {
   if (widened_bytes_ != 0) return widened_bytes_;
   const std::size_t rank = number() + 1;
-  const std::size_t share = agent_->cache_bytes() / kCachePerWindow / rank;
+  const std::size_t share = share_bytes();
   return std::clamp(std::max(share / rank, std::min(share, kAmpleWindowBytes)), kLeastWindowBytes,
                     kMostWindowBytes);
 }
@@ -117,6 +128,20 @@ std::uint32_t HeldDesk::take_parcel() {
   taken_parcels_[word] |= std::uint64_t{1} << bit;
   ++parcel_count_;
   return word * 64 + bit;
+}
+
+void HeldDesk::post(std::uint32_t parcel) {
+  if (!unannounced_) return agent_->desks->post(number_, parcel);
+  *unannounced_ |= 1U << agent_->desks->lay(number_, parcel);
+}
+
+// After an exception the desk is released, which takes its parcels back.
+void HeldDesk::post_together(absl::FunctionRef<void()> work) {
+  static_assert(kMaxCouriers <= 32);
+  const absl::Cleanup end = [&] { unannounced_.reset(); };
+  const std::uint32_t& couriers = unannounced_.emplace(0);
+  work();
+  for_each_bit(couriers, [&](int courier) { agent_->desks->announce(courier, number_); });
 }
 
 void HeldDesk::free_parcel(std::uint32_t parcel) {

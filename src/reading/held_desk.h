@@ -44,6 +44,8 @@ class HeldDesk {
   // How many bytes of answers its reads should have under way. The higher a desk's number, the more
   // reads the job has at once, and the less each gets.
   std::size_t window_bytes();
+  // The most that a desk of its number may have, for a read that keeps no rows of its own.
+  std::size_t widest_window_bytes();
   // A read that has brought or will bring so much may have a wider window until the desk is
   // released. That is little memory beside the caller's own.
   void widen_for(std::size_t arrived_bytes);
@@ -56,6 +58,11 @@ class HeldDesk {
   [[nodiscard]] bool has_free_parcel() const { return parcel_count_ != kDeskParcels; }
   std::uint32_t take_parcel();
   void free_parcel(std::uint32_t parcel);
+  // Its head, parts and pieces have been written.
+  void post(std::uint32_t parcel);
+  // Couriers hear of the parcels that `work` posts only afterwards. Those for one server then share
+  // a send and a wake-up, and so do their answers.
+  void post_together(absl::FunctionRef<void()> work);
 
  private:
   friend class Fetch;
@@ -85,6 +92,7 @@ class HeldDesk {
     std::uint32_t piece;
   };
 
+  std::size_t share_bytes();
   void write_cache(absl::FunctionRef<void()> write);
 
   const AgentView* agent_ = nullptr;
@@ -92,7 +100,8 @@ class HeldDesk {
   std::uint32_t number_ = 0;
   std::array<std::uint64_t, kDeskParcels / 64> taken_parcels_{};
   std::uint32_t parcel_count_ = 0;
-  std::vector<Stretch> reserved_;  // In order.
+  std::optional<std::uint32_t> unannounced_;  // In post_together: a bit for each courier.
+  std::vector<Stretch> reserved_;             // In order.
   std::uint32_t touched_bytes_ = 0;
   std::size_t widened_bytes_ = 0;
   RowWriter writer_;

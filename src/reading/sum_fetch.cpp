@@ -29,7 +29,7 @@ void SumFetch::reset(HeldDesk& desk) {
 
 void SumFetch::ask() {
   while (!servers_.empty() && desk_->has_free_parcel()) {
-    const std::size_t window_bytes = desk_->window_bytes();
+    const std::size_t window_bytes = desk_->widest_window_bytes();
     if (flying_bytes_ >= window_bytes) return;
     const ServerId server = servers_[turn_ %= servers_.size()];
     Queue& queue = queues_[server];
@@ -103,7 +103,7 @@ void SumFetch::post(const Flight& flight) {
                                       .answer_bytes = flight.answer_bytes,
                                       .answer_at = flight.room_at,
                                       .gaps_at = flight.gaps_at()};
-  desk_->agent().desks->post(desk_->number(), flight.parcel);
+  desk_->post(flight.parcel);
 }
 
 void SumFetch::take(LeaseClock clock, LeftOut left_out) {
