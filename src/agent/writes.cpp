@@ -151,17 +151,26 @@ ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, boo
   const Bytes patches = reader.rest();
   node_.counters.routed_write_bytes += patches.size();
   routed_.clear();
-  while (const auto block = reader.next()) {
+  for (std::uint64_t extent_end = 0; const auto block = reader.next();) {
     // The heads are in another core's cache, and as a rule evenly spaced.
     expect_read(reader.rest().data() + kExpectedHeads * (sizeof(BlockHead) + block->head.bytes));
-    if (block->head.block >= blocks) return FF_OUT_OF_RANGE;
-    if (is_set_only_by_debts(region, block->head.block, node_.map())) return FF_READ_ONLY;
+    const std::uint32_t number = block->head.block;
+    if (number >= blocks) return FF_OUT_OF_RANGE;
+    if (is_set_only_by_debts(region, number, node_.map())) return FF_READ_ONLY;
     auto& [server, routed] = routed_.emplace_back(kNoServer, *block);
+    if (number < extent_end) {  // Blocks rise, so it goes the way of the one before.
+      const auto& [same_server, before] = routed_.end()[-2];
+      server = same_server;
+      routed.head.shard = before.head.shard;
+      routed.head.epoch = before.head.epoch;
+      continue;
+    }
     server = std::min<std::size_t>(address(region, routed.head, now), servers);
+    extent_end = region.info.extents.start_of(std::uint64_t{region.info.extents.of(number)} + 1);
   }
   if (!reader.has_read_all()) return FF_INVALID;
 
-  divide(write, may_borrow ? patches : Bytes{}, is_retry);
+  divide(write, patches, may_borrow, is_retry);
   for (std::size_t server = 0; server < servers; ++server) {
     if (shares_[server] == 0) continue;
     Part& part = write.parts[shares_[server] - 1];
@@ -171,7 +180,7 @@ ff_status Writes::route(Pending& write, PatchReader reader, bool may_borrow, boo
   return FF_OK;
 }
 
-void Writes::divide(Pending& write, Bytes borrowable, bool is_retry) {
+void Writes::divide(Pending& write, Bytes patches, bool may_borrow, bool is_retry) {
   // First each server's bytes, and then one more than the place of its part.
   shares_.assign(node_.map().servers.size() + 1, 0);
   for (const auto& [server, block] : routed_)
@@ -179,13 +188,27 @@ void Writes::divide(Pending& write, Bytes borrowable, bool is_retry) {
   for (std::size_t& share : shares_) {
     if (share == 0) continue;
     Part& part = write.parts.emplace_back(Part{.is_retry = is_retry});
-    if (share == borrowable.size()) part.borrowed = borrowable;
-    part.borrowed.empty() ? part.copied.reserve(share) : part.heads.reserve(routed_.size());
-    share = write.parts.size();
+    const std::size_t bytes = std::exchange(share, write.parts.size());
+    if (bytes == patches.size()) return take_whole(part, patches, may_borrow);
+    part.copied.reserve(bytes);
   }
   for (const auto& [server, block] : routed_) {
-    Part& part = write.parts[shares_[server] - 1];
-    part.borrowed.empty() ? block.append_to(part.copied) : part.heads.push_back(block.head);
+    block.append_to(write.parts[shares_[server] - 1].copied);
+  }
+}
+
+// The program may have changed its heads since they were checked.
+void Writes::take_whole(Part& part, Bytes patches, bool may_borrow) const {
+  if (may_borrow) {
+    part.borrowed = patches;
+    part.heads.reserve(routed_.size());
+    for (const auto& [server, block] : routed_) part.heads.push_back(block.head);
+    return;
+  }
+  part.copied.assign(patches.begin(), patches.end());
+  for (std::byte* next = part.copied.data(); const auto& [server, block] : routed_) {
+    std::memcpy(next, &block.head, sizeof block.head);
+    next += sizeof block.head + block.head.bytes;
   }
 }
 

@@ -113,7 +113,8 @@ class Writes {
   // Adds the blocks to the write's parts, and sends those that can be. Fails if they are malformed.
   ff_status route(Pending& write, PatchReader reader, bool may_borrow, bool is_retry, Nanos now);
   // Makes a part for each server in `routed_`, and leaves their places in `shares_`.
-  void divide(Pending& write, Bytes borrowable, bool is_retry);
+  void divide(Pending& write, Bytes patches, bool may_borrow, bool is_retry);
+  void take_whole(Part& part, Bytes patches, bool may_borrow) const;
   [[nodiscard]] ServerId address(const OpenRegion& open, BlockHead& head, Nanos now) const;
   // Sends a part whose turn has come, unless its blocks' server has changed or can't be used.
   void take_turn(const WriteWindows::Key& window, std::uint64_t id, Nanos now);

@@ -1,53 +1,59 @@
-// One table's step by the gradients of its bags. It finds out whether those take fewer bytes than
-// their rows' gradients, and then packs them. See protocol/bag_gradients.h.
+// One table's step by the gradients of its bags. It finds out which rows share their bags' vectors,
+// and how many bytes that saves. See protocol/bag_gradients.h.
 #pragma once
 
 #include "cache/leases.h"
 #include "client/checked_bags.h"
-#include "client/write_plan.h"
+#include "protocol/step_terms.h"
 #include "reading/row_parts.h"
 
 namespace ff {
 
 class BagStep {
  public:
-  using RouteOf = absl::FunctionRef<std::uint32_t(ShardId)>;
-
-  // The rows are distinct, and each lies within a block. Their ids and the bags' vectors must last
-  // as long as this does. The routes only save bytes: the agent sends each block where it belongs.
-  BagStep(const RowPart& rows, const StepTerms& terms, const ff_bags& bags,
-          const LeaseTable& leases);
-
-  // The rows' gradients, if they are to be sent instead. Otherwise null, and they are all finite.
-  [[nodiscard]] const std::byte* rows_gradients() const { return rows_gradients_.get(); }
-
-  [[nodiscard]] bool has_batch() const { return next_ != order_.size(); }
-  // Plans the next batch, which is for one server, and returns its length.
-  std::size_t plan_batch(const SectionHead& head, RouteOf route_of, WritePlan::OnBlock on_block);
-  // The room has that length.
-  void pack_batch(std::span<std::byte> room) const;
-
- private:
   struct Row {
     Piece piece;
+    std::uint32_t number = 0;  // Among the step's ids.
     ShardId shard = 0;
-    ServerId server = 0;
+    bool is_alone = false;  // It has a vector of its own.
   };
-  // A bag's vector, or else the sum of one row's.
-  struct Vector {
-    std::uint32_t number = 0;
-    bool is_of_row = false;
+  // The rows that one server has, which as a rule are in the order of their first bags.
+  struct Share {
+    ServerId server = 0;
+    std::span<const Row> rows;
   };
 
-  void list_bags_of_rows();
-  // False unless bags save bytes.
-  bool choose(const RowPart& rows, const LeaseTable& leases);
-  void sort_by_server();
-  void sum_gradients(std::size_t first_row, std::size_t rows, std::byte* out) const;
+  // The rows are distinct, and each lies within a block. Their ids and the bags' vectors must last
+  // as long as this does.
+  BagStep(const RowPart& rows, const StepTerms& terms, const ff_bags& bags);
+
+  // Divides the rows among the servers, if vectors save bytes over all these steps. The routes only
+  // save bytes: the agent sends each block where it belongs.
+  static void plan(std::span<BagStep* const> steps, const LeaseTable& leases);
+  // If there are none, the rows' gradients are to be sent. Otherwise those are all finite.
+  [[nodiscard]] std::span<const Share> shares() const { return shares_; }
+  const std::byte* rows_gradients();
+
+  [[nodiscard]] std::size_t row_count() const { return counts_.size(); }
+  [[nodiscard]] std::size_t bag_count() const { return bags_.lists().bags; }
+  [[nodiscard]] std::size_t vector_bytes() const { return terms_.input_bytes(); }
+  [[nodiscard]] const std::byte* vector_of_bag(std::uint32_t bag) const {
+    return bags_.vectors()[bag];
+  }
   [[nodiscard]] std::span<const std::uint32_t> bags_of(std::uint32_t row) const {
     return std::span(row_bags_).subspan(row_starts_[row], counts_[row]);
   }
+  void sum_gradients(std::size_t first_row, std::size_t rows, std::byte* out) const;
 
+ private:
+  void list_bags_of_rows();
+  [[nodiscard]] bool has_long_bags() const;
+  // Sets the shares, unless vectors can't be sent. Returns the bytes that the gradients then take.
+  std::size_t divide(const LeaseTable& leases);
+  // Marks the rows that go alone, and returns how many vectors the others need.
+  std::size_t cover(std::span<const ServerId> servers, std::span<std::uint8_t> is_alone) const;
+
+  const RowPart ranges_;
   const StepTerms terms_;
   const ff_element element_;  // Of the gradients.
   CheckedBags bags_;
@@ -55,17 +61,8 @@ class BagStep {
   std::vector<std::uint32_t> row_starts_;  // and where their bags begin
   std::vector<std::uint32_t> row_bags_;    // in this.
   std::unique_ptr<std::byte[]> rows_gradients_;
-
-  std::vector<Row> rows_;
-  std::vector<std::uint8_t> is_alone_;
-  std::vector<std::uint32_t> order_;  // Of the rows, by their servers.
-  std::size_t next_ = 0;              // In that.
-
-  // Of one batch.
-  std::vector<Vector> vectors_;
-  std::vector<std::uint32_t> numbers_;  // For each bag: one more than its vector's number, or 0.
-  std::vector<VectorNumber> lists_;
-  std::vector<std::byte> sections_;
+  std::vector<Row> rows_;  // By server.
+  std::vector<Share> shares_;
 };
 
 }  // namespace ff

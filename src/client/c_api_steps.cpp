@@ -149,35 +149,34 @@ void check_distinct(ff::Numbers ids, const ff::RegionHandle& table) {
   }
 }
 
-// `bags` may be null. If they are to be sent, they go in `kept`.
 ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_state,
-                           const ff_bags* bags, std::list<ff::BagStep>& kept) {
+                           bool has_bags) {
   ff::StepTerms terms = checked_terms(step);
   terms.sets_state = sets_state ? 1 : 0;
   if (step.rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
   ff::RowWrite write{step.rows.region->handle,
-                     ff::checked_part(step.rows, first, /*needs_data=*/bags == nullptr),
+                     ff::checked_part(step.rows, first, /*needs_data=*/!has_bags),
                      static_cast<const std::byte*>(step.rows.data), ff::PatchOp::kStep, terms};
   check_distinct(write.ranges.ids, *write.region);
-  if (bags != nullptr) {
-    const ff::LeaseTable& leases = step.rows.region->job->client.cursor().agent().leases();
-    ff::BagStep& own = kept.emplace_back(write.ranges, terms, *bags, leases);
-    write.data = own.rows_gradients();
-    write.bags = own.has_batch() ? &own : nullptr;
+  if (!sets_state) check_numbers(step);
+  return write;
+}
+
+// Once its bags, if it has any, have been planned.
+void complete_write(const ff_step& step, ff::RowWrite& write) {
+  const ff::StepTerms& terms = write.terms;
+  if (write.bags != nullptr && write.bags->shares().empty()) {
+    write.data = std::exchange(write.bags, nullptr)->rows_gradients();
   }
-  if (!sets_state) {
-    check_numbers(step);
-    if (write.bags == nullptr &&
-        !is_finite(terms, {write.data, step.rows.count * terms.input_bytes()})) {
-      fail(FF_INVALID, "the gradient of region '{}' isn't finite, so no table has taken a step",
-           write.region->name);
-    }
+  if (terms.sets_state == 0 && write.bags == nullptr &&
+      !is_finite(terms, {write.data, step.rows.count * terms.input_bytes()})) {
+    fail(FF_INVALID, "the gradient of region '{}' isn't finite, so no table has taken a step",
+         write.region->name);
   }
-  if (sets_state || terms.state_bytes() != 0) {
+  if (terms.sets_state != 0 || terms.state_bytes() != 0) {
     fit_state(step, terms, step.state, write.ranges.ids);
     write.state = step.state->handle->full_id;
   }
-  return write;
 }
 
 ff_status send(const ff_step* steps, std::size_t count, bool sets_state,
@@ -187,11 +186,17 @@ ff_status send(const ff_step* steps, std::size_t count, bool sets_state,
     require(steps);
     std::vector<ff::RowWrite> writes;
     std::list<ff::BagStep> kept;
+    std::vector<ff::BagStep*> with_bags;
     for (std::size_t at = 0; at < count; ++at) {
-      const ff_bags* own = bags != nullptr && bags[at].starts != nullptr ? &bags[at] : nullptr;
-      writes.push_back(checked_write(steps[at], steps->rows, sets_state, own, kept));
+      const bool has_bags = bags != nullptr && bags[at].starts != nullptr;
+      auto& write =
+          writes.emplace_back(checked_write(steps[at], steps->rows, sets_state, has_bags));
+      if (!has_bags) continue;
+      with_bags.push_back(write.bags = &kept.emplace_back(write.ranges, write.terms, bags[at]));
     }
     ff::Cursor& cursor = steps->rows.region->job->client.cursor();
+    ff::BagStep::plan(with_bags, cursor.agent().leases());
+    for (std::size_t at = 0; at < count; ++at) complete_write(steps[at], writes[at]);
     cursor.follow_if_replaced();
     scatter(cursor, writes);
   });

@@ -1,7 +1,7 @@
 #include "client/scatter.h"
 
-#include "client/bag_step.h"
-#include "client/window.h"
+#include "client/bag_batches.h"
+#include "client/write_pace.h"
 #include "client/write_plan.h"
 #include "protocol/state_layout.h"
 
@@ -70,7 +70,11 @@ std::vector<SectionHead> heads_of(std::span<const RowWrite> writes, Unit unit) {
 class Scatter {
  public:
   Scatter(Cursor& cursor, std::span<const RowWrite> writes, Unit unit)
-      : cursor_(cursor), writes_(writes), unit_(unit), plan_(heads_of(writes, unit)) {
+      : cursor_(cursor),
+        writes_(writes),
+        unit_(unit),
+        plan_(heads_of(writes, unit)),
+        pace_(cursor.write_window_blocks(), cursor.timeout_ns()) {
     regions_.reserve(writes.size());
     for (const RowWrite& write : writes) {
       regions_.push_back(write.region);
@@ -85,10 +89,13 @@ class Scatter {
       for (std::uint32_t at = 0, source = 0; at < writes_.size(); ++at) {
         if (writes_.size() > 1 && !round.add(writes_[at])) send_all(window);
         if (!are_alike(writes_[source], writes_[at])) source = at;
-        writes_[at].bags != nullptr ? send_bags(at, window) : cut(writes_[at], source, window);
+        const BagStep* bags = writes_[at].bags;
+        bags != nullptr ? bags_.add(at, plan_.head_of(at), *bags)
+                        : cut(writes_[at], source, window);
       }
       has_cut_all_ = true;
       send_all(window);
+      pace_.remember(window);
     };
     const bool is_step = !writes_.empty() && writes_.front().op == PatchOp::kStep;
     write_together(cursor_, regions_, start, is_step);
@@ -146,27 +153,28 @@ class Scatter {
     return std::uint32_t{apart} << 16 | primary;
   }
 
-  void send_bags(std::uint32_t source, Window& window) {
-    BagStep& bags = *writes_[source].bags;
-    const auto count = [&](std::uint32_t /*source*/, std::uint32_t block, std::size_t bytes) {
+  void send_bags(Window& window) {
+    const auto count = [&](std::uint32_t source, std::uint32_t block, std::size_t bytes) {
       cursor_.count_write(*regions_[source], block, bytes);
     };
-    while (bags.has_batch()) {
-      const std::size_t bytes = bags.plan_batch(
-          plan_.head_of(source), [&](ShardId shard) { return route_of(shard); }, count);
-      send(window, source, bytes, [&](std::span<std::byte> room) {
-        bags.pack_batch(room.first(bytes));
-        return bytes;
-      });
-    }
+    const std::uint32_t source = bags_.next_source();
+    const std::size_t bytes =
+        bags_.plan_batch([&](ShardId shard) { return route_of(shard); }, count);
+    send(window, source, bytes, [&](std::span<std::byte> room) {
+      bags_.pack_batch(room.first(bytes));
+      if (has_cut_all_ && !bags_.has_batch() && plan_.is_packed())
+        cursor_.call().note_next_is_last();
+      return bytes;
+    });
   }
 
   void send_all(Window& window) {
+    while (bags_.has_batch()) send_bags(window);
     for (; plan_.has_batch(); plan_.begin_next_round()) {
       while (plan_.has_batch()) send_batch(window);
       window.finish();
     }
-    window.finish();  // Bags are sent as they come.
+    window.finish();
     piles_.clear();
     cuts_ = 0;
   }
@@ -186,9 +194,7 @@ class Scatter {
 
   void send(Window& window, std::uint32_t source, std::size_t most_bytes,
             absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
-    while (window.exceeds_timeout(most_bytes / kBlockBytes) && window.ended() != window.begun()) {
-      window.wait_until(window.ended() + 1);
-    }
+    pace_.make_room(window, most_bytes / kBlockBytes);
     window.make_room_in_slots(slots_for(most_bytes));
     std::size_t bytes = 0;
     const ff_ticket ticket = cursor_.start_patches(
@@ -201,6 +207,8 @@ class Scatter {
   std::span<const RowWrite> writes_;
   Unit unit_;
   WritePlan plan_;
+  BagBatches bags_;
+  WritePace pace_;
   std::vector<std::shared_ptr<RegionHandle>> regions_;  // Of each write.
   std::size_t bytes_ = 0;                               // About what they take when packed.
   bool has_cut_all_ = false;

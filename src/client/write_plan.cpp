@@ -14,6 +14,8 @@ using Cuts = std::span<Cut>;
 // A server applies a section and puts it on its link in one go. Half of the link's burst leaves
 // room for reads.
 constexpr std::size_t kSectionBytes = 8 * kBlockBytes;
+// Bags' sections are bound by what each costs the servers, and not by their bytes.
+constexpr std::size_t kBagSectionBytes = 2 * kSectionBytes;
 
 // Keeps the order within a block. A comparison sort would take longer than all the rest.
 void sort_by_block(Cuts cuts, std::vector<Cut>& scratch) {
@@ -149,7 +151,9 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
   std::size_t used = sizeof head;
   // What a server will make of it, which has a gradient in place of each list of vectors.
   std::size_t expanded = used;
-  for (std::size_t claimed = 0; !pile.runs_.empty() && expanded < kSectionBytes;) {
+  const bool uses_vectors = head.role == SectionRole::kUsesVectors;
+  const std::size_t usual_bytes = uses_vectors ? kBagSectionBytes : kSectionBytes;
+  for (std::size_t claimed = 0; !pile.runs_.empty() && expanded < usual_bytes;) {
     Pile::Run& run = pile.runs_.back();
     if (run.source != source) break;
     if (!run.is_sorted) sort(pile, run);
@@ -166,9 +170,8 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
       expect_bytes({rest[count + kCutsAhead].data, rest[count + kCutsAhead].length});
     }
     const std::size_t end = used + sizeof(BlockHead) + bytes;
-    expanded += sizeof(BlockHead) + (head.role == SectionRole::kUsesVectors
-                                         ? count * (sizeof(PatchHead) + head.terms.input_bytes())
-                                         : bytes);
+    expanded += sizeof(BlockHead) +
+                (uses_vectors ? count * (sizeof(PatchHead) + head.terms.input_bytes()) : bytes);
     if (end > room.size() || expanded > kMaxWriteBytes) break;
     // Another core has read the room last, and the checksum would wait for each of its lines.
     for (; claimed < std::min(end + kClaimedAheadBytes, room.size()); claimed += kCacheLine) {

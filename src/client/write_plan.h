@@ -27,9 +27,12 @@ class WritePlan {
    public:
     // Sources are added in turn, and each one's cuts in the order of their data.
     void add(std::uint32_t source, const Cut& cut) {
-      if (runs_.empty() || runs_.back().source != source) runs_.push_back({source, cuts_.size()});
+      if (!ends_with(source)) runs_.push_back({source, cuts_.size()});
       cuts_.push_back(cut);
       runs_.back().end = cuts_.size();
+    }
+    [[nodiscard]] bool ends_with(std::uint32_t source) const {
+      return !runs_.empty() && runs_.back().source == source;
     }
 
    private:

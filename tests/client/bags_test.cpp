@@ -1,5 +1,6 @@
 #include "fairfetch/bags.h"
 
+#include <deque>
 #include <numeric>
 #include <random>
 
@@ -67,6 +68,74 @@ TEST_F(BagsTest, RowsGetTheirBagsGradientsAndBagsTheirRowsSums) {
   std::array<float, kBags> sums{};
   for_each_use([&](std::size_t bag, std::size_t place) { sums[bag] += weights[place]; });
   for (std::size_t bag = 0; bag < kBags; ++bag) ASSERT_EQ(vectors[bag].back(), sums[bag]) << bag;
+}
+
+// A table with random bags of one length, whose gradients are small whole numbers.
+struct BaggedTable {
+  struct Shape {
+    std::size_t width, rows, bags, bag_rows;
+  };
+
+  BaggedTable(fairfetch::Job& job, const Shape& own, unsigned seed)
+      : shape(own),
+        region(job.create(std::to_string(seed), {.size_bytes = own.rows * own.width * 4})),
+        ids(own.rows),
+        expected(own.rows) {
+    std::mt19937 random(seed);
+    std::iota(ids.begin(), ids.end(), 0);
+    std::ranges::shuffle(ids, random);
+    for (std::size_t bag = 0; bag < own.bags; ++bag) {
+      vectors.insert(vectors.end(), own.width, static_cast<float>(random() % 100));
+      for (std::size_t left = own.bag_rows; left > 0; --left) {
+        expected[places.emplace_back(random() % own.rows)] -= vectors.back();
+      }
+      starts.push_back(places.size());
+    }
+  }
+  ff_rows rows(void* data = nullptr) {
+    return {region.get(), 0, shape.width * 4, ids.data(), nullptr, ids.size(), data};
+  }
+  ff_bags bags() {
+    return {places.data(), starts.data(), shape.bags, vectors.data(), shape.width * 4};
+  }
+
+  Shape shape;
+  fairfetch::Region region;
+  std::vector<std::uint64_t> ids;
+  std::vector<float> expected;  // For each of those, after one step.
+  std::vector<std::uint32_t> places;
+  std::vector<std::uint32_t> starts{0};
+  std::vector<float> vectors;
+};
+
+// Among them are rows too short for vectors, bags of one row, a table that has no bags, one whose
+// lists need several batches, one whose vectors do, and one that comes twice.
+TEST_F(BagsTest, TablesOfAllShapesShareOneStepsBatches) {
+  std::vector<BaggedTable::Shape> shapes{{4, 900, 50, 9},      {64, 700, 900, 1},
+                                         {64, 10, 0, 0},       {8, 120'000, 4000, 90},
+                                         {512, 3000, 2500, 6}, {128, 2000, 60, 40}};
+  shapes.insert(shapes.end(), 30, {64, 1500, 100, 20});
+  std::deque<BaggedTable> tables;
+  std::vector<ff_step> steps;
+  std::vector<ff_bags> all_bags;
+  const auto add = [&](BaggedTable& each) {
+    steps.push_back(
+        {.rows = each.rows(), .element = FF_FLOAT32, .rule = FF_SGD, .learning_rate = 1});
+    all_bags.push_back(each.bags());
+  };
+  for (const auto& shape : shapes) add(tables.emplace_back(job, shape, tables.size()));
+  add(tables[5]);
+  for (float& each : tables[5].expected) each *= 2;
+
+  ASSERT_EQ(ff_step_bags(steps.data(), all_bags.data(), steps.size()), FF_OK);
+  for (BaggedTable& each : tables) {
+    std::vector<float> found(each.shape.rows * each.shape.width);
+    const ff_rows all = each.rows(found.data());
+    fairfetch::read_rows({&all, 1});
+    for (std::size_t at = 0; at < found.size(); ++at) {
+      ASSERT_EQ(found[at], each.expected[at / each.shape.width]) << each.shape.rows << ' ' << at;
+    }
+  }
 }
 
 TEST_F(BagsTest, MalformedBagsAreRefused) {
