@@ -4,7 +4,7 @@
  * and may turn any write away. Once a write is expanded, steps.pml takes over.
  *
  * Checked: a write is expanded only with its own batch's vectors, and none is refused for ever.
- * Each WITHOUT_ macro takes out one rule of src/agent/sent_vectors.h or src/server/bag_expander.cpp,
+ * Each WITHOUT_ macro takes out one rule of src/agent/sent_vectors.h or src/server/bag_vectors.cpp,
  * and the check must then fail.
  */
 #define WRITES 4

@@ -21,7 +21,7 @@ from fairfetch._core.abi import check, lib
 from fairfetch._tables.step_abi import CStep, Method, Terms, open_state
 
 WRITERS = 4
-WRITE_THREADS = "ff-bulk", "ff-server"
+WRITE_THREADS = "ff-write", "ff-bulk", "ff-server"
 
 
 def write_threads_ns(pids: list[int]) -> int:

@@ -2,8 +2,12 @@
 
 #include <isa-l/crc.h>
 
+#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstring>
+
+#include "base/sector_checksums.h"
 
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -94,6 +98,29 @@ constexpr std::size_t kShortBytes = 256;
                  shifted(crcs[2], quarter)) ^
          crcs[3];
 }
+
+// One sector's instructions wait for each other, and the next sectors' run meanwhile.
+[[gnu::target("sse4.2")]] std::uint32_t checksum_whole_sector(const std::byte* sector) {
+  std::uint64_t crc = 0;
+#pragma GCC unroll 16
+  for (std::size_t at = 0; at < kSummedBytes; at += sizeof(std::uint64_t)) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, sector + at, sizeof word);
+    crc = _mm_crc32_u64(crc, word);
+  }
+  return crc;
+}
+
+[[gnu::target("sse4.2,pclmul")]] std::uint32_t change_of_whole_sectors(std::uint32_t sectors,
+                                                                       const std::uint32_t* before,
+                                                                       const std::uint32_t* after) {
+  __m128i sum = _mm_setzero_si128();
+  for (; sectors != 0; sectors &= sectors - 1) {
+    const std::size_t end = (std::countr_zero(sectors) + 1) * kSummedBytes;
+    sum ^= shifted(*before++ ^ *after++, kBlockBytes - end);
+  }
+  return reduced(sum);
+}
 #endif
 
 }  // namespace
@@ -118,6 +145,34 @@ std::uint32_t shift_checksum(std::uint32_t crc, std::size_t zeros) {
   const std::uint64_t product = carryless_product(crc, kShifts[zeros]) << 1;
   const auto high_terms = static_cast<std::uint32_t>(product);
   return extend_checksum(0, std::as_bytes(std::span(&high_terms, 1))) ^ product >> 32;
+}
+
+void checksum_sectors(Bytes block, std::uint32_t sectors, std::uint32_t* checksums) {
+  for (; sectors != 0; sectors &= sectors - 1) {
+    const Bytes rest = block.subspan(std::countr_zero(sectors) * kSummedBytes);
+#if defined(__x86_64__)
+    if (rest.size() >= kSummedBytes) {
+      *checksums++ = checksum_whole_sector(rest.data());
+      continue;
+    }
+#endif
+    *checksums++ = extend_checksum(0, rest.first(std::min(rest.size(), kSummedBytes)));
+  }
+}
+
+std::uint32_t checksum_change(std::size_t block_bytes, std::uint32_t sectors,
+                              const std::uint32_t* before, const std::uint32_t* after) {
+#if defined(__x86_64__)
+  if (block_bytes == kBlockBytes && __builtin_cpu_supports("pclmul")) {
+    return change_of_whole_sectors(sectors, before, after);
+  }
+#endif
+  std::uint32_t change = 0;
+  for (; sectors != 0; sectors &= sectors - 1) {
+    const std::size_t end = std::min((std::countr_zero(sectors) + 1) * kSummedBytes, block_bytes);
+    change ^= shift_checksum(*before++ ^ *after++, block_bytes - end);
+  }
+  return change;
 }
 
 }  // namespace ff

@@ -43,6 +43,10 @@ class Outbox {
   Flushed flush();
   void unblock();
   [[nodiscard]] bool is_writing() const { return writing_.load(std::memory_order_relaxed); }
+  [[nodiscard]] std::size_t waiting_bytes() const {
+    const std::lock_guard lock(mutex_);
+    return waiting_bytes_;
+  }
 
  private:
   class Batch;
@@ -51,7 +55,7 @@ class Outbox {
   void grow(std::unique_ptr<Batch>& batch, const Change& change);
   Flushed write_some(std::unique_lock<SpinMutex>& lock);
 
-  SpinMutex mutex_;
+  mutable SpinMutex mutex_;
   std::unique_ptr<Batch> sending_;  // While writing_, its writer reads it without the mutex.
   std::unique_ptr<Batch> queued_;
   std::size_t waiting_bytes_ = 0;

@@ -36,12 +36,16 @@ std::optional<Nanos> Switchboard::try_lock() {
 }
 
 void Switchboard::unlock(Errands& errands) {
-  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-    const Nanos before = due(lane);
-    const Nanos after = machine_ != nullptr ? machine_->next_due(lane) : kNever;
-    if (after != before) due_[static_cast<std::size_t>(lane)] = after;
+  const auto publish = [&](std::atomic<Nanos>& due, Nanos after) {
+    const Nanos before = due;
+    if (after != before) due = after;
     errands.wake_workers |= after < before;
+  };
+  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
+    publish(due_[static_cast<std::size_t>(lane)],
+            machine_ != nullptr ? machine_->next_due(lane) : kNever);
   }
+  publish(due_.back(), machine_ != nullptr && tasks_ != nullptr ? tasks_->tasks_due() : kNever);
   std::ranges::move(errands_.chores, std::back_inserter(errands.chores));
   errands_.chores.clear();
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));
@@ -79,6 +83,16 @@ void Switchboard::advance_if_due(Lane lane) {
   if (machine_ == nullptr) return;
   const Nanos next = machine_->next_due(lane);
   if (next <= now_) machine_->advance(lane, now_);
+}
+
+Task* Switchboard::take_task() {
+  Task* const task = machine_ != nullptr ? tasks_->take_task(now_) : nullptr;
+  errands_.moved_data |= task != nullptr;
+  return task;
+}
+
+void Switchboard::finish_task(Task& task) {
+  machine_ != nullptr ? tasks_->finish_task(task, now_) : prepared_in_pause_.push_back(&task);
 }
 
 void Switchboard::lose(LinkId link) {
@@ -119,6 +133,7 @@ void Switchboard::resume(Machine& machine) {
   machine_ = &machine;
   connector_.turn_away(false);
   for (const LinkId link : std::exchange(lost_in_pause_, {})) machine.on_closed(link, now_);
+  for (Task* task : std::exchange(prepared_in_pause_, {})) tasks_->finish_task(*task, now_);
 }
 
 // Closing the links frees what waits on them, and their requests are repeated elsewhere or later.

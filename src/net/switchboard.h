@@ -5,6 +5,7 @@
 
 #include "net/connector.h"
 #include "net/socket_outlet.h"
+#include "protocol/tasks.h"
 
 namespace ff::net {
 
@@ -40,11 +41,16 @@ class Switchboard {
   }
   // The machine's next_due as of the last unlock.
   [[nodiscard]] Nanos due(Lane lane) const { return due_[static_cast<std::size_t>(lane)]; }
+  [[nodiscard]] Nanos tasks_due() const { return due_.back(); }
 
+  [[nodiscard]] Nanos now() const { return now_; }
   void set_machine(Machine* machine) { machine_ = machine; }
+  void set_tasks(TaskSource& tasks) { tasks_ = &tasks; }
   [[nodiscard]] bool has_machine() const { return machine_ != nullptr; }
   void deliver(Connection& connection, const Message& message);
   void advance_if_due(Lane lane);
+  Task* take_task();
+  void finish_task(Task& task);
   // Closes the link and tells the machine, unless it is closed already.
   void lose(LinkId link);
   // The link's connections: those of a new link for kNoLink, and null if it is closed.
@@ -72,10 +78,12 @@ class Switchboard {
   Wire& wire_;
   Connector& connector_;
   // Idle threads poll these, so they share a cache line with nothing that changes more often.
-  alignas(64) std::array<std::atomic<Nanos>, 2> due_{kNever, kNever};
+  alignas(64) std::array<std::atomic<Nanos>, 3> due_{kNever, kNever,
+                                                     kNever};  // By lane, and tasks.
   PriorityLock lock_;
 
   Machine* machine_ = nullptr;
+  TaskSource* tasks_ = nullptr;  // The machine's.
   bool is_short_ = false;
   Nanos now_ = 0;
   std::uint64_t turn_ = 1;
@@ -83,6 +91,7 @@ class Switchboard {
   std::string head_;
   absl::flat_hash_map<LinkId, Lanes> links_;
   std::vector<LinkId> lost_in_pause_;
+  std::vector<Task*> prepared_in_pause_;
   LinkId last_link_ = kNoLink;
   std::vector<Connection*> lenders_;  // Open connections that may still hold a lent block.
 };

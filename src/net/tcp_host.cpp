@@ -4,6 +4,7 @@
 #include "net/host.h"
 #include "net/memory_reserve.h"
 #include "net/socket.h"
+#include "net/task_threads.h"
 #include "net/worker.h"
 
 namespace ff {
@@ -57,6 +58,8 @@ class TcpHost final : public Host {
     demand.only_helps = true;
     for (int i = 1; i < cpu.demand_threads; ++i) demand_readers_.push_back(add_worker(demand));
     if (bulk_readers_.empty()) bulk_readers_ = demand_readers_;
+    link_readers_ = bulk_readers_;
+    carrier_ = carrier;
   }
   ~TcpHost() override { stop(); }
 
@@ -122,6 +125,25 @@ class TcpHost final : public Host {
   void note_map(const MapPtr& map) override { connector_.log().on_map(map); }
   Wire& own_wire() { return wire_; }
 
+  // Half of them read sockets, and the first keeps the time. Others sleep until tasks wait.
+  void add_task_threads(TaskSource& tasks, int count) {
+    board_.set_tasks(tasks);
+    Worker::Options options = carrier_;
+    options.name = "ff-write";
+    options.takes_tasks = true;
+    options.duty = Duty::kPrefetches;  // They may fill all cores, and reads must get one at once.
+    options.call_for_help = [this] {
+      const auto helper = std::ranges::find_if(task_threads_, &Worker::is_asleep);
+      if (helper != task_threads_.end()) (*helper)->wake();
+    };
+    link_readers_.clear();
+    for (int i = 0; i < count; ++i) {
+      task_threads_.push_back(add_worker(options));
+      if (2 * i < count) link_readers_.push_back(task_threads_.back());
+      options.only_helps = true;
+    }
+  }
+
  private:
   Worker* add_worker(const Worker::Options& options) {
     const auto wake = [this](Errands& errands) { wake_others(errands); };
@@ -161,7 +183,8 @@ class TcpHost final : public Host {
     if (!demand) return kNoLink;
     const std::size_t turn = attached_[line]++;
     const auto adopt = [&](const ConnectionPtr& connection, FileDescriptor& socket) {
-      const auto& readers = connection->lane == Lane::kDemand ? demand_readers_ : bulk_readers_;
+      const auto& bulk_readers = line ? bulk_readers_ : link_readers_;
+      const auto& readers = connection->lane == Lane::kDemand ? demand_readers_ : bulk_readers;
       readers[turn % readers.size()]->adopt(connection, std::move(socket));
     };
     adopt(demand, sockets[0]);
@@ -174,9 +197,12 @@ class TcpHost final : public Host {
   Wire wire_;
   Connector connector_;
   Switchboard board_;
+  Worker::Options carrier_;
   std::vector<std::unique_ptr<Worker>> workers_;
   std::vector<Worker*> demand_readers_;
   std::vector<Worker*> bulk_readers_;
+  std::vector<Worker*> link_readers_;  // Of the bulk lanes of links.
+  std::vector<Worker*> task_threads_;
 };
 
 // Growing a heap changes the address space, which waits for any other thread that is mapping or
@@ -190,6 +216,10 @@ void grow_heaps_in_large_steps() {
 }  // namespace net
 
 net::Wire& wire_of(Host& host) { return dynamic_cast<net::TcpHost&>(host).own_wire(); }
+
+void add_task_threads(Host& host, TaskSource& tasks, int count) {
+  dynamic_cast<net::TcpHost&>(host).add_task_threads(tasks, count);
+}
 
 std::unique_ptr<Host> make_host(const HostOptions& options) {
   net::raise_descriptor_limit();

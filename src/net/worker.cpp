@@ -20,6 +20,8 @@ constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 // A bulk thread takes in what is at hand for up to this long before it sends again.
 constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
+// A thread goes on with tasks for this long before it looks at its sockets again.
+constexpr Nanos kTasksNs = 200 * kMicrosecond;
 constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
@@ -34,6 +36,12 @@ Message take_message(Connection& connection) {
     if (!echo->is_answer) echo->answered_us = echo_stamp_us(now - socket_ns);
   }
   return message;
+}
+
+// Whether what it has waiting should not wait for more.
+bool is_worth_a_send(const Connection& connection) {
+  constexpr std::size_t kLongBytes = std::size_t{16} << 10;
+  return connection.lane == Lane::kDemand || connection.outbox.waiting_bytes() >= kLongBytes;
 }
 
 }  // namespace
@@ -332,6 +340,7 @@ void Worker::bypass_lock(Connection& connection) {
 bool Worker::should_give_way() const { return !options_.bypass && board_.is_wanted(); }
 
 void Worker::advance_and_leave() {
+  if (options_.takes_tasks) return do_tasks_and_leave(board_.now());
   const auto advance = [&] {
     for (const Lane lane : options_.lanes) {
       board_.advance_if_due(lane);
@@ -342,6 +351,24 @@ void Worker::advance_and_leave() {
     board_.unlock(errands_);
     enter();
     advance();
+  }
+  leave();
+}
+
+// What a task has for others' bulk lanes shares its sends with the tasks that follow it directly.
+void Worker::do_tasks_and_leave(Nanos now) {
+  for (const Nanos until = now + kTasksNs; now < until;) {
+    Task* const task = board_.take_task();
+    if (task == nullptr) break;
+    board_.unlock(errands_);
+    if (board_.tasks_due() <= now) options_.call_for_help();
+    std::erase_if(errands_.flushes, [](const ConnectionPtr& connection) {
+      return is_worth_a_send(*connection) && !connection->flush();
+    });
+    wake_others_(errands_);
+    task->prepare();
+    now = enter();
+    board_.finish_task(*task);
   }
   leave();
 }
@@ -390,7 +417,7 @@ void Worker::forget_ended() {
 }
 
 Nanos Worker::machine_due() const {
-  Nanos due = kNever;
+  Nanos due = options_.takes_tasks ? board_.tasks_due() : kNever;
   for (const Lane lane : options_.lanes) due = std::min(due, board_.due(lane));
   return std::max<Nanos>(due, locked_out_until_);
 }

@@ -18,6 +18,9 @@ class Worker {
     bool is_urgent = false;        // Whether it gets the lock first.
     bool hands_over_bulk = false;  // It leaves writing to a bulk connection to its reader.
     bool only_helps = false;       // Another thread has its lanes too, and wakes for their work.
+    bool takes_tasks = false;
+    // Wakes another thread that takes tasks, unless all are awake.
+    std::function<void()> call_for_help;
     bool spin = false;
     // It takes in the requests that are at hand before it answers any, so that they go in the
     // scheduler's order and not in that of their sockets.
@@ -43,6 +46,7 @@ class Worker {
   void adopt(ConnectionPtr connection, FileDescriptor socket);
   void flush_soon(ConnectionPtr connection);
   void wake();
+  [[nodiscard]] bool is_asleep() const { return asleep_until_ != kAwake; }
   void wake_if_work_is_due_sooner();
   Poller& poller() { return poller_; }
 
@@ -68,6 +72,7 @@ class Worker {
   void bypass_lock(Connection& connection);
   [[nodiscard]] bool should_give_way() const;
   void advance_and_leave();
+  void do_tasks_and_leave(Nanos now);
   void do_errands();
   void end(Connection& connection);
   void end(Connection& connection, const std::exception& error);

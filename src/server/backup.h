@@ -4,8 +4,8 @@
 #include <map>
 #include <set>
 
+#include "server/forwarded_steps.h"
 #include "server/mender.h"
-#include "server/patch_walk.h"
 
 namespace ff {
 
@@ -14,6 +14,8 @@ class Backup {
   Backup(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
 
   void on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now);
+  // Takes the patches that have been prepared, in their link's order, and releases their tasks.
+  void finish_task(WriteTask& task);
   void on_paid(const Paid& paid);
   void on_replicate(LinkId link, const Replicate& message, Nanos now);
   void on_fill(LinkId link, const Fill& message);
@@ -24,6 +26,8 @@ class Backup {
   // While paused, it asks for no more blocks.
   void pause_fills(bool paused, Nanos now);
 
+  // Those that no primary counts on any more.
+  void forget_vectors(Nanos now);
   // Tells the primaries once it is no longer nearly full.
   void withdraw_notices();
 
@@ -44,9 +48,11 @@ class Backup {
   };
 
   [[nodiscard]] bool backs(ShardId shard, Epoch epoch) const;
+  void take_patches(LinkId link, Lane lane, const ReplicatePatches& message,
+                    PreparedWrite& prepared);
   // False if it still lacks the version that they make.
-  bool take_patches(Block& block, const BlockPatches& patches, PatchOp op, Version base,
-                    Bytes debts, WriteLog::Record& record);
+  bool take_block(Block& block, PreparedWrite& prepared, PreparedWrite::Item& item, Version base,
+                  Bytes debts, WriteLog::Record& record);
   // Does nothing unless its own copy of the source is sound, and of the primary's version.
   void take_share(Block& block, const BlockHead& head, FrameShare share, WriteLog::Record& record);
   void answer(LinkId link, Lane lane, Replicated reply);
@@ -62,7 +68,10 @@ class Backup {
   Mender& mender_;
   std::map<ShardId, Filling> fillings_;
   std::set<LinkId> told_nearly_full_;
-  PatchWalk walk_;
+  PreparedWrite prepared_{replica_.reads};  // Under the lock.
+  // Patches that overtook those before them would miss their bases.
+  std::map<LinkId, std::deque<WriteTask*>> tasks_;
+  std::map<LinkId, StepReceiver> receivers_;
   Nanos next_pull_ = kNever;
   bool is_paused_ = false;
 };

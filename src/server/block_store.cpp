@@ -111,9 +111,8 @@ std::optional<BlockKey> BlockStore::next_key(ShardId shard, BlockKey from) const
 }
 
 template <typename Write>
-bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t bytes,
-                        Touched touched, const Write& write,
-                        std::optional<FramePool::Id> borrowed) {
+bool BlockStore::change(ShardId shard, Block& block, std::size_t bytes, Touched touched,
+                        const Write& write, std::optional<FramePool::Id> borrowed) {
   if (!block.written() && room() == 0) {
     if (!is_sweeping()) short_.insert(shard);
     return false;
@@ -131,9 +130,8 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
     ++shards_[shard].blocks;
   }
   BlockState state = block.state;
-  const bool keeps_sums = state.has_sums != 0 && touched.keeps_sums &&
-                          (touched.unchecked == 0 || match_sums(key, block, touched.unchecked)) &&
-                          (frame == old || sums_.move(old, *frame));
+  const bool keeps_sums =
+      state.has_sums != 0 && touched.keeps_sums && (frame == old || sums_.move(old, *frame));
   state.is_changing = 1;
   ++state.changes;
   block.state.store(state, std::memory_order_relaxed);
@@ -143,7 +141,7 @@ bool BlockStore::change(ShardId shard, BlockKey key, Block& block, std::size_t b
   const std::span<std::byte> after = frames_.resize(*frame, bytes);
   block.frame.store(*frame, std::memory_order_relaxed);
   block.crc.store(write(before, after), std::memory_order_relaxed);
-  if (keeps_sums) sums_.derive(*frame, key, after, touched.sectors);
+  if (keeps_sums) sums_.set(*frame, touched.sectors, touched.sums);
 
   state.is_changing = 0;
   state.has_sums = keeps_sums ? 1 : 0;
@@ -172,38 +170,31 @@ void BlockStore::note_next_version(Block& block, const BlockHead& head, WriteLog
   log_.note(record, head.shard, head.block);
 }
 
-bool BlockStore::patch(Block& block, const BlockPatches& patches, PatchOp op,
-                       WriteLog::Record& record, SumsAfter sums) {
-  const BlockHead& head = patches.head;
+bool BlockStore::revise(Block& block, const Revision& revision, WriteLog::Record& record) {
+  const BlockHead& head = revision.patches.head;
   const BlockKey key{record.region, head.block};
-  const std::size_t size = frames_.at(block.frame).size();
-  const bool is_whole = patches.replaces_block(op, size);
-  Touched touched{0, !is_whole && sums != SumsAfter::kDropped};
-  patches.for_each([&](const PatchHead& patch, Bytes /*bytes*/) {
-    const SectorSums::Sectors sectors = SectorSums::covering(patch.offset, patch.length);
-    const bool sets_sectors =
-        op == PatchOp::kSet && (patch.offset | patch.length) % kSectorBytes == 0;
-    touched.sectors |= sectors;
-    if (sums == SumsAfter::kKeptIfSound && !sets_sectors) touched.unchecked |= sectors;
-  });
+  const Bytes present = frames_.at(block.frame);
+  const Touched touched = revision.is_whole
+                              ? Touched{}
+                              : Touched{revision.sectors, revision.sums != nullptr, revision.sums};
   if (!marks_.empty()) {
-    marks_.before_change(head.shard, key, block, frames_.at(block.frame), touched.sectors, room());
+    const auto sectors = touched.sectors & SectorSums::covering(0, present.size());
+    marks_.before_change(head.shard, key, block, present, sectors, room());
   }
   const auto write = [&](Bytes old, std::span<std::byte> bytes) {
-    std::uint32_t crc = block.crc;
-    if (bytes.data() != old.data() && !is_whole) {
+    if (bytes.data() != old.data() && !revision.is_whole) {
       if (block.written()) {
         std::memcpy(bytes.data(), old.data(), old.size());
       } else {
         std::ranges::fill(bytes, std::byte{});
-        crc = shift_checksum(checksum_seed(key), bytes.size());
       }
     }
-    crc = apply_patches(key, patches, op, bytes, crc);
-    if (block.is_damaged) block.is_damaged = checksum(key, bytes) != crc;
-    return crc;
+    revision.patches.for_each(
+        [&](const PatchHead& patch, Bytes made) { copy_patch(&bytes[patch.offset], made); });
+    if (block.is_damaged) block.is_damaged = checksum(key, bytes) != revision.crc;
+    return revision.crc;
   };
-  if (!change(head.shard, key, block, size, is_whole ? Touched{} : touched, write)) return false;
+  if (!change(head.shard, block, revision.block_bytes, touched, write)) return false;
   note_next_version(block, head, record);
   return true;
 }
@@ -230,17 +221,17 @@ bool BlockStore::borrow(Block& block, const BlockHead& head, const FrameShare& s
   };
   marks_.before_change(head.shard, key, block, frames_.at(block.frame), kAllSectors, room());
   const std::size_t size = frames_.at(share.frame).size();
-  if (!change(head.shard, key, block, size, {}, write, share.frame)) return false;
+  if (!change(head.shard, block, size, {}, write, share.frame)) return false;
   note_next_version(block, head, record);
   return true;
 }
 
-void BlockStore::stop_borrowing(ShardId shard, BlockKey key, Block& block) {
+void BlockStore::stop_borrowing(ShardId shard, Block& block) {
   const auto write = [&](Bytes old, std::span<std::byte> bytes) {
     std::copy_n(old.data(), old.size(), bytes.data());
     return block.crc.load();
   };
-  change(shard, key, block, frames_.at(block.frame).size(), {0, /*keeps_sums=*/true}, write);
+  change(shard, block, frames_.at(block.frame).size(), {0, /*keeps_sums=*/true}, write);
 }
 
 bool BlockStore::overwrite(ShardId shard, Block& block, const BlockCopy& copy) {
@@ -251,7 +242,7 @@ bool BlockStore::overwrite(ShardId shard, Block& block, const BlockCopy& copy) {
   };
   // A sealed block may be sent again whole, while the kernel has its page.
   if (frames_.is_frozen(block.frame)) block.is_lent = true;
-  return change(shard, copy.key, block, copy.data.size(), {}, write);
+  return change(shard, block, copy.data.size(), {}, write);
 }
 
 bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {

@@ -14,12 +14,14 @@
 
 namespace ff {
 
-// What becomes of a block's sums when it is patched. A row that is updated is soon read again,
-// which without them would check and sum its whole block.
-enum class SumsAfter : std::uint8_t {
-  kKeptIfSound,  // Sums of damaged bytes would let them pass for sound.
-  kKept,         // The caller has just checked the sectors that change.
-  kDropped,      // Nobody reads a backup's copy of a writable block.
+// A block's next version, as it differs from the one that it was worked out from.
+struct Revision {
+  BlockPatches patches;  // They set its bytes.
+  std::uint16_t block_bytes = 0;
+  bool is_whole = false;
+  SectorSums::Sectors sectors = 0;  // Those that change, unless it is whole.
+  std::uint32_t crc = 0;
+  const std::uint32_t* sums = nullptr;  // Of those sectors. Null: the block loses all of its.
 };
 
 // Only the calls that say so may be made without the machine's lock.
@@ -61,10 +63,6 @@ class BlockStore {
   Block& at(ShardId shard, BlockKey key);
   // Null if nothing in its extent has been written.
   [[nodiscard]] Block* find(ShardId shard, BlockKey key) const;
-  // Starts loading what `at` will need.
-  void expect(ShardId shard, BlockKey key) const {
-    if (has_index(shard)) shards_[shard].extents->expect(extent_of(key));
-  }
   // The bytes may be lent to the network. Reading `frames` instead keeps the next patch cheap.
   [[nodiscard]] BlockCopy copy_of(BlockKey key, const Block& block) const;
   // For another copy of the shard, as is `next`.
@@ -75,9 +73,8 @@ class BlockStore {
 
   // False if it has no sums.
   bool match_sums(BlockKey key, const Block& block, SectorSums::Sectors sectors) const;
-  // Makes the block's next version from intact patches. False only if there is no room for it.
-  bool patch(Block& block, const BlockPatches& patches, PatchOp op, WriteLog::Record& record,
-             SumsAfter sums = SumsAfter::kKeptIfSound);
+  // False only if there is no room for it.
+  bool revise(Block& block, const Revision& revision, WriteLog::Record& record);
   // Of a written block. Null if too many are held.
   FrameHold hold_frame(Block& block);
   // Makes the block's next version from a frame that is held, or whose block is lent. False only if
@@ -85,7 +82,7 @@ class BlockStore {
   bool borrow(Block& block, const BlockHead& head, const FrameShare& share,
               WriteLog::Record& record);
   // Moves a block that borrows to a frame of its own, if there is one.
-  void stop_borrowing(ShardId shard, BlockKey key, Block& block);
+  void stop_borrowing(ShardId shard, Block& block);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
   // The same, whatever its version.
@@ -143,7 +140,7 @@ class BlockStore {
   struct Touched {
     SectorSums::Sectors sectors = ~SectorSums::Sectors{0};
     bool keeps_sums = false;
-    SectorSums::Sectors unchecked = 0;  // The sums are kept only if these match theirs.
+    const std::uint32_t* sums = nullptr;  // Of those sectors, if it does.
   };
 
   Shard& open(ShardId shard);
@@ -157,8 +154,8 @@ class BlockStore {
   // the new, which may be the same, and returns their checksum. It must leave a `borrowed` frame
   // alone. False if there is no room.
   template <typename Write>
-  bool change(ShardId shard, BlockKey key, Block& block, std::size_t bytes, Touched touched,
-              const Write& write, std::optional<FramePool::Id> borrowed = {});
+  bool change(ShardId shard, Block& block, std::size_t bytes, Touched touched, const Write& write,
+              std::optional<FramePool::Id> borrowed = {});
   void note_next_version(Block& block, const BlockHead& head, WriteLog::Record& record);
   bool overwrite(ShardId shard, Block& block, const BlockCopy& copy);
   void release_replaced(FramePool::Id frame);

@@ -25,7 +25,8 @@ bool Commits::is_backed_up(ServerId backup) const {
   return backup < outlets_.size() && outlets_[backup].patch_bytes_in_flight >= kPatchBytesInFlight;
 }
 
-void Commits::begin(RegionId region, std::uint64_t task) {
+void Commits::begin(RegionId region, std::uint64_t task, const PreparedWrite::Terms* steps) {
+  steps_ = steps;
   if (free_.empty()) {
     free_.push_back(static_cast<CommitId>(commits_.size()));
     commits_.emplace_back();
@@ -79,7 +80,7 @@ Commits::Outlet& Commits::outlet_to(ServerId backup) {
 }
 
 void Commits::add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane,
-                          Bytes debts) {
+                          Bytes debts, Bytes gradients) {
   if (block.commit != kNoCommit) {
     const Entry& last = entry_of(commits_[block.commit], patches.head.block);
     if (!last.is_copied) lane = last.lane;
@@ -91,8 +92,10 @@ void Commits::add_patched(Block& block, const BlockPatches& patches, Version bas
   Draft& draft = outlet_to(backup).drafts[static_cast<std::size_t>(lane)];
   draft.entries.push_back(entries.size() - 1);
   draft.bases.push_back(base);
-  patches.append_to(draft.patches);
-  draft.debts.insert(draft.debts.end(), debts.begin(), debts.end());
+  if (!debts.empty()) draft.debts.insert(draft.debts.end(), debts.begin(), debts.end());
+  if (steps_ == nullptr) return patches.append_to(draft.patches);
+  draft.steps.add(replica_.link_to(backup), *steps_, patches,
+                  lane == Lane::kBulk ? gradients : Bytes{}, draft.patches);
 }
 
 // Under the present epoch it outranks any unfinished write that another copy holds. An earlier
@@ -118,7 +121,7 @@ Block* Commits::lone_block() const {
 void Commits::launch(const Write& write, std::vector<std::byte> patches,
                      std::span<const OwedBlock> owed, Nanos now) {
   Commit& commit = commits_[making_];
-  commit.op = write.op == PatchOp::kStep ? PatchOp::kSet : write.op;
+  commit.op = write.op;
   commit.patches = std::move(patches);
   if (write.wants_receipts) {
     unseen_.erase({commit.entries.front().shard, {commit.region, commit.entries.front().number}});
@@ -144,9 +147,10 @@ void Commits::launch(const Write& write, std::vector<std::byte> patches,
 
 void Commits::send_draft(ServerId backup, Lane lane, const Write& write, Nanos now) {
   Outlet& outlet = outlets_[backup];
-  auto& [entries, bases, patches, debts] = outlet.drafts[static_cast<std::size_t>(lane)];
+  auto& [entries, bases, patches, debts, steps] = outlet.drafts[static_cast<std::size_t>(lane)];
   if (entries.empty()) return;
   const LinkId link = replica_.peer(backup, now);
+  if (steps_ != nullptr) steps.finish(*steps_, patches, now);
   patches.insert(patches.end(), debts.begin(), debts.end());
   outlet.patch_bytes_in_flight += patches.size();
   const std::uint64_t id = dispatch({.commit = making_,
@@ -186,8 +190,11 @@ void Commits::bring_up_to_date(BlockCopy& copy, const Block& block,
   for (const auto& [base, commit] : missing) {
     for (PatchReader reader(commit->patches); const auto patches = reader.next();) {
       if (patches->head.block != copy.key.block) continue;
-      if (read_head<PatchHead>(patches->patches).offset == FrameShare::kOffset) return;
-      crc = apply_patches(copy.key, *patches, commit->op, buffer, crc);
+      const auto first = read_head<PatchHead>(patches->patches);
+      if (first.offset == FrameShare::kOffset) return;
+      const std::uint32_t old =
+          std::exchange(crc, apply_patches(copy.key, *patches, commit->op, buffer, crc));
+      if (commit->op == PatchOp::kStep && first.crc != outcome_check(copy.key, old, crc)) return;
     }
   }
   copy.crc = crc;
@@ -322,6 +329,12 @@ void Commits::on_closed(LinkId link, Nanos now) {
     pause(shipment.backup, now);
     return true;
   });
+}
+
+void Commits::forget_vectors_unused_since(Nanos time) {
+  for (Outlet& outlet : outlets_) {
+    for (Draft& draft : outlet.drafts) draft.steps.forget_unused_since(time);
+  }
 }
 
 void Commits::advance(Nanos now) {

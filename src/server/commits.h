@@ -9,6 +9,7 @@
 
 #include <deque>
 
+#include "server/forwarded_steps.h"
 #include "server/mender.h"
 #include "server/unpaid_steps.h"
 
@@ -69,11 +70,14 @@ class Commits {
   // The block is woken when that has ended.
   void seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now);
   // Blocks are then added, each once and in rising order, with no other call before `launch`.
-  void begin(RegionId region, std::uint64_t task);
+  // A step gives its terms, which last until then.
+  void begin(RegionId region, std::uint64_t task, const PreparedWrite::Terms* steps = nullptr);
   [[nodiscard]] std::uint64_t serial() const { return last_serial_; }
   // A block that these patches have just changed from version `base`. They take this lane, unless
   // the block's last patches are still on the other: one that overtook them would miss its base.
-  void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane, Bytes debts);
+  // A step's are its outcome, and it gives the gradients too if the backup could work from those.
+  void add_patched(Block& block, const BlockPatches& patches, Version base, Lane lane, Bytes debts,
+                   Bytes gradients);
   // One that must be settled as it stands. If it is doubtful, the commit seeds it too.
   void add_unchanged(Block& block, const BlockHead& head);
   // Comes after the last block, and before `launch`.
@@ -99,6 +103,7 @@ class Commits {
   void on_map(const ClusterMap& old,
               const std::function<void(const Commit&, const Entry&)>& on_abandoned);
 
+  void forget_vectors_unused_since(Nanos time);
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const { return resend_at_; }
 
@@ -134,6 +139,7 @@ class Commits {
     std::vector<Version> bases;
     std::vector<std::byte> patches;
     std::vector<std::byte> debts;
+    StepForwarder steps;
   };
   // What is due to one backup.
   struct Outlet {
@@ -177,6 +183,7 @@ class Commits {
   std::deque<Commit> commits_;  // By id.
   std::vector<CommitId> free_;
   CommitId making_ = kNoCommit;
+  const PreparedWrite::Terms* steps_ = nullptr;
   CommitId taken_ = kNoCommit;
   std::deque<CommitId> ended_;
   std::vector<Outlet> outlets_;    // By ServerId.

@@ -46,6 +46,7 @@ void swap_if_equal(std::byte* to, Bytes expected, Bytes desired) {
 void apply(PatchOp op, std::byte* to, Bytes from) {
   switch (op) {
     case PatchOp::kSet:
+    case PatchOp::kStep:
       return static_cast<void>(std::memcpy(to, from.data(), from.size()));
     case PatchOp::kSwap:
       return swap_if_equal(to, from.first(from.size() / 2), from.last(from.size() / 2));
@@ -65,8 +66,6 @@ void apply(PatchOp op, std::byte* to, Bytes from) {
       return add_as<float>(to, from);
     case PatchOp::kAddFloat64:
       return add_as<double>(to, from);
-    case PatchOp::kStep:  // A primary first turns it into kSet.
-      return;
   }
 }
 

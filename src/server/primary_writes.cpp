@@ -13,14 +13,7 @@ constexpr Nanos kReviewsPerLease = 4;
 
 // A message of short rows has thousands of blocks. Reads would wait for them all, and so would the
 // heartbeat, here and at the backup. The demand lane's messages are short.
-std::size_t bytes_at_once(Bytes patches, Lane lane) {
-  constexpr std::size_t kBlocksAtOnce = 512;
-  std::size_t blocks = 0;
-  for (PatchReader reader(patches); lane == Lane::kBulk && reader.next();) {
-    if (++blocks == kBlocksAtOnce) return patches.size() - reader.rest().size();
-  }
-  return patches.size();
-}
+constexpr std::size_t kBlocksAtOnce = 512;
 
 // A copy went while the primary was silent. The map takes that one's save for current until the
 // primary is heard again.
@@ -28,6 +21,38 @@ bool counts_on_a_save(const ShardConfig& shard) {
   return !shard.eras.empty() &&
          !(shard.eras.back().founders.empty() && shard.eras.back().heirs.empty());
 }
+
+// Whether its backups can take its steps themselves.
+bool may_forward(const Write& write) {
+  return write.op == PatchOp::kStep && !write.makes_debts() &&
+         write.stepping.front().terms.sets_state == 0;
+}
+
+// What its backups will be sent. But it pays for a quarter of its rows at least, as a sum does.
+std::size_t charge_for(const Write& write, Lane lane, const BagVectors::Use& use) {
+  const std::size_t outcome_bytes = use.row_bytes + state_bytes_for(write, use.row_bytes);
+  if (lane != Lane::kBulk || !may_forward(write)) return outcome_bytes;
+  return std::max(use.vectors ? use.forwarded_bytes : use.row_bytes, outcome_bytes / 4);
+}
+
+// Remembers some of the shards that a write's blocks have been found to be welcome in.
+class OpenShards {
+ public:
+  [[nodiscard]] bool has(const BlockHead& head) const {
+    return names_[head.shard % names_.size()] == name_of(head);
+  }
+  bool add(const BlockHead& head) {
+    names_[head.shard % names_.size()] = name_of(head);
+    return true;
+  }
+
+ private:
+  static std::uint64_t name_of(const BlockHead& head) {
+    return (std::uint64_t{head.shard} + 1) << 32 | head.epoch;
+  }
+
+  std::array<std::uint64_t, 128> names_{};
+};
 
 }  // namespace
 
@@ -46,16 +71,13 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   const std::size_t blocks = put_heads(patches, write.heads);
   if (blocks == 0 || (blocks > 1 && write.wants_receipts)) return turn_away(Reason::kCorrupt);
   if (staged_bytes_[write.tenant] >= kStagedBytes) return turn_away(Reason::kRetry);
+  BagVectors::Use use{
+      .row_bytes = unshortened_bytes(patches, replica_.options.block_bytes_of(write.region))};
   if (!write.stepping.empty() && write.stepping.front().bags != 0) {
-    const std::size_t block_bytes = replica_.options.block_bytes_of(write.region);
-    if (const auto refusal = bags_.expand(link, write, block_bytes, patches, now)) {
-      return turn_away(*refusal);
-    }
+    use = bags_.use(link, write, patches, replica_.map(), now);
+    if (use.refusal) return turn_away(*use.refusal);
   }
-  // It is charged for what the backups will be sent.
-  const std::size_t bytes =
-      unshortened_bytes(patches, replica_.options.block_bytes_of(write.region)) +
-      state_bytes_for(write, patches.size());
+  const std::size_t bytes = charge_for(write, lane, use);
   const Transfer transfer{
       .link = link,
       .kind = TransferKind::kWrite,
@@ -66,6 +88,7 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   if (!replica_.scheduler->push(traffic, transfer, now)) return turn_away(Reason::kRetry);
   Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
   if (link != kOwnLink) staged.writer = LateWrites::writer_of(transfer.task, link, write, now);
+  staged.vectors = std::move(use.vectors);
   staged.write.patches = {};
   staged.write.heads = {};
   set_left(staged, std::move(patches));
@@ -113,15 +136,45 @@ void PrimaryWrites::serve(const Transfer& transfer, Nanos now) {
       !replica_.store.marks().has(staged->second.write.region)) {
     return held_.push_back(transfer);
   }
-  apply(transfer.task, now);
-  conclude(now);
+  take_up(transfer.task, now);
 }
 
 void PrimaryWrites::go_on(Nanos now) {
   if (unfinished_.empty()) return;
-  apply(unfinished_.front(), now);
+  const std::uint64_t task = unfinished_.front();
   unfinished_.pop_front();
+  take_up(task, now);
+}
+
+void PrimaryWrites::assign(PreparedWrite& prepared, const Staged& staged, Bytes patches) const {
+  prepared.assign(PreparedWrite::Terms::of(staged.write, staged.vectors), patches,
+                  staged.lane == Lane::kBulk ? kBlocksAtOnce : SIZE_MAX);
+}
+
+// A write that holds blocks keeps its patches, so that they can be refused at any time.
+void PrimaryWrites::take_up(std::uint64_t task, Nanos now) {
+  const auto found = staged_.find(task);
+  if (found == staged_.end()) return;
+  Staged& staged = found->second;
+  if (!replica_.tasks.are_taken || staged.lane != Lane::kBulk || staged.left.empty() ||
+      !staged.writer || staged.writer->holds != 0) {
+    apply(task, now);
+    return conclude(now);
+  }
+  ++staged.commits;
+  WriteTask& aside = replica_.tasks.add(task);
+  aside.patches = set_left(staged, {});
+  assign(aside.prepared, staged, aside.patches);
+}
+
+void PrimaryWrites::finish_task(WriteTask& task, Nanos now) {
+  Staged& staged = staged_.at(task.staged);
+  --staged.commits;
+  set_left(staged, std::move(task.patches));
+  apply(task.staged, now, &task.prepared);
+  replica_.tasks.release(task);
   conclude(now);
+  go_on(now);
 }
 
 // They take another turn, so that no long step follows the wait.
@@ -133,7 +186,7 @@ void PrimaryWrites::hold_batches(bool held, Nanos now) {
   }
 }
 
-void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
+void PrimaryWrites::apply(std::uint64_t task, Nanos now, PreparedWrite* prepared) {
   const auto found = staged_.find(task);
   if (found == staged_.end()) return;
   Staged& staged = found->second;
@@ -143,21 +196,24 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now) {
   if (!commits_.has_room() || !is_wanted(staged, now)) return refuse_left(task, Reason::kRetry);
   if (staged.stage == Stage::kQueued) staged.stage = Stage::kWaiting;
   ++staged.commits;
-  commits_.begin(region, task);
   std::vector<std::byte> patches = set_left(staged, {});
-  const Bytes tail = Bytes(patches).subspan(bytes_at_once(patches, staged.lane));
-  std::vector later(tail.begin(), tail.end());
-  patches.resize(patches.size() - later.size());
-  const bool is_step = staged.write.op == PatchOp::kStep;
-  if (is_step) stepper_.expect(staged.write, patches);
-  apply_blocks(task, staged, patches, now);
-  ask_about_writer(staged, now);
-  if (!later.empty()) {
-    if (staged.left.empty()) unfinished_.push_back(task);  // Otherwise it will be woken.
-    later.insert(later.begin(), staged.left.begin(), staged.left.end());
-    set_left(staged, std::move(later));
+  if (prepared == nullptr) {
+    assign(*(prepared = &prepared_), staged, patches);
+    prepared->prepare();
   }
-  launch(staged, is_step ? stepper_.take_patches() : std::move(patches), now);
+  const bool is_step = staged.write.op == PatchOp::kStep;
+  commits_.begin(region, task, is_step ? &prepared->terms() : nullptr);
+  if (staged.write.makes_debts()) stepper_.expect(staged.write, prepared->items());
+  apply_blocks(task, staged, *prepared, now);
+  ask_about_writer(staged, now);
+  if (const Bytes rest = prepared->rest(); !rest.empty()) {
+    if (staged.left.empty()) unfinished_.push_back(task);  // Otherwise it will be woken.
+    std::vector<std::byte> left = set_left(staged, {});
+    left.insert(left.end(), rest.begin(), rest.end());
+    set_left(staged, std::move(left));
+  }
+  launch(staged, is_step ? prepared->take_made() : std::move(patches), now);
+  prepared->assign({}, {});
 }
 
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
@@ -236,40 +292,46 @@ void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
   waiting_[key].push_back({{.kind = TransferKind::kWrite, .task = task}});
 }
 
-void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now) {
+void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, PreparedWrite& prepared,
+                                 Nanos now) {
   const Write& write = staged.write;
   WriteLog::Record& record = replica_.open_record(write.write, write.region, write.map_epoch);
   record.was_retried |= write.is_retry;  // The first try may yet come after this one.
+  const std::span<PreparedWrite::Item> items = prepared.items();
+  if (record.blocks.empty()) record.blocks.reserve(items.size());
   std::vector<std::byte> deferred;
   // Seeds end in order, and each waking walks all the blocks that are left. So it awaits the last.
   std::pair<BlockKey, Block*> awaited{};
-  const auto purpose =
-      all.size() < 2 * kBlockBytes ? Commits::SeedFor::kSmallWrite : Commits::SeedFor::kBatch;
-  if (staged.writer) late_.begin(*staged.writer);
-  const auto admits = [&](const BlockHead& head) {
-    if (staged.writer) late_.expect(*staged.writer, head.block);
-    return can_commit(head.shard, head.epoch, now);
-  };
-  const auto visit = [&](const BlockPatches& patches, Block* block) {
+  const auto purpose = prepared.row_bytes() < 2 * kBlockBytes ? Commits::SeedFor::kSmallWrite
+                                                              : Commits::SeedFor::kBatch;
+  if (staged.writer) {
+    late_.begin(*staged.writer);
+    for (const auto& item : items) late_.expect(*staged.writer, item.given.head.block);
+  }
+  OpenShards open;
+  const std::size_t noted = record.blocks.size();
+  for (PreparedWrite::Item& item : items) {
+    const BlockHead& head = item.given.head;
+    const BlockKey key{write.region, head.block};
+    const bool is_led =
+        open.has(head) || (can_commit(head.shard, head.epoch, now) && open.add(head));
+    Block* const block = is_led ? &replica_.store.at(head.shard, key) : nullptr;
     // Writes would pile up behind one that the backup has turned down.
-    const bool is_open = block != nullptr && !block->is_refused;
-    const BlockHead& head = patches.head;
-    if (is_open && block->epoch != head.epoch &&
-        commits_.needs_seed(head.shard, {write.region, head.block}, *block)) {
-      const BlockKey key{write.region, head.block};
+    if (block == nullptr || block->is_refused) {
+      end_block(staged, head.block, Reason::kRetry);
+    } else if (block->epoch != head.epoch && commits_.needs_seed(head.shard, key, *block)) {
       commits_.seed(head.shard, key, purpose, now);
       if (deferred.empty() || awaited.second != nullptr) awaited = {key, block};
-      return patches.append_to(deferred);
+      item.given.append_to(deferred);
+    } else if (defer(task, staged, *block, item.given, deferred.empty())) {
+      item.given.append_to(deferred);
+    } else if (const auto refusal = apply_block(staged, record, *block, prepared, item);
+               refusal && awaits_state(task, write, deferred.empty())) {
+      item.given.append_to(deferred);
+    } else {
+      end_block(staged, head.block, refusal);
     }
-    if (is_open && defer(task, staged, *block, patches, deferred.empty())) {
-      return patches.append_to(deferred);
-    }
-    const auto refusal = is_open ? apply_block(staged, record, *block, patches) : Reason::kRetry;
-    if (refusal && awaits_state(task, write, deferred.empty())) return patches.append_to(deferred);
-    end_block(staged, head.block, refusal);
-  };
-  const std::size_t noted = record.blocks.size();
-  walk_.run(replica_, PatchWalk::Needs::of(write), all, record, admits, visit);
+  }
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.
     replica_.counters.tenants[write.tenant].written_blocks += record.blocks.size() - noted;
@@ -290,41 +352,59 @@ std::optional<Reason> PrimaryWrites::confirm_again(Write& write, Block& block,
 }
 
 std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Record& record,
-                                                 Block& block, const BlockPatches& patches) {
-  BlockStore& store = replica_.store;
+                                                 Block& block, PreparedWrite& prepared,
+                                                 PreparedWrite::Item& item) {
+  const BlockPatches& patches = item.given;
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
   const PatchOp op = staged.write.op;
-  const bool is_repeat = record.was_retried && store.log().contains(head.shard, key, record.write);
+  const bool is_repeat =
+      record.was_retried && replica_.store.log().contains(head.shard, key, record.write);
   if (is_repeat) return confirm_again(staged.write, block, head);
-  const auto share = staged.link == kOwnLink ? FrameShare::in(key.region, patches) : std::nullopt;
-  if (share) return make_version(staged.lane, record, block, {.patches = patches, .share = share});
-  if (!replica_.is_intact(key.region, op, patches)) return Reason::kCorrupt;
-  const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
-  if (op == PatchOp::kStep) {
-    if (const auto objection = objection_to(key, head, block, false)) return objection;
-    const Stepper::Outcome outcome = stepper_.step(staged.write, block, patches);
-    if (outcome.refusal) return outcome.refusal;
-    return make_version(
-        staged.lane, record, block,
-        {outcome.patches, PatchOp::kSet, outcome.debts, outcome.owed, SumsAfter::kKept});
+  if (item.refusal) {
+    const auto share = staged.link == kOwnLink ? FrameShare::in(key.region, patches) : std::nullopt;
+    if (share) return make_version(staged.lane, record, block, {patches, {}, {}, {}, {}, &*share});
+    if (item.refusal == Reason::kCorrupt) ++replica_.counters.corrupt_blocks;
+    return item.refusal;
   }
-  BlockPatches effective = patches;
+  const Revision& revision = item.revision;
+  if (op == PatchOp::kStep) {
+    const auto [refusal, debts, owed] = step(staged.write, block, prepared, item);
+    if (refusal) return refusal;
+    const Bytes gradients = may_forward(staged.write) ? patches.patches : Bytes{};
+    return make_version(staged.lane, record, block,
+                        {revision.patches, revision, debts, owed, gradients});
+  }
+  const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
   if (!patches.replaces_block(op, block_bytes)) {
     const std::uint64_t used_bytes = staged.write.shape.bytes_in(key.block);
     const bool is_complete =
         sets_all(patches, op, std::min<std::uint64_t>(block_bytes, used_bytes));
     if (const auto objection = objection_to(key, head, block, is_complete)) {
       if (!is_complete || objection == Reason::kRetry) return objection;
-      effective = as_whole_block(key, patches, block_bytes, buffer_);
+      const BlockPatches whole = as_whole_block(key, patches, block_bytes, buffer_);
+      const auto [offset, length, crc] = read_head<PatchHead>(whole.patches);
+      return make_version(staged.lane, record, block, {whole, {whole, length, true, 0, crc}});
     }
   }
-  return make_version(staged.lane, record, block, {effective, op});
+  if (!item.is_current(block)) prepared.revise_again(item, block);
+  return make_version(staged.lane, record, block, {patches, revision});
+}
+
+Stepper::Outcome PrimaryWrites::step(const Write& write, Block& block, PreparedWrite& prepared,
+                                     PreparedWrite::Item& item) {
+  const BlockHead& head = item.given.head;
+  if (const auto objection = objection_to({write.region, head.block}, head, block, false)) {
+    return {objection};
+  }
+  const RegionId state = write.stepping.front().state;
+  if (state != 0 && replica_.map().is_deleted(state)) return {Reason::kDeleted};
+  return item.is_current(block) ? Stepper::Outcome{} : stepper_.step(write, block, prepared, item);
 }
 
 std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& record, Block& block,
                                                   const Change& change) {
-  const auto& [patches, op, debts, owed, sums, share] = change;
+  const auto& [patches, revision, debts, owed, gradients, share] = change;
   BlockStore& store = replica_.store;
   const BlockHead& head = patches.head;
   const BlockKey key{record.region, head.block};
@@ -335,8 +415,8 @@ std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& r
   FF_ASSERT(block.version() < (Version{head.epoch, block.version().sequence + 1}));
   const Version base = block.version();
   const bool is_unseeded = block.is_damaged && block.epoch != head.epoch;
-  if (!(share ? store.borrow(block, head, *share, record)
-              : store.patch(block, patches, op, record, sums))) {
+  if (!(share != nullptr ? store.borrow(block, head, *share, record)
+                         : store.revise(block, revision, record))) {
     // A written block has its room. It can lack a frame only until some readers have finished.
     return block.written() ? Reason::kRetry : Reason::kFull;
   }
@@ -348,9 +428,11 @@ std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& r
     commits_.add_unchanged(block, head);
     mender_.note_passed_on(head.shard, key);
   } else {
-    store.debts().add(head.shard, key, debts);
-    unpaid_.withhold(owed);
-    commits_.add_patched(block, patches, base, lane, debts);
+    if (!debts.empty()) {
+      store.debts().add(head.shard, key, debts);
+      unpaid_.withhold(owed);
+    }
+    commits_.add_patched(block, patches, base, lane, debts, gradients);
   }
   return std::nullopt;
 }
@@ -579,6 +661,7 @@ void PrimaryWrites::advance(Nanos now) {
   conclude(now);
   review_lines();
   bags_.forget_unused_since(now - replica_.options.timing.lease_ns);
+  commits_.forget_vectors_unused_since(now - replica_.options.timing.lease_ns);
   if (!staged_.empty() || !waiting_.empty() || !bags_.empty()) review_soon(now);
 }
 

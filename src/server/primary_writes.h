@@ -4,10 +4,8 @@
 #pragma once
 
 #include "server/arrears.h"
-#include "server/bag_expander.h"
 #include "server/commits.h"
 #include "server/late_writes.h"
-#include "server/patch_walk.h"
 #include "server/payment.h"
 #include "server/salvaging.h"
 #include "server/stepper.h"
@@ -38,6 +36,8 @@ class PrimaryWrites {
   std::vector<Written>& own_answers() { return own_answers_; }
   // It is this write's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
+  // Applies the write that has been prepared, and releases its task.
+  void finish_task(WriteTask& task, Nanos now);
   // Applies some more of a long write that has had its turn.
   void go_on(Nanos now);
   [[nodiscard]] bool has_unfinished() const { return !unfinished_.empty(); }
@@ -94,19 +94,20 @@ class PrimaryWrites {
     Stage stage = Stage::kQueued;
     Write write;                  // Without its patches.
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
-    std::uint32_t commits = 0;    // And payments, that have not ended.
+    std::uint32_t commits = 0;    // And payments and tasks, that have not ended.
+    BagVectors::Shared vectors;   // If its patches list any.
     Written answer;
     std::unique_ptr<Payment> payment;          // If it is one.
     std::optional<LateWrites::Writer> writer;  // If it is a program's.
   };
   // What is done to one block, and passed on to its backup.
   struct Change {
-    BlockPatches patches;
-    PatchOp op = PatchOp::kSet;
+    const BlockPatches& patches;
+    const Revision& revision;
     Bytes debts;
     std::span<const OwedBlock> owed;
-    SumsAfter sums = SumsAfter::kKeptIfSound;
-    std::optional<FrameShare> share;  // If the patches are one.
+    Bytes gradients;                    // As Commits::add_patched takes them.
+    const FrameShare* share = nullptr;  // If the patches are one. It then has no revision.
   };
   struct Waiter {
     Transfer transfer;
@@ -117,11 +118,14 @@ class PrimaryWrites {
   [[nodiscard]] bool must_wait(const Block& block, const BlockPatches& patches,
                                const Write& write) const;
   [[nodiscard]] bool is_wanted(const Staged& staged, Nanos now) const;
-  // Does nothing for a write that has no patches left.
-  void apply(std::uint64_t task, Nanos now);
+  // Makes a task of a write from the bulk lane, if any are taken. It applies others at once.
+  void take_up(std::uint64_t task, Nanos now);
+  void assign(PreparedWrite& prepared, const Staged& staged, Bytes patches) const;
+  // Does nothing for a write that has no patches left. They may have been prepared.
+  void apply(std::uint64_t task, Nanos now, PreparedWrite* prepared = nullptr);
   void launch(Staged& staged, std::vector<std::byte> patches, Nanos now);
   // Those that must wait become the write's `left`.
-  void apply_blocks(std::uint64_t task, Staged& staged, Bytes all, Nanos now);
+  void apply_blocks(std::uint64_t task, Staged& staged, PreparedWrite& prepared, Nanos now);
   // False if the block can be patched now. Else the write lines up, if it is its first such block.
   bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
              bool is_first);
@@ -131,7 +135,7 @@ class PrimaryWrites {
   void line_up(std::uint64_t task, BlockKey key, Block& block);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
-                                    const BlockPatches& patches);
+                                    PreparedWrite& prepared, PreparedWrite::Item& item);
   // Its second half.
   std::optional<Reason> make_version(Lane lane, WriteLog::Record& record, Block& block,
                                      const Change& change);
@@ -140,6 +144,9 @@ class PrimaryWrites {
   // Why the bytes that the block has can't be built on.
   std::optional<Reason> objection_to(BlockKey key, const BlockHead& head, Block& block,
                                      bool always_checks);
+  // The same for a step, which it has revised unless it objects.
+  Stepper::Outcome step(const Write& write, Block& block, PreparedWrite& prepared,
+                        PreparedWrite::Item& item);
   // Replicates the block as it stands, or begins with its seed. False if that can't be done now.
   bool commit_again(BlockKey key, ShardId shard, Block& block, Nanos now);
   // Returns the patches that were left before.
@@ -176,7 +183,7 @@ class PrimaryWrites {
   Resume resume_;
   Commits commits_;
   Stepper stepper_{replica_, mender_};
-  BagExpander bags_;
+  BagVectors bags_;
   Arrears arrears_{replica_};
   UnpaidSteps unpaid_{replica_, std::bind_front(&PrimaryWrites::wake, this)};
   LateWrites late_{replica_.options.entry.capacity_blocks,
@@ -196,7 +203,7 @@ class PrimaryWrites {
   std::uint64_t next_task_ = 1;
   Nanos concluded_at_ = 0;
   Nanos next_review_ = kNever;
-  PatchWalk walk_;
+  PreparedWrite prepared_{replica_.reads};  // Under the lock.
   std::vector<std::byte> buffer_;
 };
 

@@ -99,12 +99,6 @@ bool Replica::is_intact(BlockKey key, std::uint32_t crc, Bytes data) {
   return intact;
 }
 
-bool Replica::is_intact(RegionId region, PatchOp op, const BlockPatches& patches) {
-  const bool intact = patches.is_intact(region, op, options.block_bytes_of(region));
-  if (!intact) ++counters.corrupt_blocks;
-  return intact;
-}
-
 WriteLog::Record& Replica::open_record(const WriteId& write, RegionId region,
                                        Epoch writer_map_epoch) {
   if (maps.epoch() >= writer_map_epoch) store.log().retire_before(write);

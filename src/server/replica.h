@@ -10,6 +10,7 @@
 #include "server/counters.h"
 #include "server/demand_reads.h"
 #include "server/lines.h"
+#include "server/write_tasks.h"
 
 namespace ff {
 
@@ -32,7 +33,6 @@ class Replica {
   void publish_map();
 
   [[nodiscard]] bool is_intact(BlockKey key, std::uint32_t crc, Bytes data);
-  [[nodiscard]] bool is_intact(RegionId region, PatchOp op, const BlockPatches& patches);
   // For a write that was sent under this map. See WriteLog::open.
   WriteLog::Record& open_record(const WriteId& write, RegionId region, Epoch writer_map_epoch);
   // The zeros that stand for an unwritten block, under a version that no write makes.
@@ -73,6 +73,7 @@ class Replica {
   Sessions sessions;
   ReadAccess reads{options, store, sessions};
   Heat& heat = reads.heat;
+  WriteTasks tasks{reads};
   SharedWire wire;
   Lines lines;
   std::unique_ptr<LinkScheduler> scheduler;

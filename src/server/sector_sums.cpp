@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/sector_sum.h"
+
 namespace ff {
 namespace {
 
@@ -15,21 +17,36 @@ SectorSums::SectorSums(std::uint64_t frames, std::size_t block_bytes)
     : sectors_((block_bytes + kSectorBytes - 1) / kSectorBytes),
       memory_(frames * sectors_ * sizeof(std::uint32_t)) {}
 
-void SectorSums::derive(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors) {
-  for (; sectors != 0; sectors &= sectors - 1) {
-    const std::size_t start = std::countr_zero(sectors) * kSectorBytes;
-    of(frame)[start / kSectorBytes] = piece_sum(key, start, sector_at(block, start));
+void SectorSums::derive(FramePool::Id frame, BlockKey key, Bytes block) {
+  const Sectors sectors = covering(0, block.size());
+  Checksums checksums;
+  checksum_sectors(block, sectors, checksums.data());
+  from_checksums(key, sectors, checksums, of(frame));
+}
+
+void SectorSums::from_checksums(BlockKey key, Sectors sectors, const Checksums& checksums,
+                                std::uint32_t* sums) {
+  const std::uint32_t seed = checksum_seed(key);
+  for (const std::uint32_t* next = checksums.data(); sectors != 0; sectors &= sectors - 1) {
+    *sums++ = sector_sum(seed, std::countr_zero(sectors) * kSectorBytes, *next++);
   }
 }
 
 bool SectorSums::match(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors) const {
-  for (; sectors != 0; sectors &= sectors - 1) {
-    const std::size_t start = std::countr_zero(sectors) * kSectorBytes;
-    if (of(frame)[start / kSectorBytes] != piece_sum(key, start, sector_at(block, start))) {
-      return false;
-    }
+  Checksums checksums;
+  checksum_sectors(block, sectors, checksums.data());
+  return match(frame, key, sectors, checksums);
+}
+
+bool SectorSums::match(FramePool::Id frame, BlockKey key, Sectors sectors,
+                       const Checksums& checksums) const {
+  const std::uint32_t seed = checksum_seed(key);
+  std::uint32_t differences = 0;
+  for (const std::uint32_t* next = checksums.data(); sectors != 0; sectors &= sectors - 1) {
+    const std::size_t sector = std::countr_zero(sectors);
+    differences |= of(frame)[sector] ^ sector_sum(seed, sector * kSectorBytes, *next++);
   }
-  return true;
+  return differences == 0;
 }
 
 bool SectorSums::move(FramePool::Id from, FramePool::Id to) {

@@ -23,12 +23,20 @@ class SectorSums {
     return (std::uint64_t{1} << end) - (std::uint64_t{1} << offset / kSectorBytes);
   }
 
+  // Of some sectors, as checksum_sectors gives them.
+  using Checksums = std::array<std::uint32_t, std::numeric_limits<Sectors>::digits>;
+  static void from_checksums(BlockKey key, Sectors sectors, const Checksums& checksums,
+                             std::uint32_t* sums);
+
   // The bytes have just been checked against their writer's checksum.
-  void derive(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors);
-  void derive(FramePool::Id frame, BlockKey key, Bytes block) {
-    derive(frame, key, block, covering(0, block.size()));
+  void derive(FramePool::Id frame, BlockKey key, Bytes block);
+  // Takes them back to back.
+  void set(FramePool::Id frame, Sectors sectors, const std::uint32_t* sums) {
+    for (; sectors != 0; sectors &= sectors - 1) of(frame)[std::countr_zero(sectors)] = *sums++;
   }
   [[nodiscard]] bool match(FramePool::Id frame, BlockKey key, Bytes block, Sectors sectors) const;
+  [[nodiscard]] bool match(FramePool::Id frame, BlockKey key, Sectors sectors,
+                           const Checksums& checksums) const;
 
   // Readers derive sums too, so only the holder of a frame's claim may. Nobody waits for one.
   [[nodiscard]] bool claim(FramePool::Id frame) {

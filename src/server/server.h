@@ -14,7 +14,7 @@
 
 namespace ff {
 
-class Server final : public Machine {
+class Server final : public Machine, public TaskSource {
  public:
   Server(ServerOptions options, Network& network);
   ~Server() override;
@@ -23,6 +23,15 @@ class Server final : public Machine {
   void on_closed(LinkId link, Nanos now) override;
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
+
+  // Before any message. The caller then takes tasks, which are the writes of the bulk lane.
+  TaskSource& set_writes_apart() {
+    replica_.tasks.are_taken = true;
+    return *this;
+  }
+  Task* take_task(Nanos now) override;
+  void finish_task(Task& task, Nanos now) override;
+  [[nodiscard]] Nanos tasks_due() const override;
 
   // For when the kernel is slow to provide memory. Rebuilding and batches of writes can wait for
   // that, and reads can't.

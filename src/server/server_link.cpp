@@ -47,6 +47,7 @@ void Server::advance_bulk(Nanos now) {
     if (replica_.network.is_demand_waiting()) return reads_.flush();
   }
   reads_.flush();
+  replica_.scheduler->hold_batches(replica_.tasks.has_primaries());
   if (batch_.empty()) sums_ahead_.advance(now);
   scrubber_.advance(now);
 }
@@ -59,6 +60,34 @@ void Server::pick_batch(Nanos now) {
       replica_.scheduler->pick(Lane::kBulk, now, replica_.network.wire(now), batch_, dropped_);
   if (question) reads_.ask(*question, batch_.front());
   for (const Transfer& transfer : dropped_) drop(transfer);
+}
+
+// A write has its turn shortly before a thread is free for it. With more turns, tenants would share
+// the threads in the order of their writes, and those would reach the wire in bursts.
+Task* Server::take_task(Nanos now) {
+  WriteTasks& tasks = replica_.tasks;
+  LinkScheduler& scheduler = *replica_.scheduler;
+  scheduler.hold_batches(tasks.has_primaries());
+  if (tasks.empty() && tasks_due() <= now) {
+    picked_.clear();
+    const auto question = scheduler.pick_batches(now, replica_.network.wire(now), picked_);
+    if (question) reads_.ask(*question, picked_.front());
+    for (const Transfer& transfer : picked_) serve(transfer, now);
+    reads_.flush();
+  }
+  Task* const task = tasks.take();
+  scheduler.hold_batches(tasks.has_primaries());
+  return task;
+}
+
+void Server::finish_task(Task& task, Nanos now) {
+  auto& write = dynamic_cast<WriteTask&>(task);
+  write.staged != 0 ? writes_.finish_task(write, now) : backup_.finish_task(write);
+}
+
+Nanos Server::tasks_due() const {
+  if (!replica_.tasks.are_taken) return kNever;
+  return replica_.tasks.empty() ? replica_.scheduler->batches_due() : 0;
 }
 
 void Server::drop(const Transfer& transfer) {

@@ -1,7 +1,6 @@
 #include "server/stepper.h"
 
 #include "protocol/state_layout.h"
-#include "protocol/step_rules.h"
 
 namespace ff {
 namespace {
@@ -28,18 +27,6 @@ bool are_laid_out_alike(Bytes debts, const Stepping& stepping, const BlockStates
     if (head.state == stepping.state && !is_alike) return false;
   }
   return true;
-}
-
-// Writes a patch that sets these bytes, once `change` has had them. Returns its end.
-std::byte* put_patch(std::byte* out, BlockKey key, std::size_t offset, Bytes old,
-                     const auto& change) {
-  std::byte* const bytes = out + sizeof(PatchHead);
-  std::memcpy(bytes, old.data(), old.size());
-  change(bytes);
-  const PatchHead head{static_cast<std::uint16_t>(offset), static_cast<std::uint16_t>(old.size()),
-                       patch_checksum(key, PatchOp::kSet, offset, {bytes, old.size()})};
-  std::memcpy(out, &head, sizeof head);
-  return bytes + old.size();
 }
 
 }  // namespace
@@ -70,19 +57,18 @@ std::size_t state_bytes_for(const Write& write, std::size_t patch_bytes) {
   return rows * (sizeof(PatchHead) + terms.state_bytes() + debt_bytes);
 }
 
-void Stepper::expect(const Write& write, Bytes gradients) {
+void Stepper::expect(const Write& write, std::span<const PreparedWrite::Item> items) const {
   const Stepping& stepping = write.stepping.front();
-  patches_.reserve(gradients.size() +
-                   (stepping.inline_states ? state_bytes_for(write, gradients.size()) : 0));
-  if (!write.makes_debts() || replica_.map().is_deleted(stepping.state)) return;
+  if (replica_.map().is_deleted(stepping.state)) return;
   const ByteLayout layout = stepping.state_shape.layout();
-  for (PatchReader reader(gradients); const auto each = reader.next();) {
-    replica_.store.debts().expect(BlockKey{write.region, each->head.block});
-    const auto offset = BlockStates(write.shape, stepping, each->head.block)
-                            .find(read_head<PatchHead>(each->patches).offset);
+  for (const PreparedWrite::Item& item : items) {
+    const BlockPatches& each = item.given;
+    replica_.store.debts().expect(BlockKey{write.region, each.head.block});
+    const auto offset = BlockStates(write.shape, stepping, each.head.block)
+                            .find(read_head<PatchHead>(each.patches).offset);
     if (!offset) continue;
     const auto number = static_cast<std::uint32_t>(layout.block_of(*offset));
-    const Block* block = replica_.store.find(each->head.shard, {stepping.state, number});
+    const Block* block = replica_.store.find(each.head.shard, {stepping.state, number});
     if (block == nullptr) continue;
     const std::uint16_t start = (*offset - layout.start_of(number)) / kSectorBytes * kSectorBytes;
     const Bytes rest = replica_.store.frames().at(block->frame).subspan(start);
@@ -153,13 +139,12 @@ std::optional<Reason> Stepper::read_states(const Write& write, const BlockPatche
   const BlockStates states(write.shape, stepping, gradients.head.block);
   states_begin_ = states.begin();
   states_.resize(states.end() - states_begin_);
-  offsets_.clear();
   std::optional<Reason> objection;
   gradients.for_each([&](const PatchHead& patch, Bytes /*gradient*/) {
     if (objection) return;
     const auto offset = states.find(patch.offset);
-    objection = offset ? read_stored(stepping, gradients.head, offsets_.emplace_back(*offset))
-                       : Reason::kInvalid;
+    objection = offset ? read_stored(stepping, gradients.head, *offset) : Reason::kInvalid;
+    if (!objection) places_.push_back(state_at(*offset));
   });
   const BlockKey key{write.region, gradients.head.block};
   const Bytes owed = replica_.store.debts().of(key);
@@ -176,90 +161,31 @@ void Stepper::owe(DebtHead head) {
   std::memcpy(&debts_[start], &head.crc, sizeof head.crc);
 }
 
-// Short states share a patch with their neighbours, since each patch has a price of its own.
-std::optional<Reason> Stepper::find_inline_states(const Write& write, const BlockPatches& gradients,
-                                                  SectorSums::Sectors& sectors) {
-  const InlineStates& states = write.stepping.front().inline_states;
-  const std::uint32_t rows_end =
-      gradients.head.block == 0 ? write.shape.first_block_bytes : write.shape.block_bytes;
-  const std::size_t block_bytes = replica_.options.block_bytes_of(write.region);
-  bool fits = true;
-  offsets_.clear();
-  gradients.for_each([&](const PatchHead& patch, Bytes /*gradient*/) {
-    const std::uint32_t offset = states.offset_for(patch.offset, rows_end);
-    const std::size_t end = offset + states.state_bytes;
-    fits = fits && patch.offset + states.row_bytes <= rows_end && end <= block_bytes;
-    if (!fits) return;
-    offsets_.push_back(offset);
-    if (inline_runs_.empty() ||
-        offset > inline_runs_.back().offset + inline_runs_.back().length + kCacheLine) {
-      inline_runs_.push_back({.offset = static_cast<std::uint16_t>(offset)});
-    }
-    Piece& run = inline_runs_.back();
-    run.length = static_cast<std::uint16_t>(end - run.offset);
-    sectors |= SectorSums::covering(run.offset, run.length);
-  });
-  states_begin_ = 0;
-  states_.resize(block_bytes);
-  return fits ? std::nullopt : std::optional(Reason::kInvalid);
-}
-
-Stepper::Outcome Stepper::step(const Write& write, Block& block, const BlockPatches& gradients) {
+Stepper::Outcome Stepper::step(const Write& write, Block& block, PreparedWrite& prepared,
+                               PreparedWrite::Item& item) {
   const Stepping& stepping = write.stepping.front();
-  const StepTerms& terms = stepping.terms;
-  const BlockKey key{write.region, gradients.head.block};
-  // A state is set by a new version of its row's block too, which needs some patch.
-  const std::size_t length = terms.sets_state != 0 ? 1 : terms.row_bytes();
-  const std::size_t block_bytes = replica_.options.block_bytes_of(key.region);
-  SectorSums::Sectors sectors = 0;
-  std::size_t end = 0;
-  gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
-    const bool is_next = patch.offset >= end && gradient.size() == terms.input_bytes();
-    end = is_next ? patch.offset + terms.row_bytes() : SIZE_MAX;
-    if (end <= block_bytes) sectors |= SectorSums::covering(patch.offset, length);
-  });
-  if (end > block_bytes) return {Reason::kInvalid};
-  if (stepping.state != 0 && replica_.map().is_deleted(stepping.state)) return {Reason::kDeleted};
+  const BlockHead& head = item.given.head;
+  const BlockKey key{write.region, head.block};
   owed_.clear();
-  inline_runs_.clear();
-  std::optional<Reason> objection;
-  if (stepping.inline_states) {
-    objection = find_inline_states(write, gradients, sectors);
-  } else if (stepping.state != 0) {
-    const bool is_full = block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block);
-    objection = is_full ? Reason::kFull : read_states(write, gradients);
-  }
-  if (!objection) objection = objection_to(gradients.head.shard, key, block, sectors);
-  if (objection) return {objection};
-
-  const Bytes rows = replica_.store.frames().at(block.frame);
-  for (const Piece run : inline_runs_)
-    std::memcpy(state_at(run.offset), &rows[run.offset], run.length);
-  std::byte* next = made_.data() + sizeof(BlockHead);
+  places_.clear();
   debts_.clear();
-  auto offset = offsets_.begin();
-  gradients.for_each([&](const PatchHead& patch, Bytes gradient) {
-    const std::int64_t state = stepping.state != 0 ? *offset++ : states_begin_;
-    next =
-        put_patch(next, key, patch.offset, rows.subspan(patch.offset, length),
-                  [&](std::byte* row) { step_row(terms, gradient.data(), row, state_at(state)); });
-    if (!write.makes_debts()) return;
+  std::optional<Reason> objection;
+  if (write.makes_debts()) {
+    const bool is_full = block.commit == kNoCommit && owes_much(key) && !trim_debts(key, block);
+    objection = is_full ? Reason::kFull : read_states(write, item.given);
+  }
+  if (!objection) objection = objection_to(head.shard, key, block, item.built_on);
+  if (objection) return {objection};
+  prepared.revise_again(item, block, places_);
+  for (const std::byte* place : places_) {
     owe({.block = key.block,
          .sequence = block.sequence + 1,
          .state = stepping.state,
-         .length = static_cast<std::uint16_t>(terms.state_bytes()),
+         .length = static_cast<std::uint16_t>(stepping.terms.state_bytes()),
          .state_block_bytes = static_cast<std::uint16_t>(stepping.state_shape.block_bytes),
-         .offset = state});
-  });
-  for (const Piece run : inline_runs_)
-    next = put_patch(next, key, run.offset, {state_at(run.offset), run.length},
-                     [](std::byte* /*bytes*/) {});
-  const Bytes made(made_.data(), next);
-  BlockHead head = gradients.head;
-  head.bytes = static_cast<std::uint16_t>(made.size() - sizeof head);
-  std::memcpy(made_.data(), &head, sizeof head);
-  patches_.insert(patches_.end(), made.begin(), made.end());
-  return {std::nullopt, {head, made.subspan(sizeof head)}, debts_, owed_};
+         .offset = states_begin_ + (place - states_.data())});
+  }
+  return {std::nullopt, debts_, owed_};
 }
 
 }  // namespace ff

@@ -36,7 +36,7 @@ void SumsAhead::advance(Nanos now) {
     from.block = key->block + 1;
     Block& block = store.at(shards[index], *key);
     if (block.has_sums()) continue;
-    if (block.state.load().borrows != 0) store.stop_borrowing(shards[index], *key, block);
+    if (block.state.load().borrows != 0) store.stop_borrowing(shards[index], block);
     // Damage that came between the check and the sums would pass for sound bytes.
     std::array<std::byte, kBlockBytes> buffer;
     const Bytes bytes = store.frames().at(block.frame);

@@ -7,6 +7,7 @@
 #include "admin/crypto.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "base/parallel.h"
 #include "daemon/daemons.h"
 #include "daemon/stop_signal.h"
 #include "daemon/tally_recorder.h"
@@ -40,6 +41,15 @@ ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint
           .storage = &storage};
 }
 
+// On one core they would only take turns with the bulk thread, and wait for it with the lock.
+int write_threads(const ClusterConfig& config, ServerId id) {
+  constexpr int kMostThreads = 4;  // More would wait for the lock.
+  const auto beside =
+      std::ranges::count(config.servers, config.servers[id].host, &ServerConfig::host);
+  const auto cores = static_cast<int>(usable_cores() / beside);
+  return cores < 2 || config.server_cpu.bulk_threads == 0 ? 0 : std::min(cores, kMostThreads);
+}
+
 HostOptions host_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
   HostOptions options = data_host_options(
       config, config.server_cpu, HostOptions::Contended::kSending, fmt::format("server {}", id));
@@ -67,7 +77,7 @@ class ServerDaemon {
 
   void run(const StopSignal& stop_signal) {
     start_admin();  // First: a server that may have taken writes must not end for want of a thread.
-    hosts_.start(*server_);
+    hosts_.start(*server_, write_threads(config_, id_));
     do {
       serve_until(stop_signal);
     } while (!try_to_save());

@@ -1,5 +1,7 @@
 #include "server_daemon/server_hosts.h"
 
+#include "net/task_threads.h"
+
 namespace ff {
 namespace {
 
@@ -27,10 +29,11 @@ ServerHosts::ServerHosts(const HostOptions& options)
     : demand_(make_host(for_demand(options, reads_))),
       main_(make_host(beside(*demand_, options))) {}
 
-void ServerHosts::start(Server& server) {
+void ServerHosts::start(Server& server, int write_threads) {
   {
     const Host::Guard guard(*main_);
     reads_ = &server.set_demand_apart(*demand_);
+    if (write_threads > 0) add_task_threads(*main_, server.set_writes_apart(), write_threads);
   }
   referrals_.emplace(server.referrals(), *main_, server);
   replies_.emplace(reads_->replies(), *demand_, *reads_);

@@ -18,7 +18,7 @@ class ServerHosts {
   Host& demand() { return *demand_; }
 
   // As in Host. The server must outlive `stop`.
-  void start(Server& server);
+  void start(Server& server, int write_threads);
   void stop();
   void pause();
   void resume(Server& server);

@@ -84,6 +84,7 @@ Host& Cluster::add_host(HostOptions host, Random& random) {
     host.clock_offset_ns = random.below(1000 * kSecond);
     host.clock_drift_ppm = one_of<std::int64_t>(random, {-most, -most / 3, 0, most / 7, most});
   }
+  host.longest_task_ns = options.longest_task_ns;
   return world.add_host(host);
 }
 

@@ -29,6 +29,7 @@ struct ClusterOptions {
   Nanos store_delay_ns = kMillisecond;
   double controller_gbps = 0;      // 0: no limit.
   std::int64_t max_drift_ppm = 0;  // Clocks that drift also start far apart.
+  Nanos longest_task_ns = HostOptions{}.longest_task_ns;
   // Their blocks are not shortened. If there are any, every other block must be loaded before it is
   // read or written.
   std::set<RegionId> whole_regions;

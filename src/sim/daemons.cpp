@@ -23,9 +23,10 @@ void ServerHost::start(const SavedData* saved) {
     }
     for (const Omission& omission : saved->omissions) server_->archive().add(omission);
   }
-  if (!host_->has_crews()) return host_->start(*server_);
+  TaskSource* const tasks = &server_->set_writes_apart();
+  if (!host_->has_crews()) return host_->start(*server_, nullptr, tasks);
   crews_ = std::make_unique<ServerCrews>(*host_, *server_);
-  host_->start(*crews_, crews_.get());
+  host_->start(*crews_, crews_.get(), tasks);
 }
 
 SavedData ServerHost::save() const {

@@ -132,7 +132,8 @@ WireLoad Host::wire(Nanos /*now*/) { return wire_ ? wire_->load() : WireLoad{}; 
 
 // ---- Faults ----
 
-void Host::start(Machine& machine, Crews* crews) {
+void Host::start(Machine& machine, Crews* crews, TaskSource* tasks) {
+  tasks_ = tasks;
   crews_ = crews;
   machine_ = &machine;
   paused_ = false;
@@ -144,6 +145,8 @@ void Host::stop(bool stays_up) {
     for (const LinkId link : sorted_open_links()) close(link);
   }
   links_.clear();
+  task_threads_ = {};
+  tasks_ = nullptr;
   machine_ = nullptr;
   crews_ = nullptr;
   paused_ = !stays_up;
@@ -189,12 +192,44 @@ void Host::accept(Packet&& packet) {
 Nanos Host::machine_due(Crew crew) const {
   const Nanos due =
       crews_ != nullptr ? crews_->crew_due(crew) : machine_->next_due(static_cast<Lane>(crew));
+  return std::max(world_time_of(due), next_advance_[crew]);
+}
+
+Nanos Host::world_time_of(Nanos due) const {
   if (due == kNever) return kNever;
   Nanos wait = std::max(due, clock()) - clock();
   if (options_.clock_drift_ppm != 0 && wait > 0) {
     wait = std::min(wait, 1000 * kSecond) * kMillion / (kMillion + options_.clock_drift_ppm) + 1;
   }
-  return std::max(now_ + wait, next_advance_[crew]);
+  return now_ + wait;
+}
+
+Nanos Host::tasks_due() const {
+  if (tasks_ == nullptr || paused_) return kNever;
+  const Nanos next_task = world_time_of(tasks_->tasks_due());
+  Nanos due = kNever;
+  for (const TaskThread& thread : task_threads_) {
+    due = std::min(due, thread.task != nullptr ? thread.due : std::max(thread.due, next_task));
+  }
+  return due;
+}
+
+// Anything may happen between a task's three steps, other tasks' among it.
+void Host::run_tasks() {
+  for (auto& [task, has_prepared, due] : task_threads_) {
+    if (tasks_ == nullptr || paused_ || due > now_) continue;
+    if (task == nullptr) {
+      if (tasks_->tasks_due() > clock()) continue;
+      task = tasks_->take_task(clock());
+      has_prepared = false;
+    } else if (!std::exchange(has_prepared, true)) {
+      task->prepare();
+    } else {
+      tasks_->finish_task(*std::exchange(task, nullptr), clock());
+    }
+    due = now_ +
+          (task != nullptr ? spread(random_, kAdvanceNs, options_.longest_task_ns) : kAdvanceNs);
+  }
 }
 
 Nanos Host::thread_due(Crew crew) const {
@@ -206,7 +241,7 @@ Nanos Host::thread_due(Crew crew) const {
 }
 
 Nanos Host::find_next_due() const {
-  Nanos due = inbox_.next_arrival();
+  Nanos due = std::min(inbox_.next_arrival(), tasks_due());
   for (const Occupant* occupant : occupants_) due = std::min(due, occupant->next_due());
   if (!paused_ && !on_wire_.empty()) due = std::min(due, on_wire_.front().arrival);
   for (Crew crew = 0; crew < crew_count_ && due > now_; ++crew)
@@ -240,6 +275,8 @@ void Host::step() {
   for (Crew crew = 0; crew < crew_count_; ++crew) {
     if (thread_due(crew) <= now_) run_threads(working_ = crew);
   }
+  working_ = static_cast<Crew>(Lane::kBulk);
+  run_tasks();
   working_ = 0;
 }
 

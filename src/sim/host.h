@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "link/emulator/wire_emulator.h"
+#include "protocol/tasks.h"
 #include "sim/chance.h"
 #include "sim/inbox.h"
 #include "sim/processors.h"
@@ -42,6 +43,8 @@ struct HostOptions {
   double receiving_gbps = 0;
   Nanos clock_offset_ns = 0;
   std::int64_t clock_drift_ppm = 0;
+  // A task is prepared up to so long after it is taken, and handed back up to so long after that.
+  Nanos longest_task_ns = kMicrosecond;
   std::optional<DaemonCosts> costs;  // Without these, its daemon's work takes no time.
 };
 
@@ -66,7 +69,7 @@ class Host final : public Network {
   }
 
   // `crews` is needed exactly if `has_crews`.
-  void start(Machine& machine, Crews* crews = nullptr);
+  void start(Machine& machine, Crews* crews = nullptr, TaskSource* tasks = nullptr);
   [[nodiscard]] bool has_crews() const { return crew_count_ > kFirstReadCrew; }
   [[nodiscard]] Crew working() const { return working_; }
   // Ends the daemon. Its peers hear that their links closed only if the host `stays_up`.
@@ -114,6 +117,12 @@ class Host final : public Network {
     std::optional<Urgency> line;
     bool closed = false;  // Kept, so that a late packet doesn't look like a new link.
   };
+  // One of the threads that take the machine's tasks.
+  struct TaskThread {
+    Task* task = nullptr;
+    bool has_prepared = false;
+    Nanos due = 0;  // When it next does anything.
+  };
   struct Stall {
     int depth = 0;
     std::vector<Packet> held;
@@ -130,6 +139,9 @@ class Host final : public Network {
   void take_off_the_network(Packet packet);
   void give_to_daemon(Packet& packet);
   void run_threads(Crew crew);
+  [[nodiscard]] Nanos world_time_of(Nanos due) const;
+  [[nodiscard]] Nanos tasks_due() const;
+  void run_tasks();
   void deliver(Packet& packet);
 
   World& world_;
@@ -142,6 +154,7 @@ class Host final : public Network {
   Crew working_ = 0;  // A thread sends what its own work gave, on either lane.
   Machine* machine_ = nullptr;
   Crews* crews_ = nullptr;
+  TaskSource* tasks_ = nullptr;
   Trips trips_;
   std::vector<Occupant*> occupants_;
   bool paused_ = false;
@@ -150,6 +163,7 @@ class Host final : public Network {
   Nanos now_ = 0;
   Nanos next_due_ = kNever;
   std::array<Nanos, kMostCrews> next_advance_{};  // The earliest, for each crew.
+  std::array<TaskThread, 3> task_threads_;
   std::uint64_t next_serial_;
   Inbox inbox_;
   std::deque<Packet> on_wire_;  // In this host's receiving wire, or waiting for its daemon.

@@ -16,11 +16,15 @@ class Patching : public testing::Test {
     for (std::byte& byte : bytes) byte = static_cast<std::byte>(random_());
     std::vector<std::byte> write;
     append_patch(write, kKey.block, offset, bytes, patch_checksum(kKey, op, offset, bytes));
-    BlockPatches patches = PatchReader(write).next().value();
-    patches.head.epoch = 1;
-    ASSERT_TRUE(replica_.is_intact(kKey.region, op, patches));
-    ASSERT_TRUE(
-        replica_.store.patch(block_, patches, op, replica_.open_record({++id_}, kKey.region, 0)));
+    const BlockHead head{kKey.block, 1, 0, read_head<BlockHead>(write).bytes};
+    put_heads(write, {&head, 1});
+    prepared_.assign({.region = kKey.region, .op = op, .keeps_sums = true}, write);
+    prepared_.prepare();
+    PreparedWrite::Item& item = prepared_.items().front();
+    ASSERT_FALSE(item.refusal);
+    prepared_.revise_again(item, block_);
+    ASSERT_TRUE(replica_.store.revise(block_, item.revision,
+                                      replica_.open_record({++id_}, kKey.region, 0)));
   }
   std::span<std::byte> frame() { return replica_.store.frames().writable(block_.frame); }
   bool is_intact() { return checksum(kKey, frame()) == block_.crc; }
@@ -33,6 +37,7 @@ class Patching : public testing::Test {
   NoNetwork network_;
   Replica replica_{{.entry = {.capacity_blocks = 4}}, network_};
   Block& block_ = replica_.store.at(0, kKey);
+  PreparedWrite prepared_{replica_.reads};
   Random random_{1};
   std::uint64_t id_ = 0;
 };

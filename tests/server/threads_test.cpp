@@ -87,7 +87,7 @@ class ServerThreads : public testing::Test {
   };
 
   ServerThreads() {
-    hosts_.start(server_);
+    hosts_.start(server_, 3);
     agent_.on_message = [this](const Message& message) {
       if (const auto* grant = std::get_if<Grant>(&message); grant != nullptr && grant->id != 0) {
         session_ = grant->session;

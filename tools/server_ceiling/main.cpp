@@ -173,7 +173,7 @@ class LoadedServer {
     const ClusterMap map{.epoch = 1,
                          .servers = {{.incarnation = kIncarnation, .up = true}},
                          .shards = std::vector(kShards, ShardConfig{.epoch = 1, .primary = 0})};
-    hosts_.start(server_);
+    hosts_.start(server_, /*write_threads=*/0);
     const Host::Guard guard(hosts_.main());
     server_.on_message(kAgent, Lane::kDemand, MapUpdate{std::make_shared<ClusterMap>(map)},
                        guard.now());

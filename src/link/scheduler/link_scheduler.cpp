@@ -94,6 +94,22 @@ class FairScheduler final : public LinkScheduler {
     return question;
   }
 
+  std::optional<Question> pick_batches(Nanos now, WireLoad wire,
+                                       std::vector<Transfer>& send) override {
+    picks_only_batches_ = true;
+    const auto question = pick(Lane::kBulk, now, wire, send, send);
+    picks_only_batches_ = false;
+    return question;
+  }
+  [[nodiscard]] Nanos batches_due() const override {
+    if (!has_batches() || (does_demand_need_link() && !is_batch_overdue())) return kNever;
+    return is_batch_overdue() ? 0 : turn_due();
+  }
+  [[nodiscard]] bool has_only_batches() const override {
+    return prefetchers_.empty() && rebuild_.empty() && prefetches_.first_rest_ends() == kNever;
+  }
+  void hold_batches(bool held) override { are_batches_held_ = held; }
+
   void answered(LinkId link, const Echo& echo, Nanos now) override {
     echoes_.answered(link, echo, pacer_, now);
     absences_.answered(link, now);
@@ -123,11 +139,9 @@ class FairScheduler final : public LinkScheduler {
   }
   [[nodiscard]] Nanos bulk_due() const override {
     if (is_batch_overdue()) return 0;
-    const Nanos due =
-        std::max(std::min(pacer_.bulk_due(), batch_floor_due()),
-                 batch_.order.empty() ? prefetches_wait_until() : demand_waits_until(Lane::kBulk));
+    const Nanos due = turn_due();
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
-    if (!batch_.order.empty()) return due;
+    if (has_batches()) return due;
     if (!prefetchers_.empty()) return std::max(due, absences_.idle_until());
     return std::max(due, prefetches_.first_rest_ends());
   }
@@ -144,9 +158,15 @@ class FairScheduler final : public LinkScheduler {
   [[nodiscard]] double accuracy(TenantId tenant) const override { return shares_.accuracy(tenant); }
 
  private:
+  [[nodiscard]] bool has_batches() const { return !batch_.order.empty() && !are_batches_held_; }
+  [[nodiscard]] Nanos turn_due() const {
+    return std::max(std::min(pacer_.bulk_due(), batch_floor_due()),
+                    has_batches() ? demand_waits_until(Lane::kBulk) : prefetches_wait_until());
+  }
+
   void tell_neighbour(Lane lane, Nanos now) {
     if (!neighbour_) return;
-    had_batches_ = !batch_.order.empty();
+    had_batches_ = has_batches();
     const bool needs_link = is_demand_in_line() && !is_between_sends_;
     if (needs_link) picked_.weights[0] = demand_.order.waiting_weight();
     if (had_batches_) picked_.weights[1] = batch_.order.waiting_weight();
@@ -249,18 +269,17 @@ class FairScheduler final : public LinkScheduler {
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     if (is_batch_overdue()) batch_turn(kDemandBatchBytes, now, send);
     if (!does_demand_need_link()) fill_room(now, send, dropped);
-    keep_rebuild_floor(now, send);
+    if (!picks_only_batches_) keep_rebuild_floor(now, send);
   }
 
   void fill_room(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
     LinkId link = kNoLink;  // Of the last prefetch.
     end_rests(now);
-    if (!batch_.order.empty() && now < demand_waits_until(Lane::kBulk)) return;
-    while (!batch_.order.empty() && pacer_.bulk_room() > 0)
-      batch_turn(pacer_.bulk_room(), now, send);
+    if (has_batches() && now < demand_waits_until(Lane::kBulk)) return;
+    while (has_batches() && pacer_.bulk_room() > 0) batch_turn(pacer_.bulk_room(), now, send);
     if (batch_floor_due() <= now) batch_turn(kWireBlockBytes, now, send);
-    if (now < prefetches_wait_until()) return;
+    if (picks_only_batches_ || now < prefetches_wait_until()) return;
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
       const bool may_prefetch =
@@ -294,10 +313,12 @@ class FairScheduler final : public LinkScheduler {
     rebuild_lead_ = std::clamp(rebuild_lead_ + blocks, -kLongestLeadBlocks, kLongestLeadBlocks);
   }
 
-  [[nodiscard]] bool is_batch_overdue() const { return singles_since_batch_ >= kSinglesPerBatch; }
+  [[nodiscard]] bool is_batch_overdue() const {
+    return singles_since_batch_ >= kSinglesPerBatch && !are_batches_held_;
+  }
 
   [[nodiscard]] Nanos batch_floor_due() const {
-    return batch_.order.empty() ? kNever : std::max(batch_floor_at_, pacer_.wire_due());
+    return has_batches() ? std::max(batch_floor_at_, pacer_.wire_due()) : kNever;
   }
 
   void batch_turn(std::uint32_t room, Nanos now, std::vector<Transfer>& send) {
@@ -393,6 +414,8 @@ class FairScheduler final : public LinkScheduler {
   std::uint32_t light_demand_ = 0;  // Those of them that found their tenant's queue short.
   bool is_between_sends_ = false;   // Those that wait have room, so they need not stop prefetches.
   TenantQueues batch_;
+  bool are_batches_held_ = false;
+  bool picks_only_batches_ = false;
   std::uint32_t singles_since_batch_ = 0;  // Sent while a batch waited.
   Nanos batch_floor_at_ = 0;               // From then on, batches are below their floor.
   PrefetchQueues prefetches_;

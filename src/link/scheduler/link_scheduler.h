@@ -60,6 +60,16 @@ class LinkScheduler {
                                        std::vector<Transfer>& send,
                                        std::vector<Transfer>& dropped) = 0;
   [[nodiscard]] virtual Nanos next_due(Lane lane) const = 0;
+  // For threads that send only batches. The first is as `pick` and the second as `next_due`.
+  virtual std::optional<Question> pick_batches(Nanos /*now*/, WireLoad /*wire*/,
+                                               std::vector<Transfer>& /*send*/) {
+    return std::nullopt;
+  }
+  [[nodiscard]] virtual Nanos batches_due() const { return kNever; }
+  // Whether those leave the bulk lane's other threads nothing to pick.
+  [[nodiscard]] virtual bool has_only_batches() const { return false; }
+  // While their threads are busy, batches keep their places and leave the link to others.
+  virtual void hold_batches(bool /*held*/) {}
   // When the wire will be idle though single reads are in line: they then wait only for a thread.
   [[nodiscard]] virtual Nanos demand_overdue_at() const { return kNever; }
   // When the bulk lane would be due if no single read waited.
