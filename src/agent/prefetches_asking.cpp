@@ -11,7 +11,7 @@ constexpr std::size_t kEnoughBlocks = 12;
 constexpr std::uint32_t kSpillMessages = 1;
 // The prefetches that a job has under way keep it busy for a while, so the more there are, the
 // longer the next may wait for company.
-constexpr std::size_t kLeastAhead = 8;
+constexpr std::size_t kLeastAhead = 32;
 constexpr Nanos kWaitPerBlockAhead = 2 * kMicrosecond;
 constexpr Nanos kLongestWait = 120 * kMicrosecond;
 
