@@ -284,7 +284,7 @@ inline LearnedEviction::Candidate LearnedEviction::judge(Frame frame) const {
   const std::uint32_t age = now_ - history.last_use;
   if (age < burst_ && history.state == kUsed) return {frame, kInUseScore - static_cast<float>(age)};
   if (has_spent_frames() && (is_due(history) || is_spent(history))) return {frame, kInUseScore};
-  const float score = model_.score(history, now_);
+  const float score = model_.score(history, now_) - groups_[history.group].discount();
   if (history.uses <= UseHistory::kOneUse) return {frame, score};
   const bool is_hot = history.uses > 2 * UseHistory::kOneUse && history.gap <= hot_gap_ &&
                       ReuseModel::age_bucket(age) <= history.gap + 1U;

@@ -67,6 +67,8 @@ class LearnedEviction final : public Eviction {
     FirstPass first_pass;
     float foreseen = 0;  // The part of recent fetches that the predictor brought in time.
 
+    // Losing a block that would be prefetched in time costs only a fetch, and no wait.
+    [[nodiscard]] float discount() const { return foreseen * foreseen; }
     [[nodiscard]] bool is_hard_to_predict() const { return foreseen < 0.85F; }
   };
 

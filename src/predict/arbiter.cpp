@@ -9,6 +9,7 @@ constexpr float kBasePrice = 0.15F;
 constexpr float kWaitingPrice = 0.33F;
 constexpr float kPressureFactor = 5;
 constexpr Nanos kLeastRoundTripNs = 30 * kMicrosecond;
+constexpr float kDepthPriceNs = 18 * kMicrosecond;
 constexpr Nanos kLeastCopyNs = 400;  // Of a block that another core has received.
 
 // Less notice than this saves next to nothing of a miss, and this much saves most of one.
@@ -17,6 +18,7 @@ constexpr std::uint16_t kGoodNoticeUs = 24;
 // In fetches: how long a block counts as resident without asking, and how soon a guess is due.
 constexpr std::uint16_t kJustFetched = 64;
 constexpr std::uint32_t kLeastDue = 32;
+constexpr std::size_t kMaxHorizon = 2048;
 
 // In greatest depths. Several paths share the cache, so a block may be sent that long before its
 // use.
@@ -44,8 +46,8 @@ Arbiter::Arbiter(const AddressSpace& space, std::size_t cache_blocks, std::size_
       depth_limit_(max_depth_),
       scan_depths_(std::clamp(static_cast<float>(cache_blocks) / 8 / max_depth_, 1.0F,
                               float{kMaxScanDepth} / kMaxDepth)),
-      horizon_(std::clamp<std::size_t>(cache_blocks / 16, 2 * static_cast<std::size_t>(max_depth_),
-                                       2048)),
+      grace_(std::min(cache_blocks / 16, kMaxHorizon)),
+      horizon_(std::max(grace_, 2 * static_cast<std::uint32_t>(max_depth_))),
       rates_(max_bytes * 3 / 8),
       fates_(max_bytes * 3 / 8) {
   fresh_.slots.resize(max_bytes / 8 / sizeof(Pending));
@@ -64,8 +66,7 @@ void Arbiter::begin(const Event& event, const Conditions& conditions, const Resi
       static_cast<float>(conditions.round_trip_ns) * (1 - 0.8F * conditions.pressure);
   round_trip_ns_ = std::max(static_cast<Nanos>(unqueued), kLeastRoundTripNs);
   // The longer the round trip, the more it costs to wait and see.
-  depth_price_ = std::clamp(
-      static_cast<float>(kLeastRoundTripNs) / static_cast<float>(round_trip_ns_), 0.2F, 0.5F);
+  depth_price_ = std::clamp(kDepthPriceNs / static_cast<float>(round_trip_ns_), 0.12F, 0.3F);
   now_.micros = static_cast<std::uint16_t>(event.time / kMicrosecond);
   if (!event.needed_fetch()) return;
 
@@ -191,9 +192,13 @@ void Arbiter::settle_fresh() {
   overdue_.push(pending);
 }
 
+// Beside a small cache, any block at all has a fair chance to be read within the horizon. A guess
+// that comes true only by that chance has displaced a block that was as good.
 void Arbiter::settle_overdue() {
   const Pending pending = overdue_.pop();
-  if (judge(pending) == Verdict::kUseful) rates_.succeed(pending.context);
+  if (judge(pending) != Verdict::kUseful) return;
+  const std::uint32_t took = age(pending.stamp) - age(fates_[hash_of(pending.address)].stamp);
+  if (took <= std::max(2U * pending.due, grace_)) rates_.succeed(pending.context);
 }
 
 std::size_t Arbiter::memory_bytes() const {

@@ -149,8 +149,10 @@ class Arbiter {
   Gate gate_;
   float max_depth_;
   float depth_limit_;
-  float scan_depths_;      // A scan may go so many times as deep.
-  std::uint32_t horizon_;  // A guess that isn't used within this many fetches was wasted.
+  float scan_depths_;  // A scan may go so many times as deep.
+  // In fetches. Any guess may take the first to come true, and a deep one up to the second.
+  std::uint32_t grace_;
+  std::uint32_t horizon_;
   Rates rates_;
   HashedTable<Fate> fates_;
   PendingRing fresh_;    // Guesses that are not scored yet.

@@ -47,7 +47,7 @@ class Ensemble::Model {
     members_.push_back({SourceId::kSweep, std::make_unique<SweepSource>(budget.share(2))});
     members_.push_back({SourceId::kOffset, std::make_unique<OffsetSource>(budget.share(3))});
     members_.push_back(
-        {SourceId::kMarkov, std::make_unique<ChainSource>(SourceId::kMarkov, budget.share(11))});
+        {SourceId::kMarkov, std::make_unique<ChainSource>(SourceId::kMarkov, budget.share(7))});
     members_.push_back({SourceId::kFootprint, std::make_unique<FootprintSource>(budget.share(2))});
     // Replay can use any amount. It gets all but what regions and offset rules may yet take.
     budget.bytes -= memory_bytes() + kSightingBytes + kGrowthBytes + budget.share(6).bytes;

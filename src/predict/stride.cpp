@@ -230,7 +230,7 @@ Guess StrideSource::step_to(const Run& run, const Area& area, Address address,
             prior};
   }
   const Mark mark = mark_of(address, length);
-  const std::uint32_t so_far = mark == Mark::kUnknown ? bucket<3>(length) : std::min(length, 2U);
+  const std::uint32_t so_far = mark == Mark::kUnknown ? bucket<3>(length) : std::min(length, 8U);
   const bool aligned = address % kZoneBlocks == 0;
   return {context_of(SourceId::kStride, kForwardStep, area.begin, mark, so_far, aligned), prior};
 }
