@@ -131,7 +131,7 @@ std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
 void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
   if (file->draft) file->process = process_of(file->opener);
   info->direct_io = file->is_paged ? 0 : 1;
-  info->keep_cache = file->is_paged ? 1 : 0;
+  info->keep_cache = info->noflush = file->is_paged ? 1 : 0;
   info->fh = reinterpret_cast<std::uint64_t>(file.release());
 }
 

@@ -15,12 +15,15 @@ namespace {
 // Lookups and the cache of open files keep a removed or replaced version for less than this.
 constexpr Nanos kMostFreeingNs = 2 * kSecond;
 
+constexpr std::uint64_t kMostSlackOfSmallFile = 1 << 20;
+// So many files at a time take all that slack at once. A crowd of small ones would fill a quota.
+constexpr int kMostHeadStarts = 8;
+
 // With the '/', no path can mean another tenant's region.
 std::string own(const std::string& path) { return '/' + path; }
 
 // Each growth is a commit, so a file that keeps growing takes more room than it needs yet.
 std::uint64_t with_slack(std::uint64_t size_bytes) {
-  constexpr std::uint64_t kMostSlackOfSmallFile = 1 << 20;
   return size_bytes + std::max(std::min(32 * size_bytes, kMostSlackOfSmallFile), size_bytes / 8);
 }
 
@@ -214,8 +217,14 @@ void Store::with_freed_room(const std::function<void()>& call) const {
 void Store::reserve(Room& room, const std::string& path, std::uint64_t size_bytes) {
   const std::uint64_t held_bytes = room.region ? room.region->info().size_bytes : 0;
   if (room.region && size_bytes <= held_bytes) return;
-  const auto grow_ahead = [&] { grow(room, path, with_slack(size_bytes)); };
-  if (held_bytes != 0 && succeeds({FF_FULL, FF_LIMIT}, grow_ahead)) return;
+  std::shared_ptr<const int> head_start = head_starts_;
+  const bool may_be_whole = held_bytes == 0 && size_bytes != 0;
+  if (may_be_whole || head_start.use_count() > 1 + kMostHeadStarts) head_start = nullptr;
+  const auto grow_ahead = [&] {
+    grow(room, path, std::max(with_slack(size_bytes), head_start ? kMostSlackOfSmallFile : 0));
+    room.head_start = std::move(head_start);
+  };
+  if ((held_bytes != 0 || head_start) && succeeds({FF_FULL, FF_LIMIT}, grow_ahead)) return;
   with_freed_room([&] { grow(room, path, size_bytes); });
 }
 

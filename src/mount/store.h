@@ -93,6 +93,7 @@ struct Found {
 struct Room {
   Version region;
   std::string path;  // Empty once it has been loaded.
+  std::shared_ptr<const int> head_start;  // The store counts those that have one by this.
 };
 
 // The id of the only version that a publication may replace, or 0 for none. Empty: any. It is asked
@@ -177,6 +178,7 @@ class Store {
   fairfetch::Job changes_;
   fairfetch::Job loans_;
   std::unique_ptr<ff_reservation, void (*)(ff_reservation*)> loan_{nullptr, ff_reservation_free};
+  const std::shared_ptr<const int> head_starts_ = std::make_shared<int>();
   std::atomic<Nanos> last_change_at_ = 0;
 };
 
