@@ -12,10 +12,8 @@ constexpr std::uint64_t kLeastLongExtentBytes = 64 << 10;
 constexpr std::uint64_t kMostExtentBytes = 1 << 20;
 // A longer period keeps more of repeated scans, and is slower to notice that others have begun.
 constexpr std::uint64_t kCachesInPeriod = 8;
-// Recent extents may have yet to be read. They get this part of the room, or up to all the rest if
-// some were dropped too early. That lead shrinks by a part of each byte that is used.
-constexpr std::uint64_t kRecentShare = 8;
-constexpr std::uint64_t kLeadFading = 8;
+// This part of the room is for extents that may have yet to be read, as after a program's advice.
+constexpr std::uint64_t kRecentShare = 4;
 // A shorter extent has no sentinel, so only its misses count. They cost a round trip for few bytes,
 // so it ranks as if it had eight times as many.
 constexpr std::uint64_t kLeastPagesForSentinel = 4;
@@ -30,7 +28,7 @@ ChunkCache::ChunkCache(std::uint64_t local_bytes, std::uint64_t page_bytes)
       most_extent_pages_(
           std::clamp(local_bytes / kLeastExtentsInCache, kLeastLongExtentBytes, kMostExtentBytes) /
           page_bytes),
-      local_bytes_(local_bytes) {}
+      period_bytes_(local_bytes * kCachesInPeriod) {}
 
 void ChunkCache::add_file(FileId id, std::uint64_t size_bytes,
                           std::span<const std::uint64_t> cuts) {
@@ -88,10 +86,8 @@ std::optional<ChunkCache::Fill> ChunkCache::begin_fill(Range asked, std::uint64_
     plan_miss(fill, first, least_bytes);
   } else {  // It is a program's advice, and the kernel asks for any more of that by itself.
     fill.end_extent = extents_up_to(last - 1);
-    for (std::size_t at = fill.first_extent; at < fill.end_extent; ++at) {
+    for (std::size_t at = fill.first_extent; at < fill.end_extent; ++at)
       use(extents[at], std::max(first, extents[at].first_page));
-      extents[at].was_advised = true;
-    }
   }
   for (std::size_t at = fill.first_extent; at < fill.end_extent; ++at) ++extents[at].fills;
   fill.range.end = std::min(fill.range.end, fill.file->size_bytes);
@@ -112,13 +108,7 @@ void ChunkCache::plan_miss(Fill& fill, std::uint64_t page, std::uint64_t least_b
   } else if (extent.state != State::kAbsent && page < extent.first_held_page) {
     end_page = extent.first_held_page;
   }
-  const bool goes_on = std::exchange(extent.was_advised, false) || page > extent.first_held_page + 1;
-  const std::uint64_t age_bytes = used_bytes_ - extent.used_at;
-  const bool was_dropped_early = extent.state == State::kAbsent && extent.used_at != 0 && goes_on && age_bytes < local_bytes_;
-  if (was_dropped_early) lead_bytes_ = std::max(lead_bytes_, age_bytes * 5 / 4);
-  const double uses = extent.uses;
   use(extent, page);
-  if (was_dropped_early) extent.uses = uses;
   while (end_page == extents[fill.end_extent - 1].end_page && fill.end_extent < extents.size() &&
          extents[fill.end_extent].state == State::kAbsent &&
          (end_page - page) * page_bytes_ <
@@ -162,11 +152,10 @@ void ChunkCache::use(Extent& extent, std::uint64_t first_page) {
   recent_bytes_ += bytes_of(extent);
   held_bytes_ += bytes_of(extent);
   if (before == State::kRecent) return;
-  const std::uint64_t period = used_bytes_ / (local_bytes_ * kCachesInPeriod);
+  const std::uint64_t period = used_bytes_ / period_bytes_;
   const auto weight = static_cast<double>(period);
   extent.uses = weight + std::log2(1 + std::exp2(extent.uses - weight));
-  extent.used_at = used_bytes_ += bytes_of(extent);
-  lead_bytes_ -= std::min(lead_bytes_, bytes_of(extent) / kLeadFading);
+  used_bytes_ += bytes_of(extent);
 }
 
 void ChunkCache::watch(Extent& extent) {
@@ -212,11 +201,9 @@ std::vector<ChunkCache::Range> ChunkCache::shrink_to(std::uint64_t most_bytes) {
   std::vector<Range> drops;
   if (held_bytes_ <= most_bytes) return drops;
   const std::scoped_lock lock(mutex_);
-  const std::uint64_t share_bytes = most_bytes / kRecentShare;
-  const std::uint64_t most_recent = std::clamp(lead_bytes_, share_bytes, most_bytes - share_bytes);
   std::vector<Extent*> newly_watched;
   for (auto next = recent_.begin();
-       next != recent_.end() && recent_bytes_ > most_recent;) {
+       next != recent_.end() && recent_bytes_ > most_bytes / kRecentShare;) {
     if (Extent& extent = **next++; extent.fills == 0) watch(*newly_watched.emplace_back(&extent));
   }
   while (held_bytes_ > most_bytes && !watched_.empty()) {

@@ -81,8 +81,6 @@ class ChunkCache {
     std::uint64_t first_held_page = 0;
     // The logarithm of its uses, each of which weighs twice what one of the period before does.
     double uses = -std::numeric_limits<double>::infinity();
-    std::uint64_t used_at = 0;  // By used_bytes_.
-    bool was_advised = false;   // And has had no miss since.
     State state = State::kAbsent;
     std::uint32_t fills = 0;  // Under way.
     std::vector<std::byte> sentinel;
@@ -110,7 +108,7 @@ class ChunkCache {
 
   const std::uint64_t page_bytes_;
   const std::uint64_t most_extent_pages_;
-  const std::uint64_t local_bytes_;
+  const std::uint64_t period_bytes_;
 
   std::mutex mutex_;
   std::unordered_map<FileId, std::shared_ptr<File>> files_;
@@ -120,7 +118,6 @@ class ChunkCache {
   std::map<Rank, Extent*> watched_;
   std::int64_t watchings_ = 0;
   std::uint64_t used_bytes_ = 0;  // Ever.
-  std::uint64_t lead_bytes_ = 0;  // How long the latest that were dropped too early had to stay.
   std::uint64_t recent_bytes_ = 0;
   std::atomic<std::uint64_t> held_bytes_ = 0;
 };

@@ -8,10 +8,9 @@
 namespace ff::mount {
 namespace {
 
-constexpr std::uint64_t kLeastTailBytes = 8 << 10;  // Most footers fit.
-// Arrow begins with so many last bytes, whatever its query. That is no use of their whole chunk.
-constexpr std::uint64_t kEnginesTailBytes = 64 << 10;
-constexpr std::uint64_t kMostTailBytes = 2 * kEnginesTailBytes;
+// Most footers fit. An engine's own first read is of up to 64 KiB, and is fetched with them.
+constexpr std::uint64_t kLeastTailBytes = 8 << 10;
+constexpr std::uint64_t kMostTailBytes = 128 << 10;
 // A reader that has gone on from each fill to the next gets this part of its run at once.
 constexpr std::uint64_t kRunShare = 4;
 
@@ -61,13 +60,11 @@ class Tail {
   std::vector<std::byte> bytes_;
 };
 
-std::vector<std::uint64_t> cuts_of(const std::optional<ParquetLayout>& layout, std::uint64_t size) {
+std::vector<std::uint64_t> cuts_of(const std::optional<ParquetLayout>& layout) {
   std::vector<std::uint64_t> cuts;
   if (!layout) return cuts;
   for (const ColumnChunk& chunk : layout->chunks()) cuts.push_back(chunk.begin);
   cuts.push_back(layout->footer_begin());
-  if (size > kEnginesTailBytes && size - kEnginesTailBytes < cuts.back())
-    cuts.insert(std::ranges::upper_bound(cuts, size - kEnginesTailBytes), size - kEnginesTailBytes);
   return cuts;
 }
 
@@ -103,7 +100,7 @@ void ParquetPages::read(OpenFile& file, ChunkCache::Range asked, Answer answer) 
   std::optional<ChunkCache::Fill> fill;
   while (!(fill = chunks_.begin_fill(asked, run_bytes / kRunShare))) {
     tail = {};
-    chunks_.add_file(asked.file, size, cuts_of(tail.read_layout(version, asked.begin), size));
+    chunks_.add_file(asked.file, size, cuts_of(tail.read_layout(version, asked.begin)));
   }
   Bytes bytes = fill->copy.empty() ? tail.find(fill->range) : fill->copy;
   {
