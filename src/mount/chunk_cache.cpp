@@ -13,7 +13,7 @@ constexpr std::uint64_t kMostExtentBytes = 1 << 20;
 // A longer period keeps more of repeated scans, and is slower to notice that others have begun.
 constexpr std::uint64_t kCachesInPeriod = 8;
 // This part of the room is for extents that may have yet to be read, as after a program's advice.
-constexpr std::uint64_t kRecentShare = 4;
+constexpr std::uint64_t kRecentShare = 3;
 // A shorter extent has no sentinel, so only its misses count. They cost a round trip for few bytes,
 // so it ranks as if it had eight times as many.
 constexpr std::uint64_t kLeastPagesForSentinel = 4;
