@@ -16,6 +16,7 @@ from fairfetch._interop import uncompiled as _uncompiled
 from fairfetch.file import File
 from fairfetch.graph import Graph, Sample
 from fairfetch.job import Entry, Job, RegionEntry
+from fairfetch.keyed import KeyedTable
 from fairfetch.lookahead import Lookahead
 from fairfetch.mapping import Mapping, map_private, map_sealed
 from fairfetch.ragged import RaggedTable
@@ -30,6 +31,7 @@ __all__ = [
     "Graph",
     "Job",
     "JobStats",
+    "KeyedTable",
     "Kind",
     "Lookahead",
     "Mapping",

@@ -11,12 +11,13 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from fairfetch._core import abi as _abi
 from fairfetch._core.abi import BLOCK_SIZE, Handle, JobKeywords, JobStats, check, lib, text
 from fairfetch._core.elements import as_dtype
-from fairfetch._core.layout import Layout, Shape, as_shape
+from fairfetch._core.layout import IsKeyed, Layout, Shape, as_shape
 from fairfetch._core.membership import Membership
 from fairfetch._core.weak import WeakSet
 from fairfetch._tables import snapshots as _snapshots
 from fairfetch._tables import storing as _storing
-from fairfetch._tables.step_abi import create_for_steps, method_of
+from fairfetch._tables.step_abi import Method, create_for_steps, method_of
+from fairfetch.keyed import KeyedTable, open_or_create
 from fairfetch.ragged import RaggedTable, store_rows
 from fairfetch.region import Kind, Region, create, region_options
 from fairfetch.table import Lookups, Table, Updates, gather, gather_async, update
@@ -291,8 +292,35 @@ class Job:
         *,
         torn_rows: bool = False,
     ) -> Table:
-        """Opens a region that holds a .npy file or, if `dtype` is given, bare rows."""
-        return Table(self.open(name), dtype, row_shape, torn_rows=torn_rows)
+        """Opens a region that holds a .npy file, a keyed table or, given `dtype`, bare rows."""
+        region = self.open(name)
+        try:
+            return Table(region, dtype, row_shape, torn_rows=torn_rows)
+        except IsKeyed:
+            if dtype is not None or as_shape(row_shape):
+                raise
+        return KeyedTable(region)
+
+    def keyed_table(
+        self,
+        name: str,
+        dim: int,
+        *,
+        scale: Optional[float] = None,
+        seed: Optional[int] = None,
+        optimizer: Optional[type] = None,
+        min_servers: int = 0,
+    ) -> KeyedTable:
+        """Opens a table of float32 rows under any 64-bit ids, or makes it if there is none.
+
+        A row starts uniform within ±`scale` (0.01), by its id and the `seed` (0). A table that
+        exists must agree with those that are given. The other keywords are as in `store`, and
+        matter only for a new table.
+        """
+        method = Method.SGD if optimizer is None else method_of(optimizer)
+        table = open_or_create(self._handle, name, dim, scale, seed, method, min_servers)
+        self._adopt(table.region)
+        return table
 
     def store_ragged(
         self,

@@ -91,9 +91,13 @@ def create(
 
 def blank_copy(job: Membership, name: str, size_bytes: int, row_bytes: int) -> "Region":
     """A private region, for a copy of the one that has this name."""
-    twin = create(job, name.rpartition("/")[2], size_bytes, "private", row_bytes=row_bytes)
+    own_name = name.rpartition("/")[2]
+    return as_unsent_copy(create(job, own_name, size_bytes, "private", row_bytes=row_bytes))
+
+
+def as_unsent_copy(twin: "Region") -> "Region":
     check(lib.ff_prolong(twin._handle, False))  # Forked workers may outlast this reference.
-    job.regions.add(twin)
+    twin._job.regions.add(twin)
     twin._is_unsent_copy = True
     return twin
 

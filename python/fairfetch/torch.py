@@ -17,6 +17,8 @@ from fairfetch._core.weak import WeakSet
 from fairfetch._interop.compiling import is_tracing, outside_graphs
 from fairfetch._interop.tensors import as_array, as_tensor, dtype_of
 from fairfetch._tables.kernels import Rows
+from fairfetch._tables.keyed_items import SavedKeyedTable, are_keys_for, restore_items, saved_items
+from fairfetch._tables.numpy_index import read_only
 from fairfetch._tables.state import (
     SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
 )
@@ -31,6 +33,7 @@ from fairfetch._torch.optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from fairfetch._torch.pooling import Learning, Pooler, Pooling, checked_table
 from fairfetch._torch.state_tensors import Source, is_state_of, note_change, state_tensor
 from fairfetch._torch.switches import SHAPE, unwatched
+from fairfetch.keyed import KeyedTable
 from fairfetch.table import Table, stand_ins
 
 __all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "as_tensor"]
@@ -57,8 +60,24 @@ def _checked_mode(mode: str) -> str:
     return mode
 
 
+def _names_in_state(key: str, table: Rows) -> list[str]:
+    return [key, f"{key}_keys"] if isinstance(table, KeyedTable) else [key]
+
+
+def _state_tensors(table: Rows) -> list[torch.Tensor]:
+    """A keyed table's are copies, and refuse a change that would not reach it."""
+    if isinstance(table, KeyedTable):
+        keys, rows = saved_items(table)
+        return [as_tensor(read_only(rows)), as_tensor(read_only(keys))]
+    return [state_tensor(Source.of(table)) if isinstance(table, Table) else as_tensor(table)]
+
+
 @writing_in_parts()
-def _restore(table: Rows, saved: torch.Tensor) -> None:
+def _restore(table: Rows, saved: torch.Tensor, saved_keys: Any = None) -> None:
+    if isinstance(table, KeyedTable):
+        if not are_keys_for(keys := as_array(saved_keys), tuple(saved.shape), table.dim):
+            raise ValueError(f"{table!r} needs a row for each of some distinct int64 keys")
+        return restore_items(table, keys, lambda part: as_array(saved[part].float()))
     if tuple(saved.shape) != present_shape(table):
         raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")
     if isinstance(table, Table) and is_state_of(Source.of(table), saved):
@@ -84,11 +103,12 @@ def _for_checkpoint(table: Table) -> Optional[SavedTable]:
     owned = next((each for each in still_open if each.region._id == table.region._id), None)
     if owned is None:
         return None
+    kind = SavedKeyedTable if isinstance(owned, KeyedTable) else SavedTable
     # The older format fills its tensors only after everything is unpickled.
     if save.get("_use_new_zipfile_serialization", True):
-        saved = SavedTable(owned, as_tensor, as_array)
+        saved = kind(owned, as_tensor, as_array)
     else:
-        saved = SavedTable(owned, np.array, np.asarray)
+        saved = kind(owned, np.array, np.asarray)
     return _being_saved.setdefault((threading.get_ident(), table.region._id), saved)
 
 
@@ -232,8 +252,12 @@ class _Tables(Learner):
 
     @property
     def _state_keys(self) -> types.SimpleNamespace:
-        firsts = (key.partition(".")[0] for key in self._tables(""))
-        return types.SimpleNamespace(**dict.fromkeys(firsts, types.SimpleNamespace(weight=None)))
+        firsts = (key.partition(".")[0] for key in self._all_names(""))
+        rest = types.SimpleNamespace(weight=None, weight_keys=None)
+        return types.SimpleNamespace(**dict.fromkeys(firsts, rest))
+
+    def _all_names(self, prefix: str) -> list[str]:
+        return [name for each in self._tables(prefix).items() for name in _names_in_state(*each)]
 
     def named_parameters(self, prefix: str = "", *rest: Any, **options: Any) -> Any:
         """That package also loads a wrapped model by these names, in place of its state's keys."""
@@ -246,9 +270,7 @@ class _Tables(Learner):
         super()._save_to_state_dict(destination, prefix, *rest)
         destination.pop(prefix + "table_switch", None)
         for key, table in self._tables(prefix).items():
-            destination[key] = (
-                state_tensor(Source.of(table)) if isinstance(table, Table) else as_tensor(table)
-            )
+            destination.update(zip(_names_in_state(key, table), _state_tensors(table)))
 
     def _load_from_state_dict(
         self,
@@ -260,19 +282,25 @@ class _Tables(Learner):
         unexpected: list[str],
         errors: list[str],
     ) -> None:
-        tables = self._tables(prefix)
+        tables, own = self._tables(prefix), self._all_names(prefix)
         # It runs the module's hooks, which may change the state.
         super()._load_from_state_dict(state, prefix, metadata, strict, missing, unexpected, errors)
         missing[:] = (key for key in missing if key != prefix + "table_switch")
-        unexpected[:] = (key for key in unexpected if key not in tables)
+        unexpected[:] = (key for key in unexpected if key not in own)
         for key, table in tables.items():
-            if key not in state:
-                missing.append(key)
+            names = _names_in_state(key, table)
+            if lacking := [name for name in names if name not in state]:
+                missing += lacking
+                if lacking != names:
+                    errors.append(f"can't load {table!r} without {lacking[0]}")
                 if prefix + "table_switch" in state:  # It was made of named_parameters().
                     errors.append(f"`table_switch` has none of {key}: take that from state_dict()")
                 continue
+            if f"{key}_keys" in state and not isinstance(table, KeyedTable):
+                errors.append(f"{key} has rows under keys, and {_described(table)} has none")
+                continue
             try:
-                _restore(table, state[key])
+                _restore(table, *(state[name] for name in names))
             except ValueError as error:
                 errors.append(f"can't load {key}: {error}")
 
@@ -286,8 +314,12 @@ class _OneTable(_Tables):
         adagrad: Optional[Table],
         persistent: bool,
     ) -> None:
-        length, self.embedding_dim = present_shape(checked_table(table))
-        if padding_idx is not None:
+        self.embedding_dim = checked_table(table).shape[1]
+        if padding_idx is not None and isinstance(table, KeyedTable):
+            if not 0 <= padding_idx < 1 << 63:
+                raise ValueError(f"the padding_idx of {table!r} must be from 0 to 2**63 - 1")
+        elif padding_idx is not None:
+            length = len(table)
             if not -length <= padding_idx < length:
                 raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
             padding_idx %= length
@@ -325,6 +357,8 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
         [table for each in whole.modules() if isinstance(each, _Tables) for table in each.tables]
         for whole in (averaged.module, model)
     )
+    for keyed in (each for each in (*means, *sources) if isinstance(each, KeyedTable)):
+        raise RuntimeError(f"{keyed!r} can't be averaged: leave its module out of the average")
     if list(map(present_shape, means)) != list(map(present_shape, sources)):
         raise RuntimeError("the averaged model's tables don't have the shapes of this model's")
     pairs = {identity(mean): (mean, table) for mean, table in zip(means, sources)}

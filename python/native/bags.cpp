@@ -23,7 +23,7 @@ constexpr std::uint32_t kPadding = ~0U;  // In place of its number.
 }
 
 std::uint64_t checked(std::int64_t id, std::uint64_t rows) {
-  if (static_cast<std::uint64_t>(id) >= rows) refuse_id(id, rows);
+  if (static_cast<std::uint64_t>(id) >= rows && rows != UINT64_MAX) refuse_id(id, rows);
   return id;
 }
 
@@ -94,7 +94,7 @@ void Bags::number(const BagsGiven& given, IdCells& cells) {
   for (std::size_t at = 0; at < ids.count; ++at) {
     ff::expect_read(&table[home(ids[std::min(at + kIdsAhead, ids.count - 1)])]);
     const std::uint64_t id = checked(ids[at], rows);
-    if (id == padding) {
+    if (id == padding && padding != UINT64_MAX) {
       places[at] = kPadding;
       continue;
     }

@@ -61,7 +61,7 @@ struct BagsGiven {
   const double* weights = nullptr;  // One for each id, or none.
   std::int64_t padding = -1;        // An id that is left out.
   Pooling pooling = Pooling::kSum;
-  std::uint64_t table_rows = 0;
+  std::uint64_t table_rows = 0;  // All ones if it is keyed, and any 64 bits are an id.
   std::size_t row_bytes = 0;
   std::size_t width = 0;
   ff_element element = FF_FLOAT32;  // Sums are of float64 for FF_FLOAT64, and else of float32.

@@ -48,7 +48,7 @@ struct Rows {
   PyObject* region;
   PyObject* handle_name;  // The region's attribute that owns `address`, or is None once closed.
   ff_region* address;
-  long long rows;
+  long long rows;  // -1 if it is keyed, and any 64 bits are an id.
   long long row_bytes;
   long long offset;
   bool may_grow;             // Only Table can tell then where a negative id counts from.
@@ -148,6 +148,10 @@ class RowIds {
   bool read_all(const void* ids) {
     const auto count = std::reduce(shape_.begin(), shape_.end(), Py_ssize_t{1}, std::multiplies());
     const auto* next = static_cast<const std::byte*>(ids);
+    if (known_ < 0 && sizeof(Id) == sizeof(std::uint64_t)) {
+      std::ranges::copy_n(next, count * sizeof(Id), std::as_writable_bytes(resize(count)).begin());
+      return true;
+    }
     for (std::uint64_t& row : resize(count)) {
       Id id = 0;
       std::memcpy(&id, std::exchange(next, next + sizeof id), sizeof id);
@@ -157,7 +161,10 @@ class RowIds {
   }
 
   bool locate(long long id, std::uint64_t& row) const {
-    if (id < least_ || id > most_) return false;
+    if (id < least_ || id > most_) {
+      row = id;
+      return known_ < 0;
+    }
     row = id < 0 ? id - least_ : id;
     return true;
   }

@@ -7,11 +7,16 @@
 #include "client/client_job.h"
 #include "client/failures.h"
 
+namespace ff::keyed {
+class Table;
+}
+
 struct ff_region {
   ff_job* job;
   std::shared_ptr<ff::RegionHandle> handle;  // Pending operations share it.
   bool has_pinned = false;                   // A ForkGuard guards it.
   std::list<ff_region>::iterator place;      // Among its job's.
+  std::shared_ptr<ff::keyed::Table> keyed;   // If its ids are keys.
 };
 
 struct ff_job {

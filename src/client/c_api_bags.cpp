@@ -1,6 +1,7 @@
 // The C ABI's sums over bags of rows.
 #include "client/c_api_rows.h"
 #include "client/checked_bags.h"
+#include "client/keyed/calls.h"
 #include "client/row_reads.h"
 #include "protocol/state_layout.h"
 
@@ -89,6 +90,7 @@ ff_status ff_pool_rows(const ff_pooling* parts, size_t count) {
   return ff::guarded([&] {
     if (count == 0) return FF_OK;
     ff::require(parts);
+    if (ff::keyed::have_keys(parts, count)) return ff::keyed::pool_rows({parts, count});
     ff::Cursor& cursor = ff::begin_rows_call(parts->rows.region);
     auto pooling = std::move(ff::spare_pooling);
     if (!pooling) pooling = std::make_unique<ff::Pooling>();

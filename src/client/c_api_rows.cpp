@@ -6,16 +6,19 @@
 #include "client/batch.h"
 #include "client/file_reads.h"
 #include "client/forks.h"
+#include "client/keyed/calls.h"
 #include "client/ranges.h"
 #include "client/spared_ids.h"
 
 using ff::fail;
 using ff::guarded;
 using ff::require;
+using ff::keyed::have_keys;
 
 struct ff_reading {
   std::uint32_t forks = ff::fork_count();
   std::shared_ptr<ff::StartedReading> started;  // Null if it has nothing to read.
+  std::function<void()> finish;                 // If it has keys.
 };
 
 namespace {
@@ -108,6 +111,9 @@ ff::RowPart ff::checked_part(const ff_rows& rows, const ff_rows& first, bool nee
   if (rows.region->job != first.region->job) {
     fail(FF_INVALID, "the regions of one call must be open in one job");
   }
+  if (rows.region->keyed) {
+    fail(FF_INVALID, "this call doesn't take keyed table '{}'", rows.region->handle->name);
+  }
   if (rows.count == 0 || rows.row_bytes == 0) return {.region = &rows.region->handle->info()};
   require(rows.ids);
   check_range(rows);
@@ -146,6 +152,9 @@ ff_status ff_read_rows(const ff_rows* parts, size_t count) {
 }
 
 ff_status ff_read_rows_to_change(const ff_rows* parts, size_t count, const uint8_t* will_change) {
+  if (have_keys(parts, count)) {
+    return guarded([&] { return ff::keyed::read_rows({parts, count}, will_change); });
+  }
   return guarded([&] {
     ff::SparedIds spared;
     if (ff::Cursor* cursor = take_parts({parts, count}, &spared, will_change)) read_ranges(*cursor);
@@ -153,6 +162,7 @@ ff_status ff_read_rows_to_change(const ff_rows* parts, size_t count, const uint8
 }
 
 ff_status ff_hint_rows(const ff_rows* parts, size_t count) {
+  if (have_keys(parts, count)) return guarded([&] { return ff::keyed::hint_rows({parts, count}); });
   return guarded([&] {
     if (ff::Cursor* cursor = take_parts({parts, count}, nullptr)) hint_ranges(*cursor);
   });
@@ -168,6 +178,10 @@ ff_status ff_demand_reads(ff_job* job, uint64_t* count) {
 ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** reading) {
   return guarded([&] {
     require(reading);
+    if (have_keys(parts, count)) {
+      auto finish = ff::keyed::start_rows({parts, count}, reading);
+      return finish.swap((*reading)->finish);
+    }
     auto made = std::make_unique<ff_reading>();
     ff::SparedIds spared;
     if (ff::Cursor* cursor = take_parts({parts, count}, &spared))
@@ -179,9 +193,11 @@ ff_status ff_read_rows_start(const ff_rows* parts, size_t count, ff_reading** re
 ff_status ff_reading_await(ff_reading* reading, uint32_t timeout_ms) {
   return guarded([&] {
     ff::StartedReading* const own = started(reading);
-    return own == nullptr || own->await(ff::clock_now() + timeout_ms * ff::kMillisecond)
-               ? FF_OK
-               : FF_PENDING;
+    if (own != nullptr && !own->await(ff::clock_now() + timeout_ms * ff::kMillisecond)) {
+      return FF_PENDING;
+    }
+    if (reading->finish) reading->finish();
+    return FF_OK;
   });
 }
 
@@ -191,6 +207,7 @@ ff_status ff_reading_wait(ff_reading* reading) {
     if (own == nullptr) return;
     own->hurry();
     own->await(ff::kNever);
+    if (reading->finish) reading->finish();
   });
 }
 

@@ -3,6 +3,7 @@
 #include "client/c_api_regions.h"
 #include "client/c_api_rows.h"
 #include "client/inline_states.h"
+#include "client/keyed/calls.h"
 #include "client/scatter.h"
 #include "client/state_names.h"
 #include "client/step_terms_of.h"
@@ -181,6 +182,10 @@ void complete_write(const ff_step& step, ff::RowWrite& write) {
 
 ff_status send(const ff_step* steps, std::size_t count, bool sets_state,
                const ff_bags* bags = nullptr) {
+  if (ff::keyed::have_keys(steps, count)) {
+    const auto again = [&](const ff_step* own) { return send(own, count, sets_state, bags); };
+    return guarded([&] { ff::keyed::write_steps({steps, count}, again); });
+  }
   return guarded([&] {
     if (count == 0) return;
     require(steps);
@@ -203,6 +208,10 @@ ff_status send(const ff_step* steps, std::size_t count, bool sets_state,
 }
 
 ff_status open_state(const ff_step* step, ff_rows* state, bool may_create) {
+  if (ff::keyed::have_keys(step, 1)) {
+    const ff_step numbered = ff::keyed::without_keys(*step);
+    return open_state(&numbered, state, may_create);
+  }
   return guarded([&] {
     require(step, state);
     const ff::StepTerms terms = checked_terms(*step);
@@ -261,6 +270,7 @@ ff_status ff_find_state(const ff_step* step, ff_rows* state) {
 ff_status ff_get_states(const ff_step* step) {
   return guarded([&] {
     require(step);
+    if (ff::keyed::has_keys(*step)) return ff::keyed::get_states(*step);
     const ff::StepTerms terms = checked_terms(*step);
     if (step->rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
     const ff::Numbers ids = ff::checked_part(step->rows, step->rows, /*needs_data=*/true).ids;

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/c_api_rows.h"
+#include "client/keyed/calls.h"
 #include "client/scatter.h"
 
 using ff::guarded;
@@ -29,6 +30,9 @@ void write_all(ff_job& job, std::span<const ff::RowWrite> writes) {
 void update_rows(std::span<const ff_rows> parts, absl::FunctionRef<PatchOp(size_t)> op_of) {
   if (parts.empty()) return;
   require(parts.data());
+  if (ff::keyed::have_keys(parts.data(), parts.size())) {
+    return ff::keyed::write_rows(parts, [&](auto numbered) { update_rows(numbered, op_of); });
+  }
   std::vector<ff::RowWrite> writes;
   writes.reserve(parts.size());
   for (const ff_rows& rows : parts) {

@@ -34,6 +34,7 @@ const AgentView& RowReads::agent() {
 void RowReads::read(Fetching fetching) {
   fetching_ = fetching;
   const bool is_predictable = parts_.ranges <= kMostObservedRanges &&
+                              fetching != Fetching::kUnobserved &&
                               std::ranges::none_of(parts_.parts, &RowPart::is_uncached) &&
                               !is_pinned_table(cursor_, parts_);
   is_observed_ = is_predictable || cursor_.is_tracing();

@@ -32,8 +32,9 @@ struct RowParts {
 class RowReads final : private ReadingDriver {
  public:
   // What a read does about pieces that are not cached. By density, it fetches their whole blocks if
-  // the thread's recent misses have used most of theirs.
-  enum class Fetching : std::uint8_t { kPieces, kByDensity };
+  // the thread's recent misses have used most of theirs. The predictors don't see an unobserved
+  // one.
+  enum class Fetching : std::uint8_t { kPieces, kByDensity, kUnobserved };
 
   explicit RowReads(Cursor& cursor) : cursor_(cursor), call_(cursor.link(), cursor.attachment()) {}
 

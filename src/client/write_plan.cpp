@@ -81,6 +81,7 @@ std::size_t drop_overwritten(Cuts cuts) {
 // Cuts that follow each other become one patch. Checksums are of the copy, so that they fit even if
 // another thread is changing the data.
 std::size_t pack_block(BlockKey key, PatchOp op, Cuts cuts, std::byte* out) {
+  const bool may_join = op != PatchOp::kStep && op != PatchOp::kSwap;
   std::byte* next = out + sizeof(BlockHead);
   for (auto cut = cuts.begin(); cut != cuts.end();) {
     const std::uint16_t offset = cut->offset;
@@ -89,7 +90,7 @@ std::size_t pack_block(BlockKey key, PatchOp op, Cuts cuts, std::byte* out) {
     do {
       std::memcpy(bytes + length, cut->data, cut->length);
       length += cut->length;
-    } while (++cut != cuts.end() && op != PatchOp::kStep && cut->offset == offset + length);
+    } while (++cut != cuts.end() && may_join && cut->offset == offset + length);
     const PatchHead head{offset, static_cast<std::uint16_t>(length),
                          patch_checksum(key, op, offset, {bytes, length})};
     std::memcpy(std::exchange(next, bytes + length), &head, sizeof head);

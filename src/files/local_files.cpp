@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/files.h"
 #include "files/draft.h"
+#include "files/keyed_files.h"
 #include "files/npy_rows.h"
 #include "files/whole_transfers.h"
 
@@ -53,6 +54,10 @@ std::size_t Input::row_bytes(std::size_t stated) const {
   std::string start(kMaxNpyHeaderBytes, '\0');
   start.resize(
       check_system(read_fully(file_.get(), std::as_writable_bytes(std::span(start)), 0), name_));
+  if (const std::size_t keyed = keyed_block_bytes(std::as_bytes(std::span(start)))) {
+    if (stated != 0) fail(FF_INVALID, "{} is a keyed table, which says what its rows are", name_);
+    return keyed;
+  }
   const std::size_t found = npy_row_bytes(start, size_bytes_);
   if (stated == 0 || stated == found) return found;
   if (found != 0) {

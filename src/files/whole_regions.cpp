@@ -4,8 +4,10 @@
 #include <numeric>
 
 #include "base/byte_layout.h"
+#include "base/error.h"
 #include "base/interrupt.h"
 #include "base/parallel.h"
+#include "files/keyed_files.h"
 
 namespace ff {
 namespace {
@@ -64,8 +66,11 @@ std::uint64_t unload_region(const fairfetch::Region& region,
     append(bytes);
   };
   const std::size_t head = head_bytes(region);
+  std::optional<std::uint64_t> index_changes;
   if (head != 0) {
     copy(0, head);
+    if (keyed_block_bytes(batch_buffer().first(head)) != 0)
+      index_changes = count_index_changes(region);
     region.refresh_to(UINT64_MAX);
   }
   const std::uint64_t size = region.info().size_bytes;
@@ -76,6 +81,11 @@ std::uint64_t unload_region(const fairfetch::Region& region,
       region.hint({&hinted, 1}, std::min(kCopyBytes, size - hinted));
     }
     copy(offset, std::min(kCopyBytes, size - offset));
+  }
+  if (index_changes && index_changes != count_index_changes(region)) {
+    fail(FF_UNAVAILABLE,
+         "a keyed table gained ids while it was copied, so the copy's index would not fit "
+         "together: get a snapshot of it");
   }
   return size;
 }

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 from fairfetch._lookahead.row_stream import Batch, Found, RowStream
 from fairfetch._lookahead.staging import in_background
 from fairfetch._tables.kernels import Rows, checked_ids
+from fairfetch.keyed import require_numbered
 from fairfetch.table import Table
 
 if TYPE_CHECKING:
@@ -16,6 +17,8 @@ if TYPE_CHECKING:
 def with_features(
     samples: Iterator["Sample"], features: list[Rows], runs_ahead: bool
 ) -> Iterator[tuple["Sample", list[NDArray[Any]]]]:
+    for rows in features:
+        require_numbered(rows, "a graph's features")
     stream = RowStream()
 
     def plan(sample: "Sample") -> Batch["Sample"]:

@@ -11,6 +11,7 @@ from fairfetch._core.abi import Error
 from fairfetch._interop.tensors import as_array, as_tensor
 from fairfetch._lookahead.row_stream import Found
 from fairfetch._tables.kernels import Ids, Rows, checked_ids
+from fairfetch.keyed import require_numbered
 from fairfetch.table import Table, gather, is_writable_table
 
 Key = tuple[Any, str]  # A node or edge type, or None, and an attribute's name.
@@ -162,6 +163,7 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
         return self._read([(_key(attr), _index(attr)) for attr in attrs], {})
 
     def _put_tensor(self, tensor: Any, attr: data.TensorAttr) -> bool:
+        require_numbered(tensor, "a graph's features")
         if attr.index is not None and _key(attr) not in self._features:
             every, index = np.arange(len(tensor)), _index(attr)
             if not np.array_equal(every[index] if isinstance(index, slice) else index, every):

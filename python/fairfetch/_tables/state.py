@@ -15,7 +15,7 @@ from fairfetch._core.abi import Error, Status
 from fairfetch._core.layout import Layout
 from fairfetch._tables.kernels import Rows
 from fairfetch.job import Job
-from fairfetch.region import STEP_BYTES, blank_copy
+from fairfetch.region import STEP_BYTES, Region, blank_copy
 from fairfetch.table import Table
 
 RowsOf = Callable[[slice], NDArray[Any]]
@@ -130,11 +130,25 @@ class SavedTable:
 
     def __reduce__(self) -> tuple[Any, ...]:
         table, region = _whole(self._table), self._table.region
-        handles = pickle.dumps(region._job), pickle.dumps(region) if region._is_frozen else None
         rows = saved_rows(table)
         layout = table._layout._replace(shape=rows.shape)
         packed = self._packed(rows.reshape(-1).view(np.uint8))
-        return _load, (*handles, region.name, layout, self._unpacked, packed)
+        return _load, (*self._handles(), region.name, layout, self._unpacked, packed)
+
+    def _handles(self) -> tuple[bytes, Optional[bytes]]:
+        region = self._table.region
+        return pickle.dumps(region._job), pickle.dumps(region) if region._is_frozen else None
+
+
+def sealed_or_job(job: bytes, sealed: Optional[bytes]) -> Any:
+    """A checkpoint may outlive its version, and its cluster too."""
+    if sealed is not None:
+        with contextlib.suppress(Error):
+            return pickle.loads(sealed)
+    try:
+        return pickle.loads(job)
+    except Error:
+        return Job()._handle
 
 
 def _load(
@@ -145,15 +159,9 @@ def _load(
     unpacked: Callable[[Any], Any],
     rows: Any,
 ) -> Any:
-    """A checkpoint may outlive its version, and its cluster too."""
-    if sealed is not None:
-        with contextlib.suppress(Error):
-            return pickle.loads(sealed)
-    try:
-        membership = pickle.loads(job)
-    except Error:
-        membership = Job()._handle
-    region = blank_copy(membership, name, layout.size_bytes, layout.row_bytes)
+    if isinstance(found := sealed_or_job(job, sealed), Region):
+        return found
+    region = blank_copy(found, name, layout.size_bytes, layout.row_bytes)
     if header := _header_of(layout):
         region.scatter(0, header)
     table = Table._laid_out(region, layout._replace(torn_rows=True))  # Nobody else has it yet.

@@ -8,6 +8,7 @@ import torch
 
 from fairfetch._interop.tensors import as_array
 from fairfetch._tables.kernels import Ids, Rows, checked_ids
+from fairfetch.keyed import KeyedTable, as_keys
 from fairfetch.region import as_integers
 
 
@@ -38,7 +39,15 @@ def ids_of(given: Any) -> Any:
     return on_host(ids.values() if getattr(ids, "is_nested", False) else ids)
 
 
+def unchecked_ids(table: Rows, ids: Any) -> Ids:
+    if isinstance(table, KeyedTable):
+        return as_keys(ids)
+    return np.asarray(as_integers(ids), order="C")
+
+
 def ids_within(table: Rows, ids: Any) -> Ids:
+    if isinstance(table, KeyedTable):
+        return as_keys(ids)
     with contextlib.suppress(IndexError):
         return checked_ids(ids, table.shape[0], "id")
     return checked_ids(ids, len(table), "id")  # It reads how many rows have been appended.

@@ -22,6 +22,7 @@ from fairfetch._torch.steps import Gradient, Numbers, Rule, take_steps
 from fairfetch._torch.switch_gradients import RowsGradient, note_use, pile_in
 from fairfetch._torch.switches import SHAPE, Switch, unwatched
 from fairfetch._torch.trainers import note_spent, trainers_of
+from fairfetch.keyed import KeyedTable
 from fairfetch.table import Table
 
 # A table's place in its module, distinct ids, and their gradient in 32 bits or more.
@@ -52,6 +53,8 @@ def check_training(table: Any, lr: Optional[float], adagrad: Optional[Table] = N
         raise ValueError("adagrad needs an lr")
     if adagrad.dtype != np.float32 or adagrad.shape not in (table.shape, (table.shape[0], 1)):
         raise ValueError(f"adagrad must be float32, in the shape of {table!r} or in one column")
+    if isinstance(adagrad, KeyedTable) and adagrad.scale != 0:
+        raise ValueError(f"the sums in {adagrad!r} must start as zeros: make it with scale=0")
 
 
 class Learner(_ranks.Learner):

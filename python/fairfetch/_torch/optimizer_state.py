@@ -62,9 +62,16 @@ class State:
     @property
     def shape(self) -> tuple[int, int]:
         """Without the padding that `rows` may have."""
+        return len(self.table), self._width
+
+    @property
+    def _width(self) -> int:
         columns = self.table.shape[1]
         widths = {Method.ROW_WISE_ADAGRAD: 1, Method.ADAM: 2 * columns}
-        return len(self.table), widths.get(self._terms.method, columns)
+        return widths.get(self._terms.method, columns)
+
+    def fits(self, saved: dict[str, Any]) -> bool:
+        return self.shape == tuple(saved["rows"].shape) and "keys" not in saved
 
     def _padded(self, rows: NDArray[Any]) -> NDArray[Any]:
         padded = np.zeros((len(rows), self.rows.shape[1]), self.rows.dtype)

@@ -11,6 +11,7 @@ from fairfetch._tables.row_steps import has_whole_rows, named
 from fairfetch._tables.state import identity, writing_in_parts
 from fairfetch._tables.step_abi import Method, Terms
 from fairfetch._torch.joint_steps import Ranks
+from fairfetch._torch.keyed_state import state_for
 from fairfetch._torch.learning import Learner, check_training
 from fairfetch._torch.optimizer_state import State
 from fairfetch._torch.optimizer_steps import Plan, carry_out, counts_of
@@ -155,7 +156,7 @@ class _Optimizer(Trainer):
                     f"the rows of {table!r} span blocks, so they can't change together with a "
                     "state: use SGD, or rows of at most 4096 bytes in a table made by `store`"
                 )
-            self._states[key] = State(table, self._method)
+            self._states[key] = state_for(table, self._method)
         return self._states[key]
 
     def _states_in(self, learner: Learner) -> list[State]:
@@ -253,7 +254,7 @@ class _Optimizer(Trainer):
             places = (each for group in given["param_groups"] for each in group["params"])
             for place, learner in zip(places, self._members()):
                 states, tables = self._states_in(learner), _saved_tables(given["state"], place)
-                if [each.shape for each in states] != [tuple(x["rows"].shape) for x in tables]:
+                if len(states) != len(tables) or not all(x.fits(y) for x, y in zip(states, tables)):
                     raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
                 loads.extend(zip(states, tables))
             return {**given, "state": {}}

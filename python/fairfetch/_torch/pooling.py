@@ -15,11 +15,10 @@ from fairfetch._interop.tensors import as_array, dtype_of, unguarded_tensor
 from fairfetch._tables.bag_gradients import BagGradients, native as _bags
 from fairfetch._tables.kernels import Ids, Rows, number_ids
 from fairfetch._torch.bag_inputs import (
-    Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays
+    Bags, checked_bags, device_of, ids_of, ids_within, on_host, unchecked_arrays, unchecked_ids
 )
 from fairfetch._torch.learning import Learn, Part, can_learn, is_sealed
 from fairfetch._torch.steps import Numbers
-from fairfetch.region import as_integers
 from fairfetch.table import Table
 
 _POOLINGS = {None: 0, "sum": 1, "mean": 2}  # As in bags.h.
@@ -165,14 +164,14 @@ class Pooler:
     def hint(self, inputs: Sequence[Any], wanted: Sequence[bool]) -> None:
         chosen = [each for each in zip(wanted, self._to_copy, inputs) if each[0]]
         sources = tuple(source for _, source, _ in chosen)
-        ids = [np.asarray(as_integers(ids_of(given)), order="C") for _, _, given in chosen]
+        ids = [unchecked_ids(source[0], ids_of(given)) for _, source, given in chosen]
         _bags.hint(NUMPY_API, check, sources, ids, _POOLINGS[None], -1)
 
     def rows(
         self, inputs: Sequence[Any], padding: Optional[int], learning: Learning
     ) -> list[torch.Tensor]:
         """A row for each id, in the shape of the ids. The padding's row doesn't learn."""
-        ids = [np.asarray(as_integers(on_host(each)), order="C") for each in inputs]
+        ids = [unchecked_ids(table, on_host(each)) for table, each in zip(self.tables, inputs)]
         found = self._call(self._to_copy, ids, None, None, learning, False)
         while found is None:
             for table, each in zip(self._open_tables(), ids):

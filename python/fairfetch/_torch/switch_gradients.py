@@ -232,7 +232,8 @@ def _measure(kind: Any, gradient: RowsGradient, *how: Any, dtype: Any = None) ->
         )
     _require_whole_rows(gradient.pile)
     parts = gradient.pile.gradients()
-    values, size = [each.values for each in parts], sum(each.rule.table.size for each in parts)
+    values = [each.values for each in parts]
+    size = sum(getattr(each.rule.table, "size", math.inf) for each in parts)  # Or it is keyed.
     if not 0 < size == sum(each.numel() for each in values):
         values.append(torch.zeros(1))  # For the rows that weren't looked up.
     if kind is aten.linalg_vector_norm and not any(how[1:2]):  # Its axes aren't the table's.

@@ -1,0 +1,129 @@
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import numpy as np
+import pytest
+from harness import FAIRFETCH, first, local_cluster, output, wait_for
+from numpy.testing import assert_array_equal
+from test_keyed import FORK, random_ids
+from test_restored_tables import sockets
+
+import fairfetch
+
+pytestmark = pytest.mark.timed
+
+
+def test_new_keys_outlast_a_server_and_writers_that_die_or_stop():
+    """All writers add 1 to their own column of the same new ids, and record what came of it."""
+    begun, stored = 1, 2
+    batches = random_ids(100 << 12).reshape(-1, 100)
+    record = np.frombuffer(FORK.RawArray("b", 4 * len(batches)), np.int8).reshape(-1, 4)
+    limit = FORK.RawValue("i", 0)  # So that fast writers never run out of batches.
+
+    def write(column):
+        table = fairfetch.Job(node=column % 2, timeout_ms=120_000).table("t")
+        for at, (outcome, ids) in enumerate(zip(record, batches)):
+            wait_for(lambda: at < limit.value)
+            outcome[column] = begun
+            try:
+                table.add(ids, np.eye(4)[column])
+                outcome[column] = stored
+            except fairfetch.Error:
+                pass
+
+    def await_progress(columns):
+        goal = np.count_nonzero(record.any(1)) + 5
+        limit.value = goal + 1000
+        wait_for(lambda: (record[goal:, columns] == stored).any(0).all())
+
+    def check(table, before):
+        end = np.count_nonzero(record.any(1))
+        rows = table[batches[:end]]
+        assert (rows >= (before[:end, None] == stored)).all(), "an add is lost"
+        assert (rows <= (record[:end, None] != 0)).all(), "a row has another's add"
+        assert len(table) == table.contains(batches[:end]).sum()
+
+    with local_cluster(slowdown=2, servers=3), fairfetch.Job(timeout_ms=120_000) as job:
+        table = job.keyed_table("t", 4, scale=0)
+        writers = [FORK.Process(target=write, args=[column]) for column in range(4)]
+        try:
+            for each in writers:
+                each.start()
+            await_progress([0, 1, 2, 3])
+            at_snapshot = record.copy()
+            (saved,) = job.snapshot({"saved": table})
+            writers[2].kill()
+            os.kill(writers[3].pid, signal.SIGSTOP)
+            os.kill(first("server"), signal.SIGKILL)
+            await_progress([0, 1])
+            os.kill(writers[3].pid, signal.SIGCONT)
+            await_progress([3])
+        finally:
+            for each in writers:
+                each.kill()
+                each.join()
+        check(saved, at_snapshot)
+        table.add(batches[record.any(1)], 0)  # A dead writer's last swap may still be on its way.
+        check(table, record)
+
+
+def test_writers_that_are_killed_as_they_insert_leave_nothing_wrong():
+    """Each does nothing but insert, and the next meets the same ids."""
+    batches, random = random_ids(1 << 21).reshape(-1, 512), np.random.default_rng(0)
+    done = FORK.RawValue("i", 0)
+
+    def write():
+        while done.value < len(batches):
+            ids = batches[done.value]
+            table[ids] = ids.view(np.uint16).reshape(-1, 4)
+            done.value += 1
+
+    with fairfetch.Job(timeout_ms=120_000) as job:
+        table, blank = job.keyed_table("killed", 4), job.keyed_table("blank", 4)
+        for _ in range(25):
+            goal, writer = done.value + 1, FORK.Process(target=write)
+            writer.start()
+            wait_for(lambda: done.value >= min(goal, len(batches)))
+            writer.join(random.uniform(0, 0.005))
+            writer.kill()
+            writer.join()
+        ids, unsure = batches[:done.value].ravel(), batches[done.value:][:1].ravel()
+        table.add(unsure, 0)
+        fresh = job.table("killed")
+        assert_array_equal(fresh[ids], ids.view(np.uint16).reshape(-1, 4))
+        rows = fresh[unsure]
+        is_written = (rows == unsure.view(np.uint16).reshape(-1, 4)).all(1)
+        assert_array_equal(rows[~is_written], blank[unsure[~is_written]])
+        assert_array_equal(fresh.keys(), np.sort(np.concatenate([ids, unsure])))
+
+
+def test_handles_that_outlast_a_restore_from_a_backup_use_no_row_of_another_id(tmp_path):
+    kept, undone, later = random_ids(9000).reshape(3, -1)
+    with local_cluster(slowdown=4):
+        live, backup = Path(os.environ["FAIRFETCH_DIR"]), tmp_path / "backup"
+        with fairfetch.Job() as job:
+            table = job.keyed_table("t", 16, scale=0)
+            table.region.grow(2 << 20)  # A handle that has seen a later growth is refused.
+            table[kept] = 1
+        output(FAIRFETCH, "cluster", "down")
+        shutil.copytree(live, backup, ignore=sockets)
+        output(FAIRFETCH, "cluster", "up")
+        with fairfetch.Job(timeout_ms=60_000) as job:
+            reader, writer = job.table("t"), job.table("t")
+            writer[undone] = 2
+            assert (reader[undone] == 2).all()
+            output(FAIRFETCH, "cluster", "down")
+            shutil.rmtree(live)
+            shutil.copytree(backup, live)
+            output(FAIRFETCH, "cluster", "up")
+            with fairfetch.Job(node=1, timeout_ms=60_000) as other:
+                other.table("t")[later[:1000]] = 3
+            assert not reader[undone].any()
+            writer.add(undone, 4)
+            writer[later[1000:]] = 3
+            for table in reader, job.table("t"):
+                for ids, value in (kept, 1), (later, 3), (undone, 4):
+                    assert (table[ids] == value).all()
+                assert len(table) == 9000
