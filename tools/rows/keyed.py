@@ -70,6 +70,11 @@ def compare_all(tables: list[fairfetch.Table], ids: Ids) -> None:
         bags = list(map(EmbeddingBag, tables))
         compare("EmbeddingBag, 512 of 20", bags, tensors(512, 20), 101)
         compare("the same, 1% unknown", bags, tensors(512, 20, new=0.01), 101)
+    for table in tables:
+        table.pin()
+    compare("pinned, 4096 ids", takes, functools.partial(ids.draw, (4096,)), 201)
+    for table in tables:
+        table.unpin()
     steps = list(map(trainer, tables))
     compare("training, 512 of 20", steps, tensors(512, 20), 61)
     compare("the same, 1% new", steps, tensors(512, 20, new=0.01), 61)
