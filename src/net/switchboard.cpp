@@ -46,6 +46,9 @@ void Switchboard::unlock(Errands& errands) {
             machine_ != nullptr ? machine_->next_due(lane) : kNever);
   }
   publish(due_.back(), machine_ != nullptr && tasks_ != nullptr ? tasks_->tasks_due() : kNever);
+  if (const bool is_paced = machine_ != nullptr && machine_->is_paced(); is_paced != is_paced_) {
+    is_paced_ = is_paced;
+  }
   std::ranges::move(errands_.chores, std::back_inserter(errands.chores));
   errands_.chores.clear();
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));

@@ -21,7 +21,7 @@ struct Errands {
 };
 
 // Makes no system call unless memory is short. Every call but those that take the lock,
-// do_chores() and due() needs it.
+// do_chores(), due() and is_paced() needs it.
 class Switchboard {
  public:
   using Lanes = std::array<ConnectionPtr, 2>;
@@ -42,6 +42,7 @@ class Switchboard {
   // The machine's next_due as of the last unlock.
   [[nodiscard]] Nanos due(Lane lane) const { return due_[static_cast<std::size_t>(lane)]; }
   [[nodiscard]] Nanos tasks_due() const { return due_.back(); }
+  [[nodiscard]] bool is_paced() const { return is_paced_; }  // Likewise.
 
   [[nodiscard]] Nanos now() const { return now_; }
   void set_machine(Machine* machine) { machine_ = machine; }
@@ -80,6 +81,7 @@ class Switchboard {
   // Idle threads poll these, so they share a cache line with nothing that changes more often.
   alignas(64) std::array<std::atomic<Nanos>, 3> due_{kNever, kNever,
                                                      kNever};  // By lane, and tasks.
+  std::atomic<bool> is_paced_ = false;
   PriorityLock lock_;
 
   Machine* machine_ = nullptr;

@@ -23,6 +23,7 @@ class Server final : public Machine, public TaskSource {
   void on_closed(LinkId link, Nanos now) override;
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
+  [[nodiscard]] bool is_paced() const override { return replica_.scheduler->is_paced(); }
 
   // Before any message. The caller then takes tasks, which are the writes of the bulk lane.
   TaskSource& set_writes_apart() {
