@@ -6,12 +6,16 @@ namespace {
 // In heartbeats. Any busy host makes some of those a little late, so these bound what that costs.
 constexpr Nanos kRestBetweenExaminations = 20;
 constexpr Nanos kRestBetweenLongOnes = 60;
+// While a server is not steady. Waiting for a turn on the link counts neither for it nor against.
+constexpr Nanos kRestAfterSoundLongOnes = 10;
 constexpr std::size_t kFirstLongPart = 64;
 constexpr int kMostUnclear = 3;
 // On a noisy network every server's heartbeats are late. They then take turns, so that checkups
 // don't grow with the cluster. The later ones have more places.
 constexpr std::size_t kMostForSlightLateness = 6;
 constexpr std::size_t kMostExaminations = 12;
+// All long ones together take at most one part in this many of a link.
+constexpr double kLinkParts = 32;
 
 // A link at a hundredth of its rate needs 25 ms for this, beyond what a token bucket lets through
 // at once. A sound one is never held for more than a millisecond.
@@ -32,7 +36,7 @@ void Checkups::on_heartbeat(LinkId link, const Heartbeat& heartbeat, Nanos silen
     server = {.link = link};
     silence_ns = 0;
   }
-  server.most_bytes = longest_checkup(heartbeat.link_gbps);
+  server.link_gbps = heartbeat.link_gbps;
   const Nanos lateness_ns = silence_ns - timing_.heartbeat_ns;
   const bool is_slightly_late = lateness_ns > late_ns() / 10 && now >= server.rests_until;
   if (!is_slightly_late && lateness_ns < timing_.heartbeat_ns && slow_.is_clear(heartbeat.server)) {
@@ -85,6 +89,11 @@ void Checkups::judge(ServerId id, Examination& examination, Nanos now) {
   examination.gap_ns = static_cast<Nanos>(mix(std::exchange(examination.id, 0)) %
                                           static_cast<std::uint64_t>(late_ns()));
   examination.next_at = now + examination.gap_ns;
+  if (examination.bytes == 0 || !(servers_[id].link_gbps > 0)) return;
+  const double bits = 2 * 8 * static_cast<double>(examination.bytes);  // With the peer's.
+  examination.next_at = std::max(now, long_ones_paid_at_) + examination.gap_ns;
+  long_ones_paid_at_ = std::max(now, long_ones_paid_at_) +
+                       static_cast<Nanos>(kLinkParts * bits / servers_[id].link_gbps);
 }
 
 // Long ones double, so that a narrow link shows without being flooded. They end once they have
@@ -92,18 +101,20 @@ void Checkups::judge(ServerId id, Examination& examination, Nanos now) {
 // few tries, since a busy host holds up any one of them.
 std::size_t Checkups::next_bytes(ServerId id, Examination& last, Nanos took_ns, Nanos now) {
   Server& server = servers_[id];
-  if (last.bytes == 0) return now < server.long_ones_at ? 0 : server.most_bytes / kFirstLongPart;
+  const std::size_t most_bytes = longest_checkup(server.link_gbps);
+  if (last.bytes == 0) return now < server.long_ones_at ? 0 : most_bytes / kFirstLongPart;
   const bool stands_out = took_ns / 2 > last.peer_took_ns;
   const bool is_light = std::min(took_ns, last.peer_took_ns) < late_ns() / 5;
   last.unclear = stands_out || is_light ? 0 : last.unclear + 1;
   if (last.unclear % kMostUnclear != 0) return last.bytes;
   if (stands_out && took_ns >= 2 * late_ns()) return last.bytes / (took_ns > 8 * late_ns() ? 2 : 1);
-  if (last.unclear == 0 && last.bytes < server.most_bytes) {
-    return std::min(2 * last.bytes, server.most_bytes);
+  if (last.unclear == 0 && last.bytes < most_bytes) {
+    return std::min(2 * last.bytes, most_bytes);
   }
   if (stands_out && took_ns >= late_ns()) return last.bytes;
+  const Nanos short_rest = last.unclear == 0 ? kRestAfterSoundLongOnes : 1;
   server.long_ones_at =
-      now + (slow_.is_steady(id) ? kRestBetweenLongOnes : 1) * timing_.heartbeat_ns;
+      now + (slow_.is_steady(id) ? kRestBetweenLongOnes : short_rest) * timing_.heartbeat_ns;
   return 0;
 }
 

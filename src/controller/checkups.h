@@ -29,7 +29,7 @@ class Checkups {
  private:
   struct Server {
     LinkId link = kNoLink;
-    std::size_t most_bytes = 0;
+    double link_gbps = 0;
     Nanos rests_until = 0;  // Slight lateness starts no examination before this.
     Nanos long_ones_at = 0;
   };
@@ -59,6 +59,7 @@ class Checkups {
   std::map<ServerId, Examination> examinations_;
   std::uint64_t last_id_ = 0;
   std::size_t last_peer_ = 0;
+  Nanos long_ones_paid_at_ = 0;
 };
 
 }  // namespace ff

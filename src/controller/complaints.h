@@ -2,6 +2,7 @@
 // controller can. It is one at most, so that no bad network card can empty the cluster.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <map>
 
@@ -25,27 +26,31 @@ class Complaints {
 
   [[nodiscard]] std::size_t count_against(ServerId server) const;
 
-  // kNoServer if nobody should be kept out. `is_candidate` tells whether a server would be up, but
-  // for complaints. It is `otherwise` if nobody has any.
-  ServerId culprit(const ClusterMap& map, const std::function<bool(ServerId)>& is_candidate,
-                   ServerId otherwise, Nanos now);
+  // Who should be kept out: the one with the most complaints, and the `slow` ones of other groups.
+  // `is_candidate` tells whether a server would be up, but for these two reasons.
+  const std::vector<ServerId>& culprits(const ClusterMap& map,
+                                        const std::function<bool(ServerId)>& is_candidate,
+                                        const std::vector<ServerId>& slow, Nanos now);
 
  private:
   struct Standing {
     Complaint complaint;
+    Nanos since = 0;
     Nanos until = 0;
+    bool is_of_a_heard_server = false;
   };
   struct Grace {
     Nanos until = 0;
     int doublings = 0;
   };
 
-  [[nodiscard]] std::vector<std::size_t> blame(const std::vector<bool>& candidates) const;
+  [[nodiscard]] std::vector<std::size_t> blame(const std::vector<bool>& candidates, Nanos now);
 
   Timing timing_;
   std::map<LinkId, Standing> standing_;
   std::vector<Grace> graces_{kMaxServers};
-  ServerId culprit_ = kNoServer;
+  std::vector<ServerId> culprits_;
+  std::array<Nanos, 2> false_alarms_end_at_{};  // When the last two are forgotten.
 };
 
 }  // namespace ff

@@ -6,6 +6,8 @@ namespace {
 // Stretches the timeout when this controller has reason to doubt its own hearing.
 constexpr Nanos kDoubt = 10;
 constexpr int kMostDoublings = 6;
+// Agents may be using only a few servers, so word of most of this many speaks for the others too.
+constexpr int kEnoughWitnessed = 5;
 // It waits for this many of the silences that most servers have lately come back from.
 constexpr Nanos kUsualLapses = 4;
 constexpr Nanos kLapseFading = 30;  // One is forgotten, evenly, in this many times its length.
@@ -69,7 +71,8 @@ bool FailureDetector::is_heard(ServerId server) const {
 // Most servers are late. Had they died, no agent would hear them, and the rest would be on time.
 bool FailureDetector::misses_live_servers(const std::vector<ServerEntry>& servers) const {
   const Nanos lately = std::max(doubt_since_, awake_ns_ - kDoubt * timing_.suspect_ns);
-  int heard_late = 0;  // Each of these is a lead over the other kind.
+  int heard_late = 0;  // Less those that are heard on time.
+  int late = 0;
   int late_but_alive = 0;
   for (std::size_t id = 0; id < servers.size(); ++id) {
     if (!servers[id].up) continue;
@@ -77,9 +80,10 @@ bool FailureDetector::misses_live_servers(const std::vector<ServerEntry>& server
     const bool is_late = is_silent(watch, timing_.suspect_ns / 2);
     if (watch.since > lately && !watch.unheard && watch.closed == kNever)
       heard_late += is_late ? 1 : -1;
-    if (is_late) late_but_alive += watch.heard_of > awake_ns_ - 2 * timing_.lease_ns ? 1 : -1;
+    late += is_late ? 1 : 0;
+    late_but_alive += is_late && watch.heard_of > awake_ns_ - 2 * timing_.lease_ns ? 1 : 0;
   }
-  return heard_late > 0 || late_but_alive > 0;
+  return heard_late > 0 || 2 * late_but_alive > std::min(late, kEnoughWitnessed);
 }
 
 // Most servers do not fail together: more likely the machine stalled, or this one is cut off.

@@ -1,5 +1,7 @@
 #include "controller/slow_servers.h"
 
+#include <map>
+
 #include "controller/capacity.h"
 #include "protocol/keepers.h"
 
@@ -25,18 +27,28 @@ double growth(std::uint64_t& known, std::uint64_t present) {
 }
 
 // Regions are admitted so that they fit after one loss, and this must be that one. A drain may have
-// used up that room.
+// used up that room. Where other groups can lend theirs, one that is out is not brought back for
+// each hiccup of a neighbour, unless that is one of its last few.
 bool can_spare(const ClusterMap& map, ServerId server,
                const std::function<bool(ServerId)>& is_candidate, std::uint64_t reserved_blocks) {
+  constexpr std::size_t kFewNeighbours = 3;
+  ClusterMap rest{.servers = map.servers};
+  rest.servers[server].draining = true;
   std::size_t others = 0;
+  std::size_t neighbours = 0;
+  bool misses_a_neighbour = false;
   for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
     const ServerEntry& other = map.servers[id];
     if (id == server || other.incarnation == 0 || other.draining) continue;
-    if (!is_candidate(id) && other.group == map.servers[server].group) return false;
     others += is_candidate(id) ? 1 : 0;
+    if (other.group != map.servers[server].group) continue;
+    neighbours += is_candidate(id) ? 1 : 0;
+    misses_a_neighbour |= rest.servers[id].draining = !is_candidate(id);
   }
-  ClusterMap rest{.servers = map.servers};
-  rest.servers[server].draining = true;
+  if (misses_a_neighbour &&
+      (map.servers[server].up || others == neighbours || neighbours <= kFewNeighbours)) {
+    return false;
+  }
   return map.copies > 1 && others >= map.copies && spans_hosts(rest) == spans_hosts(map) &&
          spans_racks(rest) == spans_racks(map) &&
          room_for_two_copies(rest.servers) >= reserved_blocks;
@@ -133,31 +145,54 @@ bool SlowServers::stands_out(const ClusterMap& map, ServerId server) const {
   return majority > 0;
 }
 
-ServerId SlowServers::culprit(const ClusterMap& map,
-                              const std::function<bool(ServerId)>& is_candidate,
-                              const Needs& needs) {
-  std::size_t candidates = 0;
-  std::size_t steady = 0;
-  ServerId found = kNoServer;
-  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
-    if (!is_candidate(id)) continue;
-    ++candidates;
-    steady += is_steady(id) ? 1 : 0;
-    if (is_slow(map, id) && (found == kNoServer || !map.servers[id].up)) found = id;
-  }
-  // Unless most are steady, the fault may be this controller's, or the whole cluster's.
-  if (found == kNoServer || 2 * steady <= candidates) return kNoServer;
+bool SlowServers::can_do_without(const ClusterMap& map, ServerId server,
+                                 const std::function<bool(ServerId)>& is_candidate,
+                                 const Needs& needs) {
   const auto needs_it = [&](const ShardConfig& shard) {
     const bool has_two_copies = shard.backup != kNoServer && !shard.filling;
-    return (shard.primary == found && !has_two_copies) || (shard.merging && shard.has_role(found));
+    return (shard.primary == server && !has_two_copies) ||
+           (shard.merging && shard.has_role(server));
   };
   if (std::ranges::any_of(map.shards, needs_it) ||
-      !can_spare(map, found, is_candidate, needs.reserved_blocks)) {
-    return kNoServer;
+      !can_spare(map, server, is_candidate, needs.reserved_blocks)) {
+    return false;
   }
-  if (needs.is_segment_stranded || !can_spare_disk(map, found))
-    servers_[found].is_disk_needed = true;
-  return servers_[found].is_disk_needed ? kNoServer : found;
+  if (needs.is_segment_stranded || !can_spare_disk(map, server))
+    servers_[server].is_disk_needed = true;
+  return !servers_[server].is_disk_needed;
+}
+
+// The one that is out keeps its place, since an exchange would copy both servers' shares.
+std::vector<ServerId> SlowServers::culprits(const ClusterMap& map,
+                                            const std::function<bool(ServerId)>& is_candidate,
+                                            const Needs& needs) {
+  const auto rank = [&](ServerId id) {
+    return std::pair(!map.servers[id].up, servers_[id].is_chosen);
+  };
+  std::ptrdiff_t steady_lead = 0;
+  std::map<GroupId, ServerId> slowest;
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    if (!is_candidate(id)) continue;
+    steady_lead += is_steady(id) ? 1 : -1;
+    if (!is_slow(map, id)) continue;
+    ServerId& first = slowest.try_emplace(map.servers[id].group, id).first->second;
+    if (rank(id) > rank(first)) first = id;
+  }
+  std::vector<ServerId> found;
+  // Unless most are steady, the fault may be this controller's, or the whole cluster's.
+  if (steady_lead <= 0) return found;
+  bool has_a_new_one = false;
+  for (const auto& [group, id] : slowest) {
+    if ((map.servers[id].up && has_a_new_one) || !can_do_without(map, id, is_candidate, needs))
+      continue;
+    has_a_new_one |= map.servers[id].up;
+    found.push_back(id);
+    if (servers_[id].is_chosen) continue;
+    for (std::size_t other = 0; other < map.servers.size(); ++other) {
+      if (map.servers[other].group == group) servers_[other].is_chosen = other == id;
+    }
+  }
+  return found;
 }
 
 }  // namespace ff

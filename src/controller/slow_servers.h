@@ -34,10 +34,11 @@ class SlowServers {
   [[nodiscard]] bool is_slow(const ClusterMap& map, ServerId server) const;
   // Whether it is slow while most are steady. Otherwise the fault is no one server's.
   [[nodiscard]] bool stands_out(const ClusterMap& map, ServerId server) const;
-  // The one to keep out of the map, or kNoServer. The others must be able to do without its memory
-  // and its disk. `is_candidate` is as in Complaints.
-  ServerId culprit(const ClusterMap& map, const std::function<bool(ServerId)>& is_candidate,
-                   const Needs& needs);
+  // Those to keep out of the map: one of each group at most, and only one that is still up. The
+  // others must be able to do without their memory and disks. `is_candidate` is as in Complaints.
+  std::vector<ServerId> culprits(const ClusterMap& map,
+                                 const std::function<bool(ServerId)>& is_candidate,
+                                 const Needs& needs);
 
  private:
   struct Server {
@@ -45,8 +46,9 @@ class SlowServers {
     // Its return may end the very need for it, so this stands until it is clear.
     bool is_disk_needed = false;
     bool is_out = false;
-    int spells = 0;         // How often it has been kept out,
-    Nanos forgiven_at = 0;  // which counts no longer from then on.
+    bool is_chosen = false;  // The last of its group to be a culprit.
+    int spells = 0;          // How often it has been kept out,
+    Nanos forgiven_at = 0;   // which counts no longer from then on.
     // By its last heartbeat.
     std::uint64_t incarnation = 0;
     std::uint64_t sent_bytes = 0;
@@ -59,6 +61,8 @@ class SlowServers {
 
   [[nodiscard]] Nanos round_ns() const { return 10 * timing_.heartbeat_ns; }
   void review_loads(const ClusterMap& map);
+  bool can_do_without(const ClusterMap& map, ServerId server,
+                      const std::function<bool(ServerId)>& is_candidate, const Needs& needs);
 
   Timing timing_;
   std::vector<Server> servers_{kMaxServers};

@@ -16,8 +16,8 @@ TEST(SlowServers, TakeNoServerOutWhoseRoomIsNeededSinceADrain) {
   SlowServers slow(timing);
   for (int count = 0; count < 20; ++count) slow.note_late(kSlow, timing.suspect_ns);
   const auto is_up = [&](ServerId id) { return map.servers[id].up; };
-  EXPECT_EQ(slow.culprit(map, is_up, {.reserved_blocks = 1700}), kNoServer);
-  EXPECT_EQ(slow.culprit(map, is_up, {.reserved_blocks = 1300}), kSlow);
+  EXPECT_TRUE(slow.culprits(map, is_up, {.reserved_blocks = 1700}).empty());
+  EXPECT_EQ(slow.culprits(map, is_up, {.reserved_blocks = 1300}), std::vector{kSlow});
 }
 
 }  // namespace

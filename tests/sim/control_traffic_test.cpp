@@ -167,5 +167,35 @@ TEST_F(ControlTraffic, AControllerThatTookMostForDeadRecoversByItself) {
   EXPECT_LT(cluster.map().epoch - epoch, 30);
 }
 
+// Three groups have a slow server, and one of them has two. Each of the four now and then falls
+// silent for long enough to be suspected.
+TEST(ControlOnNoisyMachines, SlowServersStayOutAndCheckupsTakeLittleOfTheLink) {
+  ScriptedCluster cluster({.servers = 32, .nodes = 1, .link = {.gbps = 1}});
+  const std::array<ServerId, 4> slow{0, 1, 2, 6};
+  ASSERT_EQ(cluster.map().servers[2].group, cluster.map().servers[6].group);
+  std::map<ServerId, int> returns;
+  const auto stall = [&](int times) {
+    for (int turn = 0; turn < times; ++turn) {
+      for (const ServerId id : slow) cluster.servers[id].host().set_paused(true);
+      cluster.wait(100 * kMillisecond);
+      for (const ServerId id : slow)
+        cluster.servers[id].host().set_paused(turn / 4 % 16 == id && turn % 4 != 3);
+      cluster.wait(20 * kMillisecond);
+    }
+  };
+  stall(200);
+  cluster.on_map = [&](const ClusterMap* old, const ClusterMap& next, Nanos /*now*/) {
+    for (const ServerId id : slow)
+      returns[id] += !old->servers[id].up && next.servers[id].up ? 1 : 0;
+  };
+  const auto& sent = cluster.control.host(0).traffic().bytes[Message(Checkup{}).index()];
+  const std::uint64_t before = sent;
+  stall(200);
+  EXPECT_FALSE(cluster.map().servers[0].up || cluster.map().servers[1].up);
+  EXPECT_NE(cluster.map().servers[2].up, cluster.map().servers[6].up);
+  EXPECT_EQ(returns[0] + returns[1] + std::min(returns[2], returns[6]), 0);
+  EXPECT_LT(sent - before, 24 * 125'000'000ULL / 30);
+}
+
 }  // namespace
 }  // namespace ff::sim

@@ -137,11 +137,18 @@ class OnFairfetch {
     std::vector<Block> blocks(kBlocks);
     for (Id number = 0; number < kBlocks; ++number) blocks[number].fill(numbers[number] = number);
     for (const std::string& server : servers_) {
-      const std::uint32_t id = std::stoi(server);
-      const fairfetch::Region region =
-          job.create(name_of(server), {kBlocks * sizeof(Block), FF_REGION_SHARED, 0, 1, id});
-      region.write(numbers, std::as_bytes(std::span(blocks)));
+      create_on(job, server).write(numbers, std::as_bytes(std::span(blocks)));
     }
+  }
+
+  // A large cluster may have marked that server down as slow. The flood must be no smaller for it.
+  static fairfetch::Region create_on(const fairfetch::Job& job, const std::string& server) try {
+    const std::uint32_t id = std::stoi(server);
+    return job.create(name_of(server), {kBlocks * sizeof(Block), FF_REGION_SHARED, 0, 1, id});
+  } catch (const fairfetch::Error& error) {
+    if (error.status() != FF_INVALID) throw;
+    std::cerr << error.what() << ", so its blocks go to others\n";
+    return job.create(name_of(server), {kBlocks * sizeof(Block), FF_REGION_SHARED});
   }
 
   void flood(Counts& counts, const std::stop_token& stop) const {
