@@ -37,8 +37,8 @@ FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "owne
 FIXED += ["lock_free_reads", "disks", "appends", "file_appends", "announcements", "images"]
 FIXED += ["intents", "folder_moves", "receipts", "doubts"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
-FIXED += ["searches", "synced_names", "prepared_writes"]
 FIXED += ["late_writes", "owed_states", "absences", "bag_gradients", "map_deltas"]
+FIXED += ["searches", "synced_names", "prepared_writes", "table_restores", "shared_frames"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
     bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "

@@ -14,6 +14,7 @@ from fairfetch._core.elements import as_dtype
 from fairfetch._core.layout import IsKeyed, Layout, Shape, as_shape
 from fairfetch._core.membership import Membership
 from fairfetch._core.weak import WeakSet
+from fairfetch._tables import restores as _restores
 from fairfetch._tables import snapshots as _snapshots
 from fairfetch._tables import storing as _storing
 from fairfetch._tables.step_abi import Method, create_for_steps, method_of
@@ -372,6 +373,15 @@ class Job:
         With `replace` there must be one table, or only sealed ones.
         """
         return _snapshots.snapshot(self, tables, writable, replace)
+
+    def restore(self, tables: _restores.Restores) -> None:
+        """Gives each writable table the rows and the optimizers' states of its snapshot, in place.
+
+        Open handles go on, and then read no older row. Rows that were appended since become zeros.
+        A table may be given by its name, and is then made if there is none. Stop its writers first.
+        If it fails half-way, the error says so, and it can be repeated.
+        """
+        _restores.restore(self, tables)
 
     def step(self) -> "contextlib.AbstractContextManager[None]":
         """A snapshot has all that this thread writes within it, or nothing. So keep it short."""

@@ -16,6 +16,7 @@ std::string explain(ff_status status, ServerId server) {
   if (status == FF_NOT_FOUND) return "one of its regions has been deleted";
   if (status == FF_DATA_LOST) return "some blocks of its regions are lost";
   if (status == FF_CORRUPT) return "a block of its regions is damaged in every copy";
+  if (status == FF_INVALID) return "its regions don't fit each other";
   if (status == FF_FULL) return fmt::format("server {} or one of its backups is full", server);
   return fmt::format("the shards of server {} are changing", server);
 }
@@ -83,6 +84,26 @@ void Snapshots::copy(CutId cut, const std::vector<RegionCopy>& copies,
   begin_turn(snapshot, now);
 }
 
+// The primaries only read the blocks that are right already. As for any read, the leases that
+// `divide` requires show that they have every write which ended before this.
+CutId Snapshots::restore(TenantId tenant, const std::vector<RegionCopy>& copies,
+                         std::span<const ShardId> shards, Nanos awaited_until, Nanos now) {
+  const CutId cut = mark(tenant, {}, {}, std::min(now, awaited_until));
+  snapshots_.at(cut).is_restore = true;
+  copy(cut, copies, {}, shards, now);
+  return cut;
+}
+
+Nanos Snapshots::expiry_at(const Snapshot& snapshot, ServerId server) const {
+  if (!snapshot.is_restore) return kNever;
+  return node_.servers.by_clock_of(server, snapshot.wanted_at + kRestoreTermNs);
+}
+
+Nanos Snapshots::ask_period_ns(const Snapshot& snapshot) const {
+  const Nanos lease_ns = node_.options.timing.lease_ns;
+  return std::min(lease_ns, snapshot.is_restore ? kRestoreTermNs : kNever) / kAsksPerLease;
+}
+
 bool Snapshots::divide(Snapshot& snapshot, std::span<const ShardId> shards, Nanos now) {
   const ClusterMap& map = node_.map();
   snapshot.order.map_epoch = map.epoch;
@@ -107,11 +128,12 @@ void Snapshots::begin_turn(Snapshot& snapshot, Nanos now) {
   }
   ++snapshot.order.turn;
   snapshot.next_turn = kNever;
-  snapshot.next_ask = now + node_.options.timing.lease_ns / kAsksPerLease;
+  snapshot.next_ask = now + ask_period_ns(snapshot);
   for (auto& [server, part] : snapshot.parts) {
     part.report = {};
     Cut order = snapshot.order;
     order.shards = part.shards;
+    order.expires_at = expiry_at(snapshot, server);
     if (!part.is_marked) order.marked.clear();
     node_.network.send(part.link, Lane::kDemand, std::move(order));
   }
@@ -122,7 +144,7 @@ void Snapshots::on_report(ServerId server, const CutReport& report, Nanos now) {
   if (found == snapshots_.end() || !found->second.parts.contains(server)) return;
   Snapshot& snapshot = found->second;
   if (report.status != FF_OK && report.status != FF_PENDING) {
-    for (const ff_status status : {FF_NOT_FOUND, FF_DATA_LOST, FF_CORRUPT, FF_FULL}) {
+    for (const ff_status status : {FF_NOT_FOUND, FF_DATA_LOST, FF_CORRUPT, FF_FULL, FF_INVALID}) {
       if (report.status == status) return end(snapshot, status, explain(status, server));
     }
     return end(snapshot, FF_UNAVAILABLE, explain(FF_UNAVAILABLE, server));
@@ -163,7 +185,9 @@ void Snapshots::plan_turn(Snapshot& snapshot, Nanos now) {
 
 void Snapshots::tell_all(const Snapshot& snapshot, CutStep step) {
   for (const auto& [server, part] : snapshot.parts) {
-    node_.network.send(part.link, Lane::kDemand, Cut{snapshot.order.id, step});
+    node_.network.send(
+        part.link, Lane::kDemand,
+        Cut{.id = snapshot.order.id, .step = step, .expires_at = expiry_at(snapshot, server)});
   }
 }
 
@@ -176,9 +200,9 @@ void Snapshots::end(Snapshot& snapshot, ff_status status, std::string reason) {
   snapshot.outcome.reason = std::move(reason);
 }
 
-SnapshotProgress Snapshots::progress(CutId cut, Nanos now) {
+SnapshotProgress Snapshots::progress(CutId cut, Nanos now, Nanos awaited_until) {
   Snapshot& snapshot = snapshots_.at(cut);
-  snapshot.wanted_at = now;
+  snapshot.wanted_at = std::min(now, awaited_until);
   SnapshotProgress progress = snapshot.outcome;
   progress.cut = cut;
   if (snapshot.stage == Stage::kMarked) progress.status = FF_OK;
@@ -228,7 +252,7 @@ void Snapshots::advance(Nanos now) {
   for (auto& [id, snapshot] : snapshots_) {
     if (now >= snapshot.next_turn) begin_turn(snapshot, now);
     if (now < snapshot.next_ask) continue;
-    snapshot.next_ask = now + node_.options.timing.lease_ns / kAsksPerLease;
+    snapshot.next_ask = now + ask_period_ns(snapshot);
     tell_all(snapshot, CutStep::kAsk);
     if (snapshot.stage != Stage::kCopying && now > snapshot.wanted_at + kUnwantedAfterNs) {
       end(snapshot, FF_UNAVAILABLE, "the program that takes it had stopped");

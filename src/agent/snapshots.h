@@ -25,8 +25,12 @@ class Snapshots {
   // Once the mark has succeeded. The shards are those of the marked regions' targets, and of all.
   void copy(CutId cut, const std::vector<RegionCopy>& copies, std::span<const ShardId> changing,
             std::span<const ShardId> all, Nanos now);
+  // The copies are from `plan_restore`, and the shards are their targets'. It goes on only while
+  // `progress` is called: see kRestoreTermNs. The caller waits until `awaited_until` at most.
+  CutId restore(TenantId tenant, const std::vector<RegionCopy>& copies,
+                std::span<const ShardId> shards, Nanos awaited_until, Nanos now);
   // A cut that is not asked about for long fails, since its program has stopped.
-  SnapshotProgress progress(CutId cut, Nanos now);
+  SnapshotProgress progress(CutId cut, Nanos now, Nanos awaited_until = kNever);
   // Every cut ends with this.
   void drop(CutId cut);
 
@@ -55,6 +59,7 @@ class Snapshots {
     Nanos next_turn = kNever;
     Nanos next_ask = kNever;
     Nanos wanted_at = 0;
+    bool is_restore = false;
     SnapshotProgress outcome;
   };
 
@@ -63,6 +68,8 @@ class Snapshots {
   void begin_turn(Snapshot& snapshot, Nanos now);
   void end_turn(Snapshot& snapshot, Nanos now);
   void plan_turn(Snapshot& snapshot, Nanos now);
+  [[nodiscard]] Nanos expiry_at(const Snapshot& snapshot, ServerId server) const;
+  [[nodiscard]] Nanos ask_period_ns(const Snapshot& snapshot) const;
   void tell_all(const Snapshot& snapshot, CutStep step);
   void end(Snapshot& snapshot, ff_status status, std::string reason);
 

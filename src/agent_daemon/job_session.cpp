@@ -147,7 +147,7 @@ class JobSession {
       case JobVerb::kCountReceipts:
         return {.receipts = node_.catalog.count_receipts()};
       case JobVerb::kSnapshot:
-        return snapshot(call.snapshot);
+        return snapshot(call.snapshot, call.deadline);
       case JobVerb::kGrow:
         return grow(call);
       case JobVerb::kList:
@@ -616,16 +616,17 @@ class JobSession {
     }
   }
 
-  JobReply snapshot(const SnapshotCall& call) {
+  JobReply snapshot(const SnapshotCall& call, Nanos deadline) {
     std::vector<RegionId> sources;
     std::vector<RegionId> targets;
     sources.reserve(call.sources.size());
     for (const HandleId id : call.sources) sources.push_back(handle(id).region);
     for (const HandleId id : call.targets) {
-      if (!handle(id).is_owner || !handle(id).writable) fail(FF_INVALID, "a copy must be new");
+      const bool is_fit = call.step == CutStep::kRestore || handle(id).is_owner;
+      if (!is_fit || !handle(id).writable) fail(FF_INVALID, "a copy must be new, and writable");
       targets.push_back(handle(id).region);
     }
-    return {.snapshot = snapshots_.answer(call, sources, targets)};
+    return {.snapshot = snapshots_.answer(call, sources, targets, deadline)};
   }
 
   JobReply declare_index(const JobCall& call) {

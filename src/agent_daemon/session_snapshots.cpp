@@ -1,5 +1,7 @@
 #include "agent_daemon/session_snapshots.h"
 
+#include "protocol/restore_plan.h"
+
 namespace ff {
 namespace {
 
@@ -41,7 +43,7 @@ SessionSnapshots::~SessionSnapshots() {
 
 SnapshotProgress SessionSnapshots::answer(const SnapshotCall& call,
                                           std::span<const RegionId> source_ids,
-                                          std::span<const RegionId> target_ids) {
+                                          std::span<const RegionId> target_ids, Nanos deadline) {
   std::vector<RegionInfo> sources;
   std::vector<RegionInfo> targets;
   const bool may_read = job_.threads->locked([&](Agent& agent, Nanos now) {
@@ -53,19 +55,23 @@ SnapshotProgress SessionSnapshots::answer(const SnapshotCall& call,
   if (!may_read && !sources.empty()) {
     return {call.cut, FF_UNAVAILABLE, "the node is cut off from the cluster"};
   }
-  const CutId cut = call.step == CutStep::kMark && call.cut == 0 ? mark(sources) : call.cut;
+  CutId cut = call.cut;
+  if (cut == 0 && cuts_.size() == kMostCuts) {
+    fail(FF_LIMIT, "a process takes {} snapshots at once", kMostCuts);
+  }
+  if (cut == 0 && call.step == CutStep::kMark) cut = mark(sources);
+  if (cut == 0 && call.step == CutStep::kRestore) cut = restore(call, sources, targets, deadline);
   if (call.step == CutStep::kDrop && cuts_.contains(cut)) drop(cut);
   if (!cuts_.contains(cut)) return {0, FF_UNAVAILABLE, "the agent has started again"};
   if (call.step == CutStep::kCopy) copy(cut, sources, targets);
   return job_.threads->locked([&](Agent& agent, Nanos now) {
     if (call.step == CutStep::kMark && call.cut != 0) agent.snapshots().mark_again(cut, now);
     if (call.step == CutStep::kKeep) agent.snapshots().keep(cut);
-    return agent.snapshots().progress(cut, now);
+    return agent.snapshots().progress(cut, now, deadline);
   });
 }
 
 CutId SessionSnapshots::mark(std::span<const RegionInfo> sources) {
-  if (cuts_.size() == kMostCuts) fail(FF_LIMIT, "a process takes {} snapshots at once", kMostCuts);
   std::vector<RegionInfo> changing;
   std::vector<RegionId> ids;
   for (const RegionInfo& source : sources) {
@@ -100,15 +106,30 @@ void SessionSnapshots::copy(CutId cut, std::span<const RegionInfo> sources,
   });
 }
 
+CutId SessionSnapshots::restore(const SnapshotCall& call, std::span<const RegionInfo> sources,
+                                std::span<const RegionInfo> targets, Nanos deadline) {
+  const std::vector<RegionCopy> copies =
+      plan_restore(call.restores, sources, targets, shard_count());
+  const std::vector<ShardId> shards = shards_of(targets);
+  const CutId cut = job_.threads->locked([&](Agent& agent, Nanos now) {
+    return agent.snapshots().restore(job_.tenant, copies, shards, deadline, now);
+  });
+  cuts_.insert(cut);
+  return cut;
+}
+
 void SessionSnapshots::drop(CutId cut) {
   cuts_.erase(cut);
   job_.threads->locked([&](Agent& agent, Nanos /*now*/) { agent.snapshots().drop(cut); });
 }
 
+std::size_t SessionSnapshots::shard_count() const {
+  return job_.threads->locked(
+      [](Agent& agent, Nanos /*now*/) { return agent.map()->shards.size(); });
+}
+
 std::vector<ShardId> SessionSnapshots::shards_of(std::span<const RegionInfo> regions) const {
-  return shards_in(regions, job_.threads->locked([](Agent& agent, Nanos /*now*/) {
-    return agent.map()->shards.size();
-  }));
+  return shards_in(regions, shard_count());
 }
 
 }  // namespace ff

@@ -1,4 +1,4 @@
-// The snapshots that one process is taking. They end with its connection.
+// The snapshots that one process is taking or restoring. They end with its connection.
 #pragma once
 
 #include <set>
@@ -16,12 +16,15 @@ class SessionSnapshots {
 
   // The process has the sources open, and may write the targets.
   SnapshotProgress answer(const SnapshotCall& call, std::span<const RegionId> source_ids,
-                          std::span<const RegionId> target_ids);
+                          std::span<const RegionId> target_ids, Nanos deadline);
 
  private:
   CutId mark(std::span<const RegionInfo> sources);
   void copy(CutId cut, std::span<const RegionInfo> sources, std::span<const RegionInfo> targets);
+  CutId restore(const SnapshotCall& call, std::span<const RegionInfo> sources,
+                std::span<const RegionInfo> targets, Nanos deadline);
   void drop(CutId cut);
+  [[nodiscard]] std::size_t shard_count() const;
   [[nodiscard]] std::vector<ShardId> shards_of(std::span<const RegionInfo> regions) const;
 
   AttachedJob& job_;

@@ -48,7 +48,8 @@ void check_not_refused(const JobCall& call, const Reattachment::Handles& handles
   const ForkGuard guard;
   for (const auto& handle : handles) {
     if (handle->number == call.handle || handle->number == call.target ||
-        std::ranges::count(call.snapshot.sources, handle->number) != 0) {
+        std::ranges::count(call.snapshot.sources, handle->number) != 0 ||
+        std::ranges::count(call.snapshot.targets, handle->number) != 0) {
       check_not_refused(*handle);
     }
   }

@@ -4,101 +4,18 @@
 
 #include <absl/cleanup/cleanup.h>
 
-#include <map>
 #include <set>
-#include <thread>
 
-#include "client/c_api_regions.h"
-#include "client/forks.h"
-#include "client/many_calls.h"
+#include "client/cut_calls.h"
 #include "client/state_names.h"
 
 namespace ff {
 namespace {
 
-// So many handles fit in one call to the agent, twice over.
-constexpr std::size_t kMostRegions = 2000;
-// Copying puts the deadline off only for so many tries.
-constexpr int kMostCopies = 8;
-
-struct CloseRegion {
-  void operator()(ff_region* region) const { ff_close(region); }
-};
-using OwnedRegions = std::vector<std::unique_ptr<ff_region, CloseRegion>>;
-using Regions = std::vector<ff_region*>;
-
-void check(ff_status status) {
-  if (status != FF_OK) fail(status, "{}", ff_last_error());
-}
-
-Regions joined(Regions regions, const OwnedRegions& more) {
-  for (const auto& region : more) regions.push_back(region.get());
-  return regions;
-}
-
-std::vector<HandleId> handles_of(const Regions& regions) {
-  std::vector<HandleId> handles;
-  for (const ff_region* region : regions) handles.push_back(region->handle->number);
-  return handles;
-}
-
-std::vector<const RegionInfo*> describe_anew(const Regions& regions) {
-  std::vector<const RegionInfo*> infos;
-  for (ff_region* region : regions) {
-    check(ff_refresh(region));
-    infos.push_back(&region->handle->info());
-  }
-  return infos;
-}
-
-// As after ff_refresh_to for the end of each, with one call to a controller for many.
-std::vector<const RegionInfo*> describe_to_ends(ff_job& job, const Regions& regions) {
-  Regions shared = regions;
-  std::erase_if(shared, [](const auto* each) { return each->handle->kind != RegionKind::kShared; });
-  const ff_status status = ManyCalls(shared.size(), nullptr).run([&](ManyCalls& many) {
-    many.send(
-        [&](std::size_t at) {
-          return JobCall{.verb = JobVerb::kRefresh,
-                         .handle = shared[at]->handle->number,
-                         .size_bytes = UINT64_MAX};
-        },
-        [&](std::span<const std::size_t> /*places*/, std::vector<JobCall> calls) {
-          const JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
-          return job.client.link().call(call, job.client.call_deadline()).parts;
-        });
-  });
-  if (status == FF_INVALID) describe_anew(regions);  // It tells why a new agent has refused one.
-  check(status);
-  return describe_anew(regions);
-}
-
 std::vector<std::uint64_t> sizes_of(const std::vector<const RegionInfo*>& infos) {
   std::vector<std::uint64_t> sizes(infos.size());
   std::ranges::transform(infos, sizes.begin(), &RegionInfo::size_bytes);
   return sizes;
-}
-
-// The tenant's, and the private ones that this process has made, with their names.
-std::set<std::pair<std::string, FullRegionId>> all_states(ff_job& job) {
-  std::set<std::pair<std::string, FullRegionId>> states;
-  JobCall call{.verb = JobVerb::kList, .query = {.prefix = std::string(kStateFolder)}};
-  for (bool has_more = true; has_more;) {
-    const ListPage page = job.client.link().call(call, job.client.call_deadline()).listed;
-    for (const ListedName& each : page.names) {
-      states.emplace(each.name, each.id);
-      call.query.after = each.name;
-    }
-    has_more = page.has_more;
-  }
-  const ForkGuard guard;
-  for (const ff_region& region : job.regions) {
-    const RegionHandle& handle = *region.handle;
-    if (handle.kind == RegionKind::kPrivate && handle.info().state_of != 0 && !handle.is_closed &&
-        handle.name.starts_with('/')) {
-      states.emplace(handle.name.substr(1), handle.full_id);
-    }
-  }
-  return states;
 }
 
 class Snapshot {
@@ -110,9 +27,6 @@ class Snapshot {
         options_(options) {
     check_replacing();
   }
-  Snapshot(const Snapshot&) = delete;
-  Snapshot& operator=(const Snapshot&) = delete;
-  ~Snapshot() { drop_cut(); }
 
   // Waits for a moment at most. True once the copies are whole.
   bool advance() {
@@ -120,11 +34,11 @@ class Snapshot {
     if (stage_ == Stage::kIdle) {
       mark();
     } else {
-      ask({CutStep::kAsk, cut_});
+      ask({CutStep::kAsk});
     }
     if (stage_ == Stage::kMarked) copy();
     if (stage_ == Stage::kIdle || stage_ == Stage::kCopied) end_try();
-    if (stage_ != Stage::kCopied) pause();
+    if (stage_ != Stage::kCopied) cut_.pause();
     return stage_ == Stage::kCopied;
   }
 
@@ -141,18 +55,11 @@ class Snapshot {
 
  private:
   enum class Stage : std::uint8_t { kIdle, kMarking, kMarked, kCopying, kCopied };
-  struct State {
-    std::size_t table = 0;
-    std::string rule;
-    FullRegionId id = 0;
-
-    bool operator==(const State&) const = default;
-  };
 
   void check_replacing() const {
     if (options_.replace == 0 || tables_.size() == 1) return;
     for (ff_region* table : tables_) {
-      check(ff_refresh(table));
+      require_ok(ff_refresh(table));
       if (table->handle->info().sealed_epoch != 0) continue;
       fail(FF_INVALID,
            "a snapshot of several writable tables can't replace another, since a program that is "
@@ -162,10 +69,8 @@ class Snapshot {
   }
 
   void mark() {
-    states_ = list_states();
-    opened_states_ = open_all(states_.size(), [&](std::size_t at) {
-      return JobCall{.verb = JobVerb::kReopen, .name = states_[at].rule, .region = states_[at].id};
-    });
+    states_ = list_states(job_, tables_);
+    opened_states_ = open_states(job_, states_, /*writable=*/false);
     sizes_ = sizes_of(describe_anew(joined(tables_, opened_states_)));
     stage_ = Stage::kMarking;
     ask({.step = CutStep::kMark, .sources = handles_of(joined(tables_, opened_states_))});
@@ -176,10 +81,10 @@ class Snapshot {
   bool keep_marks(const std::vector<std::uint64_t>& sizes) {
     const bool has_grown = std::exchange(sizes_, sizes) != sizes;
     stage_ = Stage::kMarking;
-    ask({has_grown ? CutStep::kMark : CutStep::kKeep, cut_});
+    ask({has_grown ? CutStep::kMark : CutStep::kKeep});
     if (has_grown && stage_ != Stage::kIdle) {
       stage_ = Stage::kMarking;
-      obstacle_ = "its regions keep growing";
+      cut_.note_obstacle("its regions keep growing");
     }
     return stage_ == Stage::kMarked;
   }
@@ -187,54 +92,33 @@ class Snapshot {
   void copy() {
     const auto sources = describe_to_ends(job_, joined(tables_, opened_states_));
     if (!keep_marks(sizes_of(sources))) return;
-    if (list_states() != states_) {
-      obstacle_ = "its tables keep getting new optimizers";
+    if (list_states(job_, tables_) != states_) {
+      cut_.note_obstacle("its tables keep getting new optimizers");
       stage_ = Stage::kIdle;
       return;
     }
     const std::span tables = std::span(sources).first(tables_.size());
     const std::span states = std::span(sources).subspan(tables_.size());
-    copies_ = open_all(tables.size(), [&](std::size_t at) {
+    copies_ = open_all(job_, tables.size(), [&](std::size_t at) {
       return creation(*tables[at], names_[at], {tables[at]->full_id()});
     });
-    state_copies_ = open_all(states.size(), [&](std::size_t at) {
+    state_copies_ = open_all(job_, states.size(), [&](std::size_t at) {
       const ff_region& table = *copies_[states_[at].table];
       const FullRegionId id = table.handle->full_id;
       return creation(*states[at], '/' + state_prefix(table) + states_[at].rule,
                       {id, id, states[at]->extents});
     });
-    ++copyings_;
     stage_ = Stage::kCopying;
-    ask({CutStep::kCopy, cut_, handles_of(joined(tables_, opened_states_)),
+    ask({CutStep::kCopy, 0, handles_of(joined(tables_, opened_states_)),
          handles_of(joined(joined({}, copies_), state_copies_))});
   }
 
   void end_try() {
-    drop_cut();
+    cut_.drop();
     opened_states_.clear();
     if (stage_ == Stage::kCopied) return;
     state_copies_.clear();
     copies_.clear();
-  }
-
-  std::vector<State> list_states() {
-    std::map<std::string, std::size_t, std::less<>> tables;  // By their states' prefix.
-    for (std::size_t at = 0; at < tables_.size(); ++at) tables[state_prefix(*tables_[at])] = at;
-    std::vector<State> states;
-    for (const auto& [name, id] : all_states(job_)) {
-      const std::size_t rule = name.find('.', kStateFolder.size()) + 1;
-      const auto table = tables.find(name.substr(0, rule));
-      if (table == tables.end()) continue;
-      const State state{table->second, name.substr(rule), id};
-      if (!states.empty() && states.back().table == state.table &&
-          states.back().rule == state.rule) {
-        fail(FF_INVALID,
-             "private region '{}' has two states for {}, and its copy can have only one",
-             tables_[state.table]->handle->name, state.rule);
-      }
-      states.push_back(state);
-    }
-    return states;
   }
 
   [[nodiscard]] JobCall creation(const RegionInfo& model, std::string name, Likeness like) const {
@@ -250,57 +134,11 @@ class Snapshot {
             .inline_states = model.inline_states};
   }
 
-  OwnedRegions open_all(std::size_t count, const ManyCalls::Make& make) {
-    OwnedRegions owned(count);
-    Regions regions(count);
-    if (count == 0) return owned;
-    const ff_status status = open_each(&job_, count, regions.data(), make);
-    for (std::size_t at = 0; at < count; ++at) owned[at].reset(regions[at]);
-    check(status);
-    return owned;
-  }
-
   // Moves on to the next stage if this one has ended, or back to the first if the try has failed.
   void ask(SnapshotCall step) {
-    if (step.step != CutStep::kAsk) blocks_ = 0;
-    const JobCall call{.verb = JobVerb::kSnapshot, .snapshot = std::move(step)};
-    SnapshotProgress progress = job_.client.link().call(call, job_.client.call_deadline()).snapshot;
-    cut_ = progress.cut;
-    obstacle_ = std::move(progress.reason);
-    if (progress.status == FF_OK) {
-      pause_ns_ = 0;
-      stage_ = stage_ == Stage::kMarking ? Stage::kMarked : Stage::kCopied;
-    } else if (progress.status == FF_UNAVAILABLE) {
-      stage_ = Stage::kIdle;
-    } else if (progress.status != FF_PENDING) {
-      give_up(static_cast<ff_status>(progress.status));
-    } else if (std::exchange(blocks_, progress.blocks) != progress.blocks &&
-               copyings_ <= kMostCopies) {
-      waited_ns_ = 0;
-    }
-  }
-
-  // Time for which the program was stopped hardly counts. It outlasts the claims of a dead node's
-  // writers, if all have the default timeout.
-  void pause() {
-    if (waited_ns_ >= job_.client.link().identity().timeout_ns() / 4 * 5) give_up(FF_TIMEOUT);
-    pause_ns_ = std::clamp(pause_ns_ + pause_ns_ / 4, 200 * kMicrosecond, 10 * kMillisecond);
-    std::this_thread::sleep_for(std::chrono::nanoseconds(pause_ns_));
-    const Nanos now = clock_now();
-    waited_ns_ += std::min(now - std::exchange(paused_at_, now), 100 * kMillisecond);
-  }
-
-  [[noreturn]] void give_up(ff_status status) const {
-    fail(status, "can't take the snapshot '{}': {}", names_.front(), obstacle_);
-  }
-
-  void drop_cut() noexcept try {
-    if (cut_ == 0) return;
-    const JobCall call{.verb = JobVerb::kSnapshot,
-                       .snapshot = {CutStep::kDrop, std::exchange(cut_, 0)}};
-    job_.client.link().call(call, std::min(job_.client.call_deadline(), clock_now() + kSecond));
-  } catch (const std::exception&) {
-    return;  // It ends with the connection, or once nobody asks about it.
+    const ff_status status = cut_.ask(std::move(step));
+    if (status == FF_OK) stage_ = stage_ == Stage::kMarking ? Stage::kMarked : Stage::kCopied;
+    if (status == FF_UNAVAILABLE) stage_ = Stage::kIdle;
   }
 
   ff_job& job_;
@@ -308,18 +146,12 @@ class Snapshot {
   const std::vector<std::string> names_;
   const ff_snapshot_options options_;
   Stage stage_ = Stage::kIdle;
-  std::vector<State> states_;
+  std::vector<ListedState> states_;
   OwnedRegions opened_states_;
   std::vector<std::uint64_t> sizes_;  // Of the tables and those, before the marks.
   OwnedRegions copies_;
   OwnedRegions state_copies_;
-  CutId cut_ = 0;
-  std::string obstacle_;
-  int copyings_ = 0;
-  std::uint64_t blocks_ = 0;  // That this try has copied.
-  Nanos pause_ns_ = 0;
-  Nanos paused_at_ = clock_now();
-  Nanos waited_ns_ = 0;  // With no progress.
+  CutCalls cut_{job_, fmt::format("can't take the snapshot '{}'", names_.front())};
 };
 
 }  // namespace
@@ -334,8 +166,8 @@ ff_status ff_snapshot_start(ff_region* const* regions, const char* const* names,
   return ff::guarded([&] {
     ff::require(regions, names, snapshot);
     if (count == 0) ff::fail(FF_INVALID, "a snapshot needs a region");
-    if (count > ff::kMostRegions) {
-      ff::fail(FF_LIMIT, "a snapshot has {} regions at most", ff::kMostRegions);
+    if (count > ff::kMostCutRegions) {
+      ff::fail(FF_LIMIT, "a snapshot has {} regions at most", ff::kMostCutRegions);
     }
     std::set<ff::FullRegionId> seen;
     std::set<std::string_view> seen_names;
@@ -389,7 +221,7 @@ ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_
     ff::require(copies);
     std::fill_n(copies, count, nullptr);
     ff_snapshotting* snapshot = nullptr;
-    ff::check(ff_snapshot_start(regions, names, count, options, &snapshot));
+    ff::require_ok(ff_snapshot_start(regions, names, count, options, &snapshot));
     absl::Cleanup close_copies = [&] {
       for (ff_region*& copy : std::span(copies, count)) ff_close(std::exchange(copy, nullptr));
     };

@@ -1,5 +1,5 @@
-// The stages of ff_snapshot, for the Python package alone. Between them it takes signals, and it
-// reads the copies' headers before they get their names.
+// The stages of ff_snapshot and ff_restore, for the Python package alone. Between them it takes
+// signals, and it reads the copies' headers before they get their names.
 #pragma once
 
 #include "fairfetch/snapshots.h"
@@ -15,4 +15,14 @@ FF_API ff_status ff_snapshot_start(ff_region* const* regions, const char* const*
 FF_API ff_status ff_snapshot_advance(ff_snapshotting* snapshot, ff_region** copies);
 FF_API ff_status ff_snapshot_publish(ff_snapshotting* snapshot, ff_region* const* copies);
 FF_API void ff_snapshot_free(ff_snapshotting* snapshot);
+
+struct ff_restoring;
+
+// The caller makes one step of all that follows.
+FF_API ff_status ff_restore_start(const ff_restore_part* parts, size_t count,
+                                  ff_restoring** restore);
+// Is repeated while it gives FF_PENDING.
+FF_API ff_status ff_restore_advance(ff_restoring* restore);
+// It waits until the servers have stopped.
+FF_API void ff_restore_free(ff_restoring* restore);
 }

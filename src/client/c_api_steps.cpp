@@ -17,8 +17,6 @@ using ff::require;
 
 namespace {
 
-constexpr std::array kRuleNames{"sgd", "adagrad", "row-wise-adagrad", "adam"};
-
 using OwnedRegion = std::unique_ptr<ff_region, decltype(&ff_close)>;
 
 ff::StepTerms known_terms(const ff_step& step, std::string_view table) {
@@ -60,7 +58,7 @@ ff::StateLayout layout_of(const ff_step& step, const ff::StepTerms& terms) {
 ff::JobCall state_creation(const ff_region& table, int rule) {
   const ff::FullRegionId id = table.handle->full_id;
   return {.verb = JobVerb::kCreate,
-          .name = '/' + ff::state_prefix(table) + kRuleNames[rule],
+          .name = '/' + ff::state_prefix(table) + ff::kRuleNames[rule],
           .size_bytes = ff::kBlockBytes,
           .kind = table.handle->kind,
           .like = {id, id}};
@@ -153,7 +151,7 @@ void check_distinct(ff::Numbers ids, const ff::RegionHandle& table) {
 ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_state,
                            bool has_bags) {
   ff::StepTerms terms = checked_terms(step);
-  terms.sets_state = sets_state ? 1 : 0;
+  terms.sets_state = sets_state ? ff::StepTerms::kStateAlone : 0;
   if (step.rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
   ff::RowWrite write{step.rows.region->handle,
                      ff::checked_part(step.rows, first, /*needs_data=*/!has_bags),

@@ -108,7 +108,7 @@ class Scatter {
     const std::byte* data = write.data;
     const auto input_bytes = static_cast<std::uint16_t>(write.terms.input_bytes());
     const std::size_t skipped_bytes =
-        write.terms.sets_state != 0 ? state_stride(write.terms) - input_bytes : 0;
+        write.terms.sets_state != 0 ? state_stride(write.terms) - write.terms.state_bytes() : 0;
     for (std::size_t index = 0; index < ranges.ids.size(); ++index) {
       layout.for_each_part(
           ranges.offset(index), ranges.length(index),

@@ -6,6 +6,9 @@
 
 namespace ff {
 
+inline constexpr std::array kRuleNames{"sgd", "adagrad", "row-wise-adagrad",
+                                       "adam"};  // By ff_rule.
+
 // As a job spells it, with a leading '/' or without.
 inline bool is_state_name(std::string_view name) {
   if (name.starts_with('/')) name.remove_prefix(1);

@@ -7,9 +7,9 @@
 #include "admin/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
+#include "client/npy_header.h"
 #include "files/draft.h"
 #include "files/keyed_files.h"
-#include "files/npy_rows.h"
 #include "files/whole_transfers.h"
 
 namespace ff {

@@ -7,11 +7,31 @@
 
 namespace ff {
 
+// One pass of a restore over a region that is in use. The source is sealed.
+struct RestorePass {
+  enum class Kind : std::uint8_t {
+    kBlocks,
+    kUnusableBlocks,  // Only those that are lost or damaged, on which no step can be taken.
+    kRows,            // Each with its state, as a step sets them.
+  };
+
+  Kind kind = Kind::kBlocks;
+  RestoredBlocks blocks;
+  Epoch sealed_epoch = 0;  // The source's.
+  StepTerms terms;         // The rest is for kRows.
+  RegionInfo state;
+  RegionId source_state = 0;
+  std::uint64_t source_state_blocks = 0;  // Any later ones count as zeros.
+
+  FF_FIELDS(kind, blocks, sealed_epoch, terms, state, source_state, source_state_blocks)
+};
+
 struct RegionCopy {
   RegionId source = 0;
   RegionInfo target;  // Each of its blocks is in the same shard as the source's.
+  std::optional<RestorePass> restore;
 
-  FF_FIELDS(source, target)
+  FF_FIELDS(source, target, restore)
 };
 
 // One try at making the writers pause together. A later round has a higher number.
@@ -33,8 +53,10 @@ struct Cut {
   HoldRound round;
   TenantId tenant = 0;
   std::vector<RegionCopy> copies;
+  // Nothing is copied after this time, by the server's clock. A restore's kAsk puts it off.
+  Nanos expires_at = kNever;
 
-  FF_FIELDS(id, step, turn, map_epoch, shards, marked, round, tenant, copies)
+  FF_FIELDS(id, step, turn, map_epoch, shards, marked, round, tenant, copies, expires_at)
 };
 
 struct CutReport {

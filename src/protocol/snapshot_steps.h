@@ -1,12 +1,13 @@
-// The steps in which a program takes a snapshot. docs/snapshots.md has the rules.
+// The steps in which a program takes a snapshot, or restores one. docs/snapshots.md has the rules.
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/fields.h"
-#include "base/types.h"
+#include "protocol/step_terms.h"
 
 namespace ff {
 
@@ -19,6 +20,31 @@ enum class CutStep : std::uint8_t {
   kCopy,
   kAsk,  // Only asks how the last step is going.
   kDrop,
+  kRestore,  // Only a program asks for it, in place of the first three.
+};
+
+// The servers go on with a restore for so long after its program has last asked about it.
+inline constexpr Nanos kRestoreTermNs = 500 * kMillisecond;
+
+// The blocks of a region that its servers restore. The others are left to the program.
+struct RestoredBlocks {
+  std::uint32_t first = 0;  // From here to `saved_end` they take the snapshot's,
+  std::uint32_t saved_end = 0;
+  std::uint32_t first_zeros = 0;  // and from here on zeros.
+
+  FF_FIELDS(first, saved_end, first_zeros)
+};
+
+// One table of a restore. Its regions are given by their places among the call's handles.
+struct TableRestore {
+  std::uint32_t source = 0;
+  std::uint32_t target = 0;
+  RestoredBlocks blocks;
+  std::optional<std::uint32_t> source_state;  // The rest is for a state that lies apart.
+  std::optional<std::uint32_t> target_state;
+  StepTerms terms;
+
+  FF_FIELDS(source, target, blocks, source_state, target_state, terms)
 };
 
 // From a program to its agent.
@@ -27,8 +53,9 @@ struct SnapshotCall {
   CutId cut = 0;
   std::vector<std::uint64_t> sources;  // Handles.
   std::vector<std::uint64_t> targets;
+  std::vector<TableRestore> restores;
 
-  FF_FIELDS(step, cut, sources, targets)
+  FF_FIELDS(step, cut, sources, targets, restores)
 };
 
 struct SnapshotProgress {

@@ -141,6 +141,10 @@ void descend_in_place(const StepTerms& terms, const std::byte* input, std::byte*
 }  // namespace
 
 void step_row(const StepTerms& terms, const std::byte* input, std::byte* row, std::byte* state) {
+  if (terms.sets_state == StepTerms::kRowAndState) {
+    std::copy_n(input, terms.row_bytes(), row);
+    input += terms.row_bytes();
+  }
   if (terms.sets_state != 0)
     return static_cast<void>(std::copy_n(input, terms.state_bytes(), state));
 #if defined(__x86_64__)

@@ -20,7 +20,10 @@ void Cuts::on_cut(LinkId link, const Cut& order, Nanos now) {
   }
   State& cut = entry->second;
   cut.asked_at = now;
-  if (order.step == CutStep::kAsk) return report_progress(cut);
+  if (order.step == CutStep::kAsk) {
+    copier_.prolong(order.id, order.expires_at);
+    return report_progress(cut);
+  }
   if (order.step == CutStep::kKeep) return let_writers_go(cut, now);
   replica_.maps.notice(link, order.map_epoch, now);
   if (order.step > CutStep::kCopy || order.marked != cut.order.marked ||
@@ -35,7 +38,7 @@ void Cuts::on_cut(LinkId link, const Cut& order, Nanos now) {
       return void(end(entry, FF_CORRUPT, now));
     }
   }
-  copier_.start(order);
+  copier_.start(order, now);
 }
 
 bool Cuts::leads_all(const Cut& order, Nanos now) const {

@@ -1,6 +1,6 @@
 // A primary's part in snapshots: it marks regions once no call is half done in them, and then has
 // them copied as they were. Any change to one of its shards ends the cut, so a cut lives in this
-// process's memory alone. docs/snapshots.md has the rules.
+// process's memory alone. A restore is a cut that only copies. docs/snapshots.md has the rules.
 #pragma once
 
 #include "server/region_copier.h"
@@ -9,8 +9,8 @@ namespace ff {
 
 class Cuts {
  public:
-  Cuts(Replica& replica, Mender& mender, PrimaryWrites& writes)
-      : replica_(replica), copier_(replica, mender, writes) {}
+  Cuts(Replica& replica, Mender& mender, PrimaryWrites& writes, SumsAhead& sums_ahead)
+      : replica_(replica), copier_(replica, mender, writes, sums_ahead) {}
 
   void on_cut(LinkId link, const Cut& order, Nanos now);
   void on_calls_ended(const CallsEnded& ended, Nanos now);

@@ -18,6 +18,7 @@ LateWrites::LateWrites(std::uint64_t capacity_blocks, Wake wake)
       regions_(kRegionSets),
       overwritten_(kRegionSets),
       covered_(kRegionSets),
+      restored_(kRegionSets),
       blocks_(std::clamp<std::uint64_t>(capacity_blocks / kBlocksPerSet, 1, kMostBlockSets)) {}
 
 LateWrites::Writer LateWrites::writer_of(std::uint64_t task, LinkId link, const Write& write,
@@ -49,8 +50,12 @@ void LateWrites::begin(Writer& writer) {
   const BlockKey key{writer.region, 0};
   writer.has_company = regions_.last_of_others(key, writer.program) >= writer.alive_at;
   regions_.note(key, writer.program, writer.arrived_at);
+  const Nanos restored_at = restored_.last(key);
+  const bool precedes_restore = restored_at != 0 && restored_at >= writer.alive_at;
+  writer.overwrites = writer.overwrites || precedes_restore;
   if (writer.overwrites) {
-    writer.is_covered = covered_.last_of_others(key, writer.program) >= writer.alive_at;
+    writer.is_covered =
+        precedes_restore || covered_.last_of_others(key, writer.program) >= writer.alive_at;
     return overwritten_.note(key, writer.program, writer.arrived_at);
   }
   writer.notes_blocks = overwritten_.last(key) + kLatelyNs > writer.arrived_at;

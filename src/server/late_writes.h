@@ -45,6 +45,10 @@ class LateWrites {
   // A shard's last primary may have taken any write until now.
   void on_map(const ClusterMap& old, const ClusterMap& map, Nanos now);
 
+  // A restore of the region begins. It is to undo every write that was made before, however late
+  // that comes, so those that add or step are asked about too.
+  void note_restore(RegionId region, Nanos now) { restored_.note({region, 0}, 0, now); }
+
   // Comes before each run of the next calls.
   void begin(Writer& writer);
   void expect(const Writer& writer, std::uint32_t block) const {
@@ -87,10 +91,11 @@ class LateWrites {
 
   Wake wake_;
   std::vector<Nanos> led_since_;  // By shard: when its epoch last changed here.
-  // These three have each region under its first block.
+  // These four have each region under its first block.
   Arrivals regions_;
   Arrivals overwritten_;
   Arrivals covered_;  // By writes that have no notes in `blocks_`.
+  Arrivals restored_;
   Arrivals blocks_;
   absl::flat_hash_map<BlockKey, std::vector<Hold>> holds_;  // Oldest first.
 };

@@ -118,8 +118,8 @@ void PrimaryWrites::refuse_left(std::uint64_t task, Reason reason) {
 
 // Once its program may have been told that the outcome is unknown, it could replace a later write.
 bool PrimaryWrites::is_wanted(const Staged& staged, Nanos now) const {
-  if (staged.link == kOwnLink) return true;
   if (staged.payment) return true;
+  if (staged.link == kOwnLink) return now < staged.write.term.expires_at;
   return replica_.sessions.vouches_for(staged.link, staged.write, now) &&
          !replica_.store.log().is_stale(staged.write.write);
 }

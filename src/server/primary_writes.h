@@ -34,6 +34,7 @@ class PrimaryWrites {
   }
   // To the writes that came on kOwnLink.
   std::vector<Written>& own_answers() { return own_answers_; }
+  void note_restore(RegionId region, Nanos now) { late_.note_restore(region, now); }
   // It is this write's turn on the link.
   void serve(const Transfer& transfer, Nanos now);
   // Applies the write that has been prepared, and releases its task.

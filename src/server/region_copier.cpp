@@ -9,41 +9,48 @@ namespace {
 constexpr std::size_t kFlightsPerCut = 8;
 // Most of them are other servers', and cost only a hash.
 constexpr std::size_t kBlocksPerStep = 2048;
-constexpr std::size_t kPackedBlockBytes = sizeof(BlockHead) + sizeof(PatchHead) + kBlockBytes;
-// Each is checked at both ends, under the lock.
-constexpr std::size_t kSharesPerBatch = 64;
-
-void append_block(std::vector<std::byte>& patches, BlockHead head, std::size_t offset, Bytes bytes,
-                  std::uint32_t crc) {
-  const std::size_t start = patches.size();
-  append_patch(patches, head.block, offset, bytes, crc);
-  head.bytes = static_cast<std::uint16_t>(sizeof(PatchHead) + bytes.size());
-  std::memcpy(&patches[start], &head, sizeof head);
-}
 
 // Sharing leaves the copying to the block's next write, which is unfair to those who are writing
-// now. A backup that is filling may lack the source, and would be sent the block outside its turn.
-bool should_share(const ShardConfig& shard, const RegionMarks::Mark* mark) {
-  const bool is_being_written = mark != nullptr && !mark->memory.empty();
-  return !is_being_written && !shard.filling;
+// now.
+bool is_being_written(const RegionMarks::Mark* mark) {
+  return mark != nullptr && !mark->memory.empty();
 }
 
 }  // namespace
 
-Nanos RegionCopier::Task::due() const {
-  if (status != FF_OK || (!has_more() && flights == 0)) return 0;
-  return has_more() && flights < kFlightsPerCut ? not_before : kNever;
+bool RegionCopier::Task::awaits_flights() const {
+  if (flights == 0 || !refused.empty() || block != 0) return flights == kFlightsPerCut;
+  const std::optional<RestorePass>& pass = order.copies[copy].restore;
+  return flights == kFlightsPerCut || (pass && pass->kind != RestorePass::Kind::kBlocks);
 }
 
-void RegionCopier::start(const Cut& order) {
+Nanos RegionCopier::Task::due() const {
+  if (status != FF_OK || (!has_more() && flights == 0)) return 0;
+  return has_more() && !awaits_flights() ? not_before : kNever;
+}
+
+void RegionCopier::start(const Cut& order, Nanos now) {
   Task& task = tasks_[order.id] = {order, std::vector<bool>(replica_.map().shards.size())};
   for (const ShardId shard : order.shards) task.is_own[shard] = true;
   for (std::size_t at = 0; at < order.copies.size(); ++at) {
     task.last_copies[order.copies[at].source] = at;
+    if (order.copies[at].restore) writes_.note_restore(order.copies[at].target.id, now);
   }
 }
 
-void RegionCopier::stop(CutId cut) { tasks_.erase(cut); }
+void RegionCopier::prolong(CutId cut, Nanos expires_at) {
+  const auto task = tasks_.find(cut);
+  if (task == tasks_.end()) return;
+  task->second.order.expires_at = std::max(task->second.order.expires_at, expires_at);
+}
+
+void RegionCopier::stop(CutId cut) {
+  const auto task = tasks_.extract(cut);
+  if (!task) return;
+  for (const RegionCopy& copy : task.mapped().order.copies) {
+    if (copy.restore) sums_ahead_.forget(copy.target.id);
+  }
+}
 
 std::uint64_t RegionCopier::progress(CutId cut) const {
   const auto task = tasks_.find(cut);
@@ -65,7 +72,9 @@ std::optional<RegionCopier::Ending> RegionCopier::advance(Nanos now) {
   last_turn_ = next->first;
   Task& task = next->second;
   if (task.status != FF_OK || !task.has_more()) return Ending{last_turn_, task.status};
-  if (task.refused.empty()) {
+  if (now >= task.order.expires_at) {
+    task.not_before = now + replica_.options.timing.retry_ns;
+  } else if (task.refused.empty()) {
     send(task, pack(task, now), now);
   } else {
     send(task, std::move(task.refused.back()), now);
@@ -81,7 +90,11 @@ void RegionCopier::take_answer(const Written& answer, Nanos now) {
   if (found == tasks_.end()) return;
   Task& task = found->second;
   --task.flights;
-  for (const BlockRefusal& refusal : answer.refusals) note_refusal(task, refusal.reason, now);
+  for (const BlockRefusal& refusal : answer.refusals) {
+    // The step has found a block damaged, which the next try will therefore write whole.
+    const bool needs_new_try = refusal.reason == Reason::kCorrupt && !flight.batch.stepping.empty();
+    note_refusal(task, needs_new_try ? Reason::kInDoubt : refusal.reason, now);
+  }
   if (!answer.refusals.empty()) task.refused.push_back(std::move(flight.batch));
 }
 
@@ -95,13 +108,18 @@ void RegionCopier::note_refusal(Task& task, Reason reason, Nanos now) const {
     if (now >= task.awaits_room_until) task.status = FF_FULL;
   }
   if (reason == Reason::kCorrupt) task.status = FF_CORRUPT;
+  if (reason == Reason::kInvalid) task.status = FF_INVALID;
   if (reason == Reason::kInDoubt) task.status = FF_UNAVAILABLE;
 }
 
-RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
-  const auto& [source, target] = task.order.copies[task.copy];
-  Batch batch{target.id};
-  if (replica_.map().is_deleted(source)) {  // Its blocks would seem unwritten.
+CopyBatch RegionCopier::pack(Task& task, Nanos now) {
+  const RegionCopy& copy = task.order.copies[task.copy];
+  const auto& [source, target, restore] = copy;
+  CopyBatch batch(copy);
+  const auto is_deleted = [&](RegionId id) { return id != 0 && replica_.map().is_deleted(id); };
+  // Their blocks would seem unwritten.
+  if (is_deleted(source) || (restore && (is_deleted(restore->source_state) ||
+                                         is_deleted(target.id) || is_deleted(restore->state.id)))) {
     note_refusal(task, Reason::kDeleted, now);
     return batch;
   }
@@ -111,12 +129,12 @@ RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
   const bool frees_images = mark != nullptr && task.last_copies.at(source) == task.copy;
   const std::uint64_t blocks = target.blocks();
   const std::uint64_t end = std::min(blocks, std::uint64_t{task.block} + kBlocksPerStep);
-  for (; task.block < end && batch.patches.size() + kPackedBlockBytes <= kMaxWriteBytes &&
-         batch.holds.size() < kSharesPerBatch;
-       ++task.block, ++task.passed_blocks) {
+  for (; task.block < end && batch.has_room(); ++task.block, ++task.passed_blocks) {
     const ShardId shard = target.shard_of(task.block, task.is_own.size());
     if (shard >= task.is_own.size() || !task.is_own[shard]) continue;
-    if (const auto refusal = pack_block(task, shard, mark, batch, now)) {
+    const auto refusal = restore ? restore_packer_.pack(copy, shard, task.block, batch, now)
+                                 : pack_block(task, shard, mark, batch, now);
+    if (refusal) {
       note_refusal(task, *refusal, now);
       break;
     }
@@ -133,7 +151,8 @@ RegionCopier::Batch RegionCopier::pack(Task& task, Nanos now) {
 }
 
 std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
-                                               RegionMarks::Mark* mark, Batch& batch, Nanos now) {
+                                               RegionMarks::Mark* mark, CopyBatch& batch,
+                                               Nanos now) {
   const RegionCopy& copy = task.order.copies[task.copy];
   const BlockKey from{copy.source, task.block};
   const ShardConfig& config = replica_.map().shards[shard];
@@ -165,38 +184,15 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
   }
   const BlockHead head{from.block, config.epoch, shard};
   if (image != nullptr) {
-    pack_copy(from.region, head, image->data, image->crc, batch);
-  } else if (!should_share(config, mark) || !pack_share(from.region, head, *block, batch)) {
-    pack_copy(from.region, head, replica_.store.frames().at(block->frame), block->crc, batch);
+    batch.add_copy(from.region, head, image->data, image->crc);
+  } else {
+    batch.add_block(replica_, from.region, head, *block, /*may_share=*/!is_being_written(mark));
   }
   return std::nullopt;
 }
 
-void RegionCopier::pack_copy(RegionId source, const BlockHead& head, Bytes data, std::uint32_t crc,
-                             Batch& batch) {
-  const FrameShare original{.crc = crc, .source = source};
-  batch.patches.reserve(kMaxWriteBytes);
-  append_block(batch.patches, head, 0, data,
-               original.checksum_at({batch.target, head.block}, data.size()));
-}
-
-bool RegionCopier::pack_share(RegionId source, const BlockHead& head, Block& block, Batch& batch) {
-  BlockStore& store = replica_.store;
-  const std::size_t size = store.frames().at(block.frame).size();
-  if (size != replica_.options.block_bytes_of(batch.target)) return false;
-  BlockStore::FrameHold hold = store.hold_frame(block);
-  if (!hold) return false;
-  batch.holds.push_back(std::move(hold));
-  const FrameShare share{block.sequence, block.epoch, block.crc, source, block.frame};
-  const Bytes bytes = std::as_bytes(std::span(&share, 1));
-  append_block(
-      batch.patches, head, FrameShare::kOffset, bytes,
-      patch_checksum({batch.target, head.block}, PatchOp::kSet, FrameShare::kOffset, bytes));
-  return true;
-}
-
 // It writes as a node whose id no agent has. A restart brings a new map, so its ids go on rising.
-void RegionCopier::send(Task& task, Batch batch, Nanos now) {
+void RegionCopier::send(Task& task, CopyBatch batch, Nanos now) {
   if (batch.patches.empty()) return;
   const Epoch epoch = replica_.maps.epoch();
   last_id_ = std::max(last_id_ + 1, std::uint64_t{epoch} << 32);
@@ -210,6 +206,10 @@ void RegionCopier::send(Task& task, Batch batch, Nanos now) {
                     .map_epoch = epoch,
                     .tenant = task.order.tenant,
                     .region = flight.batch.target,
+                    .shape = flight.batch.shape,
+                    .term = {task.order.expires_at},
+                    .op = flight.batch.stepping.empty() ? PatchOp::kSet : PatchOp::kStep,
+                    .stepping = flight.batch.stepping,
                     .patches = Payload{flight.batch.patches}},
                    now);
 }

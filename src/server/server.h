@@ -152,7 +152,7 @@ class Server final : public Machine, public TaskSource {
   TrafficCounts counts_apart_;
   double demand_limit_ = 0;
   Backup backup_{replica_, mender_};
-  Cuts cuts_{replica_, mender_, writes_};
+  Cuts cuts_{replica_, mender_, writes_, sums_ahead_};
   FillSource fill_source_{replica_, mender_};
   MendSource mend_source_{replica_, mender_};
 

@@ -13,6 +13,8 @@ class SumsAhead {
 
   // Takes up the regions that readers have named since the last call.
   void look_for_work();
+  // The region has got blocks without sums, so its next reader is to start another pass.
+  void forget(RegionId region) { begun_.erase(region); }
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const {
     return cursors_.empty() || replica_.awaits_pages ? kNever : next_step_;

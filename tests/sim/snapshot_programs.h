@@ -9,6 +9,20 @@ namespace ff::sim {
 
 using Words = std::array<std::uint32_t, kShortBlockBytes / sizeof(std::uint32_t)>;
 
+inline ClusterOptions draw_cluster(Random& random) {
+  const Nanos delay_ns = one_of<Nanos>(random, {200, 1000}) * kMicrosecond;
+  return {.world = {.seed = random(),
+                    .delay_ns = delay_ns,
+                    .jitter_ns = delay_ns * one_of<Nanos>(random, {0, 2}),
+                    .straggler_odds = one_of<std::uint32_t>(random, {0, 20, 200}),
+                    .straggle_ns = one_of<Nanos>(random, {5, 100}) * kMillisecond},
+          .servers = random.between(2, 4),
+          .spare_servers = random.below(2),
+          .nodes = 3,
+          .shards = 8,
+          .max_drift_ppm = 10'000};
+}
+
 // Ranks that take steps together. Step n writes n to the team's word in each of its blocks.
 struct Team {
   struct Step {
@@ -222,7 +236,7 @@ class Photographer final : public SourceUser {
   void read_copies() {
     has_read_ = true;
     unread_ = copies_.size() * stage_.habits.keys;
-    for (const auto& [source, target] : copies_) {
+    for (const auto& [source, target, restore] : copies_) {
       for (std::uint32_t index = 0; index < stage_.habits.keys; ++index) {
         const BlockKey key = stage_.key(target, index);
         job_->read(BlockKey{source, key.block}.bits(), key, 5 * kSecond);

@@ -96,20 +96,6 @@ class Studio {
   Random random_;
 };
 
-ClusterOptions draw_cluster(Random& random) {
-  const Nanos delay_ns = one_of<Nanos>(random, {200, 1000}) * kMicrosecond;
-  return {.world = {.seed = random(),
-                    .delay_ns = delay_ns,
-                    .jitter_ns = delay_ns * one_of<Nanos>(random, {0, 2}),
-                    .straggler_odds = one_of<std::uint32_t>(random, {0, 20, 200}),
-                    .straggle_ns = one_of<Nanos>(random, {5, 100}) * kMillisecond},
-          .servers = random.between(2, 4),
-          .spare_servers = random.below(2),
-          .nodes = 3,
-          .shards = 8,
-          .max_drift_ppm = 10'000};
-}
-
 void run_snapshot_trial(std::uint64_t seed, Marks& marks) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
   Random random(seed);

@@ -331,8 +331,9 @@ class AtItsBest(_OnFairfetch):
     def checkpoint(self) -> tuple[Array, Array]:
         """Restores it, as a program would that goes on from there."""
         names = list(_named("checkpoint", self._tables))
-        saved = _named("trained", map(self._job.table, names))
-        tables = self._job.snapshot(saved, writable=True, replace=True)
+        tables = self._tables
+        self._job.scatter([(each, [0, -1], np.nan) for each in tables])  # It must undo these.
+        self._job.restore(dict(zip(tables, map(self._job.table, names))))
         self._job.delete_many(names)
         rows: list[Array] = in_threads(np.asarray, tables)
         return np.concatenate(rows), np.concatenate(_Collection(tables).sums()).ravel()

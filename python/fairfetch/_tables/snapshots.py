@@ -13,7 +13,7 @@ if TYPE_CHECKING:
     from fairfetch.region import Region
     from fairfetch.table import Table
 
-_PENDING = 1  # FF_PENDING.
+PENDING = 1  # FF_PENDING.
 
 
 def snapshot(
@@ -45,7 +45,7 @@ def _take(
     regions: list[Region] = []
 
     def copy(_job: object, _names: object, _count: int, copies: object, _statuses: object) -> int:
-        while (status := int(lib.ff_snapshot_advance(taking, copies))) == _PENDING:
+        while (status := int(lib.ff_snapshot_advance(taking, copies))) == PENDING:
             pass  # Ctrl-C is raised here.
         return status
 

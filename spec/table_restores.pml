@@ -1,0 +1,153 @@
+/*
+ * A restore of one row and its optimizer's state, on two copies that may swap their roles twice.
+ * The snapshot has had no step. One step begins before the restore, and is acknowledged, or fails, or
+ * is still on its way when its program is killed. Another begins at any time. The restore may be
+ * given up or tried again, and a node caches the row. The state lies in the row's block or apart
+ * from it, and steps may be too small to change the row's bytes.
+ *
+ * Checked: each step builds on the state that belongs to its row. After a restore that has succeeded,
+ * nobody finds the first step. A step that begins after any restore has returned is not undone.
+ * Each WITHOUT_ macro takes out one rule of docs/snapshots.md, and the check must then fail.
+ */
+#define FIRST 1
+#define SECOND 2
+#define NONE 255
+#define BACKUP (1 - primary)
+#define VERSION(at) (made_in[at] * 16 + sequence[at])
+#define STATE(at) (debt[at] != NONE -> debt[at] : state[at])
+#define IS_SETTLED (!is_doubtful[primary] && debt[primary] == NONE)
+
+bool lies_apart, has_small_steps;
+bit primary;
+byte epoch, made_in[2], sequence[2];
+byte row[2], state[2];              /* A bit for each step that it has had. */
+byte debt[2] = NONE;
+bool is_doubtful[2];
+byte cached = NONE;
+
+bool is_on_its_way, is_killed, has_first_ended;
+bool was_noted;                     /* The present primary knows that a restore has begun. */
+bool is_staged, has_term;           /* Of a write of the restore, in the present epoch. */
+bool has_returned, has_succeeded, is_second_kept;
+
+inline make_version(steps) {
+  if
+  :: lies_apart -> debt[primary] = steps
+  :: else -> state[primary] = steps
+  fi;
+  row[primary] = steps;
+  made_in[primary] = epoch;
+  sequence[primary]++;
+  is_doubtful[primary] = true
+}
+
+inline step(which) {
+  assert(STATE(primary) == row[primary]);
+  make_version((row[primary] | which))
+}
+
+inline check(steps) {
+  assert(!has_succeeded || (steps & FIRST) == 0);
+  assert(!is_second_kept || (steps & SECOND) != 0)
+}
+
+active proctype servers() {
+  do
+  :: d_step { is_doubtful[primary] ->     /* The backup takes it, and the sharer confirms. */
+      made_in[primary] = epoch;
+      if
+      :: VERSION(primary) > VERSION(BACKUP) ->
+        row[BACKUP] = row[primary]; debt[BACKUP] = debt[primary];
+        made_in[BACKUP] = epoch; sequence[BACKUP] = sequence[primary];
+        if :: !lies_apart -> state[BACKUP] = state[primary] :: else fi
+      :: else
+      fi;
+      is_doubtful[0] = false; is_doubtful[1] = false;
+      cached = NONE }
+  :: d_step { !is_doubtful[primary] && debt[primary] != NONE ->
+      state[0] = debt[primary]; state[1] = debt[primary];
+      if :: VERSION(BACKUP) == VERSION(primary) -> debt[BACKUP] = NONE :: else fi;
+      debt[primary] = NONE }
+  :: d_step { epoch < 2 ->
+      epoch++; primary = BACKUP;
+      cached = NONE; is_on_its_way = false; is_staged = false; was_noted = false }
+  :: d_step { is_on_its_way ->
+      is_on_its_way = false;
+      if
+#ifndef WITHOUT_ASKING_ABOUT_EARLIER_STEPS
+      :: was_noted && is_killed
+#endif
+      :: else -> step(FIRST)
+      fi }
+  :: d_step { is_staged ->
+      is_staged = false;
+      if
+#ifndef WITHOUT_A_TERM
+      :: !has_term
+#endif
+      :: else ->
+#ifdef WITHOUT_SETTING_THE_STATE_BY_A_DEBT
+        state[primary] = 0; make_version(0); debt[primary] = NONE
+#else
+        make_version(0)
+#endif
+      fi }
+  :: d_step { IS_SETTLED -> check(row[primary]); check(state[primary]); cached = row[primary] }
+  :: d_step { cached != NONE -> check(cached) }
+  od
+}
+
+active proctype first_trainer() {
+  atomic {
+    if :: lies_apart = true :: skip fi;
+    if :: has_small_steps = lies_apart :: skip fi;
+    is_on_its_way = true
+  }
+  atomic {
+    if :: is_killed = true :: !is_on_its_way fi;
+    has_first_ended = true
+  }
+}
+
+active proctype second_trainer() {
+  bool is_later;
+  byte sent_in;
+  d_step { has_first_ended -> is_later = has_returned; sent_in = epoch; step(SECOND) }
+  d_step { IS_SETTLED -> is_second_kept = is_later && sent_in == epoch }
+}
+
+inline stage_unless_right() {
+  if
+  :: ((has_small_steps || row[primary] == 0) && state[primary] == 0
+#ifndef WITHOUT_WRITING_DOUBTFUL_BLOCKS
+     && !is_doubtful[primary]
+#endif
+#ifndef WITHOUT_WRITING_DEBTORS
+     && debt[primary] == NONE
+#endif
+#ifndef WITHOUT_WRITING_BLOCKS_OF_EARLIER_EPOCHS
+     && made_in[primary] == epoch
+#endif
+     ) -> has_written = false
+  :: else -> is_staged = true; has_written = true
+  fi
+}
+
+active proctype restorer() {
+  bool has_written, is_done, has_strays;
+  byte tries, tried_in;
+  has_first_ended;
+  do
+  :: d_step { tries < 2 && !is_done ->
+      tries++; tried_in = epoch; was_noted = true; has_term = true; stage_unless_right() };
+    if
+    :: d_step { tried_in == epoch && (!has_written || (!is_staged && IS_SETTLED)) -> is_done = true }
+    :: has_strays = true
+    fi
+  :: tries != 0 -> break
+  od;
+#ifndef WITHOUT_WAITING_FOR_FAILED_TRIES
+  if :: has_strays -> has_term = false :: else fi;
+#endif
+  atomic { has_returned = true; has_succeeded = is_done }
+}
