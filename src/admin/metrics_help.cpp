@@ -103,6 +103,8 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_shards_on_one_host", "Degraded shards that have both copies, but on one host."},
     {"controller_shards_without_room", "Degraded shards for whose second copy no server has room."},
     {"controller_suspicions_total", "Times that it saw a server marked down."},
+    {"controller_tenants_checkpoint_age_seconds",
+     "The age of the folder's latest checkpoint that is whole on disks."},
     {"controller_tenants_quota_bytes",
      "The most that the tenant's regions may reserve. 0 is no limit."},
     {"controller_tenants_used_bytes", "Room that the tenant's regions have reserved."},

@@ -39,9 +39,9 @@ ff::SyncState ask_about_each(std::span<ff_region* const> regions,
   for (std::size_t next = 0; const std::size_t at : places) {
     const ff::JobReply& reply = replies.at(next++);
     if (reply.status != FF_OK) {
-      outcomes[at] = {reply.status, why_not_replaced(*regions[at], reply.message)};
+      outcomes[at] = {reply.status, reply.message};
     } else if (reply.sync.lost != 0) {
-      outcomes[at] = {FF_DATA_LOST, why_not_replaced(*regions[at], reply.sync.obstacle)};
+      outcomes[at] = {FF_DATA_LOST, reply.sync.obstacle};
     } else if (reply.sync.is_done()) {
       outcomes[at] = {};
     } else if (first.is_done()) {
@@ -51,21 +51,39 @@ ff::SyncState ask_about_each(std::span<ff_region* const> regions,
   return first;
 }
 
+std::vector<ff::JobReply> sync_each(std::span<ff_region* const> regions) {
+  std::vector<ff::JobReply> outcomes(regions.size(), {FF_PENDING});
+  if (regions.empty()) return outcomes;
+  try {
+    ff::await_sync([&](std::uint64_t /*up_to*/) { return ask_about_each(regions, outcomes); },
+                   regions.front()->job->client.call_deadline() - ff::clock_now());
+  } catch (const ff::Error& error) {
+    is_disk_failure_met = dynamic_cast<const ff::DiskFailure*>(&error) != nullptr;
+    for (ff::JobReply& outcome : outcomes) {
+      if (outcome.status != FF_PENDING) continue;
+      outcome = {static_cast<std::uint32_t>(error.status()), error.what()};
+    }
+  }
+  return outcomes;
+}
+
+void sync_in_batches(std::span<ff_region* const> regions, decltype(sync_each)* sync) {
+  for (std::size_t at = 0; at < regions.size(); at += ff::kMaxParts) {
+    const auto batch = regions.subspan(at, std::min(ff::kMaxParts, regions.size() - at));
+    for (const ff::JobReply& outcome : sync(batch)) {
+      if (outcome.status != FF_OK)
+        throw ff::Error(static_cast<ff::Status>(outcome.status), outcome.message);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<ff::JobReply> ff::sync_each_successor(std::span<ff_region* const> regions) {
-  std::vector<JobReply> outcomes(regions.size(), {FF_PENDING});
-  if (regions.empty()) return outcomes;
-  try {
-    await_sync([&](std::uint64_t /*up_to*/) { return ask_about_each(regions, outcomes); },
-               regions.front()->job->client.call_deadline() - clock_now());
-  } catch (const Error& error) {
-    is_disk_failure_met = dynamic_cast<const DiskFailure*>(&error) != nullptr;
-    for (std::size_t at = 0; at < regions.size(); ++at) {
-      if (outcomes[at].status != FF_PENDING) continue;
-      outcomes[at] = {static_cast<std::uint32_t>(error.status()),
-                      why_not_replaced(*regions[at], error.what())};
-    }
+  std::vector<JobReply> outcomes = sync_each(regions);
+  for (std::size_t at = 0; at < regions.size(); ++at) {
+    if (outcomes[at].status == FF_OK) continue;
+    outcomes[at].message = why_not_replaced(*regions[at], outcomes[at].message);
   }
   return outcomes;
 }
@@ -73,14 +91,10 @@ std::vector<ff::JobReply> ff::sync_each_successor(std::span<ff_region* const> re
 void ff::sync_successors(std::span<ff_region* const> regions) {
   std::vector<ff_region*> sealed(regions.begin(), regions.end());
   std::erase_if(sealed, [](ff_region* one) { return one->handle->kind != RegionKind::kSealed; });
-  for (std::size_t at = 0; at < sealed.size(); at += kMaxParts) {
-    const auto batch = std::span(sealed).subspan(at, std::min(kMaxParts, sealed.size() - at));
-    for (const JobReply& outcome : sync_each_successor(batch)) {
-      if (outcome.status != FF_OK)
-        throw Error(static_cast<Status>(outcome.status), outcome.message);
-    }
-  }
+  sync_in_batches(sealed, sync_each_successor);
 }
+
+void ff::sync_regions(std::span<ff_region* const> regions) { sync_in_batches(regions, sync_each); }
 
 bool ff::has_met_disk_failure() { return std::exchange(is_disk_failure_met, false); }
 

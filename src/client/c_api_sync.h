@@ -10,5 +10,7 @@ namespace ff {
 std::vector<JobReply> sync_each_successor(std::span<ff_region* const> regions);
 // The same for any number, all of which must succeed. It passes over writable ones.
 void sync_successors(std::span<ff_region* const> regions);
+// As ff_sync_region for each of a job's regions. They share their calls and their commits.
+void sync_regions(std::span<ff_region* const> regions);
 
 }  // namespace ff

@@ -2,6 +2,7 @@
 
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
+#include "protocol/checkpoint_names.h"
 
 namespace ff {
 namespace {
@@ -111,6 +112,8 @@ void Catalog::index(const RegionRecord& region) {
   } else {
     region_names_.erase({region.tenant, name});  // Its key would point into another record.
     region_names_[{region.tenant, name}] = &region;
+    if (number_after(kWholeMarkPrefix, std::string_view(name).substr(name.rfind('/') + 1)))
+      whole_marks_.emplace(region.tenant, id);
     for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
   }
   if (const RegionId table = region.info.state_of; table != 0) {
@@ -145,6 +148,7 @@ void Catalog::unindex(const RegionRecord& region) {
     doubted_versions_.erase(id);
   } else {
     erase_entry(region_names_, {region.tenant, name}, &region);
+    whole_marks_.erase({region.tenant, id});
     for (const RegionId version : earlier_versions(region.tenant, name)) review_version(version);
   }
   optimizer_states_.erase({region.info.state_of, id});
@@ -156,6 +160,23 @@ void Catalog::unindex(const RegionRecord& region) {
   Holdings& held = holdings_.at(region.tenant);
   held.regions.erase(id);
   if (held.regions.empty()) holdings_.erase(region.tenant);
+}
+
+// Its tables got their names together, before the wait for the disks.
+std::map<std::string, Nanos> Catalog::checkpoint_times(TenantId owner) const {
+  std::map<std::string, Nanos> times;
+  for (auto each = whole_marks_.lower_bound({owner, 0});
+       each != whole_marks_.end() && each->first == owner; ++each) {
+    const std::string_view name = regions_.at(each->second).spec.name;
+    const auto folder = folder_of_whole_mark(name);
+    if (!folder) continue;
+    const std::string_view path = name.substr(0, name.rfind('/') + 1);
+    const RegionRecord* table = first_within(owner, path, name);
+    if (table == nullptr) table = first_within(owner, path);
+    Nanos& latest = times[std::string(*folder)];
+    if (table != nullptr) latest = std::max(latest, table->info.published_at);
+  }
+  return times;
 }
 
 std::vector<RegionId> Catalog::optimizer_states(RegionId table) const {

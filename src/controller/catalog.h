@@ -369,6 +369,8 @@ class Catalog {
     return regions_.contains(id) && regions_.at(id).replaced;
   }
   [[nodiscard]] std::vector<RegionId> replaced_versions() const;
+  // When the latest whole checkpoint in each folder was taken: see protocol/checkpoint_names.h.
+  [[nodiscard]] std::map<std::string, Nanos> checkpoint_times(TenantId owner) const;
   // Every region that there has ever been has a lower id.
   [[nodiscard]] RegionId next_region() const { return counters_.next_region; }
   // What the regions take of the servers' room, which is what their tenants' quotas count.
@@ -613,6 +615,7 @@ class Catalog {
   std::set<NameKey> loose_names_;  // Those that no grant has.
   std::map<std::pair<TenantId, std::string_view>, const RegionRecord*> region_names_;
   std::set<std::tuple<TenantId, std::string_view, RegionId>> versions_;  // The replaced ones.
+  std::set<std::pair<TenantId, RegionId>> whole_marks_;  // Named so, in whatever folder.
   std::set<RegionId> loose_versions_;    // Those that no node holds, or whose lineage is deleted.
   std::set<RegionId> doubted_versions_;  // Those that would be loose, but are doubted.
   std::set<std::pair<RegionId, RegionId>> optimizer_states_;  // Each after its table.

@@ -340,11 +340,17 @@ class ControllerDaemon {
     }
     ledger_.peek([&](const Ledger::State& state) {
       for (const auto& [id, tenant] : state.catalog.tenants()) {
+        Json checkpoints = Json::array();
+        for (const auto& [folder, taken_at] : state.catalog.checkpoint_times(id)) {
+          const double age = static_cast<double>(read_clock(CLOCK_REALTIME) - taken_at) / kSecond;
+          checkpoints.push_back({{"folder", folder}, {"age_seconds", age}});
+        }
         stats["tenants"].push_back({{"tenant", std::to_string(id)},
                                     {"name", tenant.name},
                                     {"weight", tenant.weight},
                                     {"quota_bytes", tenant.quota_bytes},
-                                    {"used_bytes", state.catalog.used_bytes(id)}});
+                                    {"used_bytes", state.catalog.used_bytes(id)},
+                                    {"checkpoint", checkpoints}});
       }
     });
     return stats;

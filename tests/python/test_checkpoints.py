@@ -1,0 +1,181 @@
+"""fairfetch checkpoint and restore."""
+
+import contextlib
+import os
+import re
+import subprocess
+import threading
+import time
+import urllib.request
+from pathlib import Path
+
+import fairfetch
+import numpy as np
+import pytest
+from harness import FAIRFETCH, attempt, local_cluster, output, wait_for
+from test_disks import lose_every_server
+
+pytestmark = pytest.mark.timed
+SHAPE = 20_000, 16
+
+
+@pytest.fixture
+def job():
+    with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as attached:
+        yield attached
+
+
+def store(job, *names):
+    return [job.store(name, np.ones(SHAPE, "i8"), writable=True) for name in names]
+
+
+def fill(job, tables, value):
+    job.scatter([(each, slice(None), value) for each in tables])
+
+
+def values_in(tables):
+    return np.unique([each[:] for each in tables]).tolist()
+
+
+def names_in(job, folder):
+    return [each.name.removeprefix(folder) for each in job.entries(folder)]
+
+
+def checkpoint_ages():
+    config = Path(os.environ["FAIRFETCH_DIR"], "cluster.toml").read_text()
+    address = re.search(r'(?s)\[\[controller]].*?admin = "(.*?)"', config)[1]
+    headers = {"Authorization": "Bearer " + output(FAIRFETCH, "metrics-token").strip()}
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(urllib.request.Request(f"http://{address}/metrics", headers=headers)) as page:
+        ages = re.findall(r'checkpoint_age_seconds\{.*folder="(.*?)".*} (.*)', page.read().decode())
+    return {folder: float(age) for folder, age in ages}
+
+
+@contextlib.contextmanager
+def checkpointing(*arguments):
+    command = [FAIRFETCH, "checkpoint", *map(str, arguments)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def test_the_latest_is_restored_and_only_so_many_are_kept(job):
+    tables = store(job, "users", "model/items", "model/bias")
+    job.store("run/2024/notes", np.arange(5))
+    for value in range(4):
+        fill(job, tables, value)
+        output(FAIRFETCH, "checkpoint", "run", "users", "model/", "--keep", 3 if value < 3 else 1)
+        assert len(names_in(job, "run/checkpoint-")) == 4 * (value + 1 if value < 3 else 1)
+    assert names_in(job, "run/") == ["2024/notes"] + [
+        f"checkpoint-000004/{name}" for name in (".whole-3", "model/bias", "model/items", "users")
+    ]
+    fill(job, tables, 9)
+    job.delete("users")
+    assert "checkpoint-000004" in output(FAIRFETCH, "restore", "run/")
+    assert values_in([job.table("users"), *tables[1:]]) == [3]
+
+
+def test_one_that_is_not_whole_does_not_count(job):
+    tables = store(job, "a", "b")
+    for value in 2, 3:
+        fill(job, tables, value)
+        output(FAIRFETCH, "checkpoint", "run", "a", "b")
+    job.delete("run/checkpoint-000002/b")
+    job.snapshot({f"run/checkpoint-000003/{name}": each for name, each in zip("ab", tables)})
+    output(FAIRFETCH, "restore", "run")
+    assert values_in(tables) == [2]
+    output(FAIRFETCH, "checkpoint", "run", "a", "b")
+    assert {name[:6] for name in names_in(job, "run/checkpoint-")} == {"000001", "000004"}
+
+
+def test_no_older_one_goes_while_a_disk_fails(job):
+    tables = store(job, "a")
+    output(FAIRFETCH, "checkpoint", "run", "a", "--keep", 1)
+    before = names_in(job, "run/")
+    fill(job, tables, 2)
+    folders = list(Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.sealed"))
+    for each in folders:
+        each.rename(each.with_suffix(".away"))
+        each.touch()
+    failed = attempt(FAIRFETCH, "checkpoint", "run", "a", "--keep", 1)
+    assert failed.returncode == 1 and "has not reached the disks" in failed.stderr
+    assert names_in(job, "run/") == before
+    output(FAIRFETCH, "restore", "run")
+    assert values_in(tables) == [1]
+
+
+def test_mistakes_are_named(job):
+    store(job, "a")
+    job.store("sealed", np.arange(5))
+    for arguments, status, words in [
+        (["restore", "run"], 1, "no whole checkpoint"),
+        (["checkpoint", "run", "a", "b"], 1, "'b'"),
+        (["checkpoint", "run", "b", "--every", 1], 1, "'b'"),
+        (["checkpoint", "run", "sealed"], 1, "is sealed"),
+        (["checkpoint", "/", "a"], 1, "a folder"),
+        (["checkpoint", "run", "a", "--keep", 0], 2, "--keep"),
+        (["checkpoint", "run", "a", "--every", "nan"], 2, "--every"),
+    ]:
+        result = attempt(FAIRFETCH, *arguments)
+        assert result.returncode == status and words in result.stderr, result.stderr
+    assert not names_in(job, "run/")
+
+
+def test_a_metric_gives_the_age_of_the_latest(job):
+    store(job, "a")
+    output(FAIRFETCH, "checkpoint", "old", "a")
+    between = time.time()
+    output(FAIRFETCH, "checkpoint", "runs/new", "a")
+    least = time.time() - between
+    ages = checkpoint_ages()
+    assert ages["old"] >= least and 0 <= ages["runs/new"] <= time.time() - between
+    job.rename_folder("runs", "moved")
+    job.delete_many([each.name for each in job.entries("old/")])
+    assert list(checkpoint_ages()) == ["moved/new"]
+
+
+def test_a_power_cut_in_training_loses_only_what_came_after_the_last(job):
+    tables, steps, stop = store(job, "a", "b"), [1], threading.Event()
+
+    def train():
+        with contextlib.suppress(fairfetch.Error):
+            while not stop.is_set():
+                job.add([(each, slice(None), 1) for each in tables])
+                steps.append(steps[-1] + 1)
+
+    (trainer := threading.Thread(target=train)).start()
+    with checkpointing("run", "a", "b", "--every", 0.2, "--keep", 1) as process:
+        wait_for(lambda: len(steps) > 3)
+        least = steps[-1]
+        begun = {name[:6] for name in names_in(job, "run/checkpoint-")} | {"000000"}
+        while int(re.search(r"-(\d+)/", process.stdout.readline())[1]) < int(max(begun)) + 2:
+            pass
+        lose_every_server()
+        stop.set()
+        trainer.join()
+        output(FAIRFETCH, "restore", "run", "--node", 1)
+        (value,) = values_in(tables)
+        assert least <= value <= steps[-1] + 1
+        fill(job, tables, -1)
+
+        def has_gone_on():
+            with contextlib.suppress(fairfetch.Error):
+                return -1 in [job.table(x.name)[0, 0] for x in job.entries("run/") if x.size_bytes]
+
+        wait_for(has_gone_on)
+    assert process.returncode == 0
+
+
+def test_a_restore_from_a_snapshot_that_is_lost_in_part_says_so_and_can_be_repeated(job):
+    tables = store(job, "a", "b")
+    saved = job.snapshot({"saved/a": tables[0], "saved/b": tables[1]})
+    job.sync()
+    (unsaved,) = job.snapshot({"unsaved": tables[1]}, writable=True)
+    lose_every_server()
+    unsaved.region.write(0, saved[1].region.read(0))
+    with pytest.raises(fairfetch.Error, match="half-way.*lost"):
+        job.restore({tables[0]: saved[0], tables[1]: unsaved})
+    job.restore({"a": saved[0], "b": saved[1]})
+    assert values_in(tables) == [1]
