@@ -13,7 +13,7 @@ bool have_same_bytes(Bytes left, Bytes right) {
 }  // namespace
 
 RestorePacker::Saved RestorePacker::find_saved(ShardId shard, BlockKey key, std::uint64_t end,
-                                               Nanos now) {
+                                               Nanos now) const {
   if (key.block >= end) return {key};
   Block* block = replica_.store.find(shard, key);
   if (block != nullptr && block->written()) return {key, block};

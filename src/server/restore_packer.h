@@ -27,7 +27,7 @@ class RestorePacker {
     std::optional<Reason> refusal;
   };
 
-  Saved find_saved(ShardId shard, BlockKey key, std::uint64_t end, Nanos now);
+  [[nodiscard]] Saved find_saved(ShardId shard, BlockKey key, std::uint64_t end, Nanos now) const;
   [[nodiscard]] Bytes bytes_of(RegionId region, const Block* block) const;
   [[nodiscard]] bool is_usable(ShardId shard, BlockKey key, const Block* block) const;
   // Whether its present bytes will stay until another write begins.

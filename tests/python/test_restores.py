@@ -46,7 +46,8 @@ def test_random_histories_match_numpy(job, other, seed):
         return rng.integers(1, 100, (count, *row_shape)).astype(dtype)
 
     def random_count():
-        return int(rng.choice([0, 3, 600_000 // dtype.itemsize // np.prod(row_shape)]) * rng.random())
+        many = 600_000 // dtype.itemsize // np.prod(row_shape)
+        return int(rng.choice([0, 3, many]) * rng.random())
 
     name, rows = new_name(), random_rows(random_count())
     if rng.random() < 0.3:

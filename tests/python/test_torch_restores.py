@@ -110,7 +110,8 @@ def test_rows_that_were_appended_since_get_zeros_and_fresh_states(job, is_inline
     table.append(np.ones((30_000, 8)))
     step()
     job.restore({table: saved})
-    assert len(table) == 31_001 and np.array_equal(table[:1001], saved[:]) and not table[1001:].any()
+    assert len(table) == 31_001 and np.array_equal(table[:1001], saved[:])
+    assert not table[1001:].any()
     assert torch.equal(state_of(optimizer)[1][:1001], states)
     assert not state_of(optimizer)[1][1001:].any()
 

@@ -26,7 +26,7 @@ class _Part(ctypes.Structure):
 
 def restore(job: "Job", tables: Restores) -> None:
     if not isinstance(tables, Mapping):
-        raise TypeError("give a dict that has each table with the snapshot that it is to go back to")
+        raise TypeError("give a dict that has each table with the snapshot to go back to")
     for table, saved in tables.items():
         _check_pair(job, table, saved)
     handles: list[Handle] = []  # So that no other thread can free one meanwhile.
