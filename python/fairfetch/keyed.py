@@ -37,6 +37,7 @@ for _call, _result, _arguments in (
     (lib.ff_has_keys, c_int, [c_void_p, c_void_p, c_size_t, c_void_p]),
     (lib.ff_list_keys, c_int, [c_void_p, c_void_p, c_void_p]),
     (lib.ff_free_keys, None, [c_void_p]),
+    (lib.ff_is_beyond_restoring, c_int, [c_void_p, c_void_p, c_void_p]),
     (lib.ff_forget_other_keys, c_int, [c_void_p, c_void_p, c_size_t]),
     (lib.ff_clear_other_states, c_int, [c_void_p]),
 ):
@@ -174,6 +175,13 @@ class KeyedTable(Table):
 def require_numbered(rows: object, what: str) -> None:
     if isinstance(rows, KeyedTable):
         raise TypeError(f"{what} must have rows that are numbered from 0, and {rows!r} has keys")
+
+
+def is_beyond_restoring(region: Region, saved: Table) -> bool:
+    """Whether it is a keyed table that has lost blocks, which can only be replaced."""
+    is_so = c_int()
+    check(lib.ff_is_beyond_restoring(region._handle, saved.region._handle, ctypes.byref(is_so)))
+    return bool(is_so)
 
 
 def _open(job: Membership, name: str, options: _Options) -> Region:

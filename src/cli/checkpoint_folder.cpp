@@ -5,6 +5,7 @@
 
 #include "client/c_api_sync.h"
 #include "client/cut_calls.h"
+#include "client/keyed/restoring.h"
 #include "fairfetch/snapshots.h"
 #include "protocol/checkpoint_names.h"
 
@@ -160,17 +161,19 @@ void CheckpointFolder::restore(const Checkpoint& checkpoint) const {
   std::vector<ff_restore_part> parts;
   Regions models;
   std::vector<std::string> missing;
+  bool replaces = false;
   for (std::size_t at = 0; at < tables.size(); ++at) {
-    if (tables[at]) {
+    if (tables[at] && !keyed::is_beyond_restoring(*tables[at], *saved[at])) {
       parts.push_back({tables[at].get(), saved[at].get()});
     } else {
+      replaces = replaces || tables[at];
       models.push_back(saved[at].get());
       missing.push_back(checkpoint.tables[at]);
     }
   }
   require_ok(ff_restore(parts.data(), parts.size()));
   try {
-    snapshot_as(models, missing, {.writable = 1});
+    snapshot_as(models, missing, {.writable = 1, .replace = replaces ? 1 : 0});
   } catch (const Error& error) {
     fail(error.status(), "the restore stopped half-way, and must be repeated: {}", error.what());
   }

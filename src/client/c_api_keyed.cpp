@@ -1,13 +1,14 @@
 // The C ABI's keyed tables.
 #include "client/keyed/forgetting.h"
 #include "client/keyed/numbering.h"
+#include "client/keyed/restoring.h"
 #include "client/step_terms_of.h"
 #include "protocol/state_layout.h"
 
 namespace ff::keyed {
 namespace {
 
-using OwnedTable = std::unique_ptr<ff_region, decltype(&ff_close)>;
+using OwnedTable = OwnedRegions::value_type;
 
 Table& table_of(const ff_region* region) {
   require(region);
@@ -31,7 +32,7 @@ OwnedTable create(ff_job* job, const char* name, const ff_keyed_options& options
   ff_region* made = nullptr;
   require_ok(has_states ? ff_create_for_steps(job, name, &own, &step, options.min_servers, &made)
                         : ff_create_wide(job, name, &own, row_bytes, options.min_servers, &made));
-  OwnedTable table(made, ff_close);
+  OwnedTable table(made);
   std::vector<std::byte> start(kHeaderBytes + sizeof(Space));
   const Space space;
   std::memcpy(start.data(), &header, sizeof header);
@@ -57,7 +58,7 @@ OwnedTable open_or_create(ff_job* job, const char* name, const ff_keyed_options&
     }
   }
   require_ok(status);
-  return {found, ff_close};
+  return OwnedTable(found);
 }
 
 }  // namespace
@@ -128,6 +129,14 @@ ff_status ff_list_keys(ff_region* region, uint64_t** keys, size_t* count) {
 
 // NOLINTNEXTLINE(readability-non-const-parameter): it frees them.
 void ff_free_keys(uint64_t* keys) { delete[] keys; }
+
+// For the Python package's restores alone.
+extern "C" FF_API ff_status ff_is_beyond_restoring(ff_region* table, ff_region* saved, int* is_so) {
+  return guarded([&] {
+    require(table, saved, is_so);
+    *is_so = ff::keyed::is_beyond_restoring(*table, *saved) ? 1 : 0;
+  });
+}
 
 // These two are for the Python package's load_state_dict alone. The first forgets all keys but
 // these. The second gives all keys but the step's a state of zeros.

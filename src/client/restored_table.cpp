@@ -59,6 +59,11 @@ RestoredTable::RestoredTable(const ff_restore_part& part)
   table_.handle->check_writable();
   if (info().kind == RegionKind::kSealed) refuse("it is to be sealed");
   if (info().state_of != 0) refuse("an optimizer's state is restored only with its table");
+  by_key_ = keyed::Restoring::of(table_, saved_);
+  if (by_key_) {
+    describe_rows({&table_, &saved_, keyed::kHeaderBytes, by_key_->row_bytes(), sizeof(float)});
+    return;
+  }
   require_ok(read_header(saved_, saved_header_));
   const ff_status status = saved_header_ ? read_header(table_, header_) : FF_OK;
   if (!needs_whole_write(status)) require_ok(status);
@@ -167,7 +172,7 @@ void RestoredTable::write_head() {
   const std::uint64_t start = 0;
   const std::byte zero{};
   const ff_status status = ff_scatter_add(&table_, &start, 1, 1, &zero, FF_INT8);
-  if (!needs_whole_write(status)) require_ok(status);
+  if (by_key_ || !needs_whole_write(status)) require_ok(status);
   if (status == FF_OK && (header_ || !saved_header_)) return lengthen();
   const ByteLayout layout = info().layout();
   const std::uint64_t blocks = saved_header_ ? layout.blocks_for(first_byte_) : 1;
@@ -212,6 +217,7 @@ bool RestoredTable::can_servers_do_it(std::size_t shard_count) const {
 }
 
 void RestoredTable::divide(SnapshotCall& call, std::size_t shard_count) {
+  if (by_key_) return;
   const ByteLayout layout = info().layout();
   const std::uint64_t first = std::max<std::uint64_t>(layout.blocks_for(first_byte_), 1);
   if (first >= info().blocks() || !can_servers_do_it(shard_count)) {
@@ -236,6 +242,7 @@ void RestoredTable::divide(SnapshotCall& call, std::size_t shard_count) {
 }
 
 bool RestoredTable::copy_some() {
+  if (by_key_) return by_key_->copy_some(states_);
   if (left_.empty()) return false;
   BlockSpan& span = left_.front();
   const std::uint64_t end = std::min(span.end, (span.begin / kBlocksAtOnce + 1) * kBlocksAtOnce);

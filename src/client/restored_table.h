@@ -4,9 +4,9 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "client/cut_calls.h"
+#include "client/keyed/restoring.h"
 #include "client/npy_header.h"
 #include "fairfetch/snapshots.h"
 #include "fairfetch/steps.h"
@@ -35,11 +35,7 @@ class RestoredTable {
   [[nodiscard]] std::size_t state_count() const { return states_.size(); }
 
  private:
-  struct State {
-    ff_region* own = nullptr;
-    ff_region* saved = nullptr;  // Null: it starts afresh.
-    StepTerms terms;
-  };
+  using State = RestoredState;
   struct BlockSpan {
     std::uint64_t begin = 0;
     std::uint64_t end = 0;
@@ -77,7 +73,8 @@ class RestoredTable {
   std::uint64_t saved_end_ = 0;  // In the table. Zeros follow.
   std::uint64_t row_bytes_ = 0;
   std::uint64_t element_bytes_ = 0;
-  std::map<int, State> states_;  // By ff_rule.
+  RestoredStates states_;
+  std::optional<keyed::Restoring> by_key_;  // It then writes all the rows.
   OwnedRegions made_states_;
   std::deque<BlockSpan> left_;
 };

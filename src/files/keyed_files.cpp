@@ -26,7 +26,7 @@ std::optional<std::uint64_t> count_index_changes(const fairfetch::Region& region
   });
   if (status == FF_INVALID || status == FF_CORRUPT || status == FF_OUT_OF_RANGE)
     return std::nullopt;
-  keyed::require_ok(status);
+  require_ok(status);
   return changes;
 }
 

@@ -2,6 +2,8 @@ import copy
 import multiprocessing
 import pickle
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -277,7 +279,7 @@ def test_random_programs_give_what_a_dictionary_does(job, elsewhere, seed):
         table, owner = handles[at], elsewhere if at == 1 else job
         ids = random.choice(pool[:30 * (turn + 1)], random.choice([0, 1, 7, 70, 400]))
         given, rows = in_some_form(random, ids), random.random((len(ids), dim), np.float32)
-        action = random.choice("set add add read many check open save".split())
+        action = random.choice("set add add read many check open save back".split())
         if action == "set":
             table[given] = rows
             model.write(ids, rows, adds=False)
@@ -297,6 +299,10 @@ def test_random_programs_give_what_a_dictionary_does(job, elsewhere, seed):
             model.check(table, ids)
         elif action == "open":
             handles[at] = pickle.loads(pickle.dumps(table)) if turn % 2 else owner.table("t")
+        elif action == "back" and saved:
+            number = random.integers(len(saved))
+            owner.restore({table if turn % 2 else "t": owner.table(f"saved {number}")})
+            model = Dictionary(model.blank, saved[number].rows)
         else:
             owner.snapshot({f"saved {len(saved)}": table})
             saved.append(Dictionary(model.blank, model.rows))
@@ -304,6 +310,51 @@ def test_random_programs_give_what_a_dictionary_does(job, elsewhere, seed):
         model.check(table, pool)
     for number, each in enumerate(saved):
         each.check(elsewhere.table(f"saved {number}"), pool[::5])
+
+
+def test_a_restore_takes_any_table_with_the_same_initial_values(job):
+    table, other, ids = job.keyed_table("t", 4), job.keyed_table("other", 4), random_ids(4000)
+    table[ids[:1000]], other[ids[500:]] = 1, 2
+    job.restore({table: other})
+    assert_array_equal(table[ids], other[ids])
+    assert_array_equal(table.keys(), other.keys())
+    dense = job.empty("dense", (9, 4), np.float32)
+    for words, pair in [
+        ("seeds differ", {table: job.keyed_table("seeded", 4, seed=1)}),
+        ("only one has keys", {table: dense}),
+        ("only one of them is a keyed table", {"t": dense}),
+        ("only one of them is a keyed table", {"dense": table}),
+    ]:
+        with pytest.raises((fairfetch.Error, ValueError), match=words):
+            job.restore(pair)
+    assert len(table) == 3500 and not dense[:].any()
+
+
+def test_restores_give_readers_and_writers_no_row_of_another_id(job, elsewhere):
+    """Each row holds its id or zeros, and an id whose row is not zeros must be listed."""
+    table, ids = job.keyed_table("t", 2, scale=0), 1 + np.arange(6000)
+    table[ids[:500]] = ids[:500, None]
+    (saved,), is_done = job.snapshot({"saved": table}), threading.Event()
+
+    def work(seed):
+        random, own = np.random.default_rng(seed), elsewhere.table("t")
+        while not is_done.is_set():
+            some = random.choice(ids, 50)
+            if seed != 0:
+                own[some] = some[:, None]
+            rows = own[some]
+            assert ((rows == some[:, None]) | (rows == 0) & (some[:, None] > 500)).all()
+
+    with ThreadPoolExecutor() as pool:
+        workers = [pool.submit(work, seed) for seed in range(3)]
+        try:
+            for _ in range(10):
+                job.restore({table: saved})
+        finally:
+            is_done.set()
+        for each in workers:
+            each.result()
+    assert table.contains(ids[table[ids].any(1)]).all()
 
 
 def test_the_manual(job):

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from harness import FAIRFETCH, first, local_cluster, output, wait_for
 from numpy.testing import assert_array_equal
+from test_disks import lose_every_server
 from test_keyed import FORK, random_ids
 from test_restored_tables import sockets
 
@@ -127,3 +128,27 @@ def test_handles_that_outlast_a_restore_from_a_backup_use_no_row_of_another_id(t
                 for ids, value in (kept, 1), (later, 3), (undone, 4):
                     assert (table[ids] == value).all()
                 assert len(table) == 9000
+
+
+@pytest.mark.parametrize("way", ["command", "call"])
+def test_a_checkpoint_brings_a_table_back_after_a_power_cut(way):
+    kept, later = random_ids(40_000).reshape(2, -1)
+    with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as job:
+        table = job.keyed_table("t", 16, scale=0)
+        table[kept] = 1
+        output(FAIRFETCH, "checkpoint", "run", "t")
+        table[later] = 2
+        lose_every_server()
+        (name,) = (each.name for each in job.entries("run/") if each.name.endswith("/t"))
+        with pytest.raises(fairfetch.Error, match="restore it by name"):
+            job.restore({table: job.table(name)})
+        if way == "command":
+            output(FAIRFETCH, "restore", "run")
+        else:
+            job.restore({"t": job.table(name)})
+        with pytest.raises(fairfetch.Error):
+            table[later]
+        table = job.keyed_table("t", 16)
+        assert len(table) == len(kept) and (table[kept] == 1).all() and not table[later].any()
+        table.add(later, 1)
+        assert (table[table.keys()] == 1).all()

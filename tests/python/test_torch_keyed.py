@@ -2,11 +2,13 @@
 
 import copy
 import io
+import subprocess
+import sys
 
 import numpy as np
 import pytest
 import torch
-from harness import FAIRFETCH, output
+from harness import FAIRFETCH, SOURCE, output
 from numpy.testing import assert_array_equal
 from test_torch_ranks import started_ranks
 from torch.nn.parallel import DistributedDataParallel
@@ -187,7 +189,7 @@ def reloaded(anything, is_zip=True, **options):
     return torch.load(io.BytesIO(file.getvalue()), **options)
 
 
-WAYS = "snapshot", "file", "state_dict", "save", "old save", "deepcopy"
+WAYS = "restore", "snapshot", "file", "state_dict", "save", "old save", "deepcopy"
 
 
 @pytest.mark.parametrize("made_for", [None, Adam])
@@ -200,6 +202,7 @@ def test_training_goes_on_from_a_checkpoint(job, way, made_for, tmp_path):
     job.snapshot({"saved/keyed": keyed})
     keys = keyed.keys()
     saved = {
+        "restore": lambda: job.table("saved/keyed"),
         "snapshot": lambda: job.table("saved/keyed"),
         "file": lambda: output(FAIRFETCH, "get", "saved", tmp_path / "saved"),
         "old save": lambda: reloaded((module, optimizer), is_zip=False, weights_only=False),
@@ -210,7 +213,9 @@ def test_training_goes_on_from_a_checkpoint(job, way, made_for, tmp_path):
     step(module, optimizer, later)
     expected = keyed[IDS]
 
-    if way == "snapshot":
+    if way == "restore":
+        job.restore({keyed: saved})
+    elif way == "snapshot":
         module = EmbeddingBag(job.snapshot({"keyed": saved}, writable=True, replace=True)[0])
         optimizer = Adam([module], lr=0.1)
     elif way == "file":
@@ -263,3 +268,28 @@ def test_mistakes(job, keyed, dense):
     with pytest.raises(RuntimeError, match="can't be averaged"):
         torch.optim.swa_utils.AveragedModel(Embedding(keyed)).update_parameters(Embedding(keyed))
     assert len(keyed) == 0
+
+
+def test_the_example_resumes_while_it_is_served(job):
+    def start(*words):
+        command = [sys.executable, SOURCE / "examples" / "raw_ids.py", *words]
+        return subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+
+    def served():
+        return float(server.stdout.readline().split()[1])
+
+    with start("serve") as server:
+        try:
+            assert served() < 0.6
+            with start("train", "--steps", "1000000") as trainer:
+                assert trainer.stdout.readline() == "starting after step 0\n"
+                assert trainer.stdout.readline().startswith("saved step 50,")
+                trainer.kill()
+            done = max(int(each.name.split("/")[1]) for each in job.entries("checkpoints/"))
+            printed = output(sys.executable, *trainer.args[1:-1], done + 200)
+            assert printed.startswith(f"starting after step {done}\n")
+            assert printed.endswith(f"saved step {done + 200}, with 5000 users\n")
+            while served() < 0.9:
+                pass
+        finally:
+            server.kill()

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Optional, Union
 
 from fairfetch._core.abi import Error, Handle, Rows, Status, check, lib
 from fairfetch._tables.snapshots import PENDING, snapshot, step_of
+from fairfetch.keyed import KeyedTable, is_beyond_restoring
 
 if TYPE_CHECKING:
     from fairfetch.job import Job
@@ -32,6 +33,7 @@ def restore(job: "Job", tables: Restores) -> None:
     handles: list[Handle] = []  # So that no other thread can free one meanwhile.
     parts: list[_Part] = []
     missing: dict[str, Table] = {}
+    replaces = False
     with contextlib.ExitStack() as opened:
         for table, saved in tables.items():
             if not isinstance(table, str):
@@ -39,6 +41,9 @@ def restore(job: "Job", tables: Restores) -> None:
                 rows = table._offset, table._row_bytes, table.dtype.itemsize, table._rows
             elif (found := _open(job, table)) is not None:
                 region = opened.enter_context(found)
+                if is_beyond_restoring(region, saved):
+                    missing[table], replaces = saved, True
+                    continue
                 sizes = saved._row_bytes, saved.dtype.itemsize
                 rows = (0, 0, 0, 0) if saved._offset else (0, *sizes, 0)
             else:
@@ -48,7 +53,7 @@ def restore(job: "Job", tables: Restores) -> None:
             parts.append(_Part(handles[-2].address, handles[-1].address, *rows))
         if parts:
             _run(job, parts)
-    for made in snapshot(job, missing, writable=True, replace=False):
+    for made in snapshot(job, missing, writable=True, replace=replaces):
         made.region.close()
 
 
@@ -63,6 +68,8 @@ def _check_pair(job: "Job", table: Union["Table", str], saved: "Table") -> None:
         return
     if (table.dtype, table.shape[1:]) != (saved.dtype, saved.shape[1:]):
         raise ValueError(f"can't restore {table!r} from {saved!r}, which has other rows")
+    if isinstance(table, KeyedTable) != isinstance(saved, KeyedTable):
+        raise ValueError(f"can't restore {table!r} from {saved!r}: only one has keys")
     if (table._offset == 0) != (saved._offset == 0):
         raise ValueError(f"can't restore {table!r} from {saved!r}: only one is a .npy file")
 

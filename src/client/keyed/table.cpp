@@ -123,10 +123,6 @@ std::uint64_t fresh_seed() {
   return seed;
 }
 
-void require_ok(ff_status status) {
-  if (status != FF_OK) fail(status, "{}", ff_last_error());
-}
-
 void perform(std::span<const TableAccess> due) {
   Cursor& cursor = begin_rows_call(&due[0].table->numbered);
   RowParts& reads = cursor.rows().parts();

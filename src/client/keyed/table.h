@@ -4,7 +4,7 @@
 #include <forward_list>
 #include <optional>
 
-#include "client/c_api.h"
+#include "client/cut_calls.h"
 #include "client/keyed/allotment.h"
 #include "client/keyed/known_keys.h"
 
@@ -65,9 +65,6 @@ std::shared_ptr<Table> open_table(ff_region& region);
 
 // Differs in every process, forked or not.
 std::uint64_t fresh_seed();
-
-// Throws the failure of a call of the C ABI.
-void require_ok(ff_status status);
 
 struct TableAccess {
   Table* table = nullptr;
