@@ -126,7 +126,8 @@ std::optional<Reason> PreparedWrite::lay_out_steps(Item& item) {
   const std::size_t row_bytes = terms.row_bytes();
   const std::size_t input_bytes = terms.input_bytes();
   // A state is set by a new version of its row's block too, which needs some patch.
-  const auto length = static_cast<std::uint16_t>(terms.sets_state == StepTerms::kStateAlone ? 1 : row_bytes);
+  const auto length =
+      static_cast<std::uint16_t>(terms.sets_state == StepTerms::kStateAlone ? 1 : row_bytes);
   item.first_range = ranges_.size();
   std::size_t end = 0;
   item.given.for_each([&](const PatchHead& patch, Bytes given) {
