@@ -22,8 +22,7 @@ using Chance = ComingWriters::Chance;
 bool opens_to_write(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
 
 // Numbers begin at random, so that one tells a descriptor from those of other filesystems.
-Tree::Tree(const ff_job_options& options)
-    : store_(options), pages_parquet_(options.prefetch == FF_PREFETCH_AUTO) {
+Tree::Tree(const ff_job_options& options) : store_(options) {
   refer_to_folder("");
   std::random_device random;
   last_number_ = std::uniform_int_distribution<InodeNumber>(1U << 30, 1U << 31)(random);
@@ -386,7 +385,7 @@ void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, In
   }
   std::erase_if(file.identity->inodes, [&](InodeNumber each) { return !inodes_.contains(each); });
   file.identity->inodes.insert(number);
-  file.is_paged = pages_parquet_ && path.ends_with(".parquet") && is_sealed(file.version) &&
+  file.is_paged = path.ends_with(".parquet") && is_sealed(file.version) &&
                   !file.version->states() && !file.lockable->has_been_locked;
   inodes_.at(number).second.is_paged |= file.is_paged;
   const bool is_overtaken = identities_[path].lock() != file.identity;

@@ -189,7 +189,6 @@ class Tree {
   std::vector<std::string> drafts_within(const std::string& folder);
 
   Store store_;
-  const bool pages_parquet_;
   std::atomic<bool> has_set_aside_ = false;
   const Outcomes outcomes_{std::bind_front(&Tree::note_publication, this),
                            [this] { has_set_aside_ = true; }};
