@@ -25,7 +25,7 @@ concept Vector = std::same_as<T, std::vector<typename T::value_type>>;
 template <typename T>
 concept Tail = std::derived_from<T, Bytes>;
 
-using Count = std::uint32_t;
+using ListSize = std::uint32_t;
 
 template <typename T, typename Visitor>
 void visit_leaves(T& value, const Visitor& visitor) {
@@ -45,7 +45,7 @@ std::size_t head_bytes(const T& value) {
   std::size_t bytes = 0;
   visit_leaves(value, [&]<typename Leaf>(const Leaf& leaf) {
     if constexpr (Vector<Leaf>) {
-      bytes += sizeof(Count) + leaf.size() * head_bytes(typename Leaf::value_type{});
+      bytes += sizeof(ListSize) + leaf.size() * head_bytes(typename Leaf::value_type{});
     } else if constexpr (!Tail<Leaf>) {
       bytes += sizeof leaf;
     }
@@ -95,7 +95,7 @@ void write_leaves(const T& value, char*& next, Bytes& tail) {
     if constexpr (Tail<Leaf>) {
       tail = leaf;
     } else if constexpr (Vector<Leaf>) {
-      write_leaves(static_cast<Count>(leaf.size()), next, tail);
+      write_leaves(static_cast<ListSize>(leaf.size()), next, tail);
       for (const auto& element : leaf) write_leaves(element, next, tail);
     } else {
       std::memcpy(std::exchange(next, next + sizeof leaf), &leaf, sizeof leaf);
@@ -131,7 +131,7 @@ void read_leaves(T& value, Bytes& rest) {
       leaf = rest.last(kBlockBytes);
       rest = rest.first(rest.size() - kBlockBytes);
     } else if constexpr (Vector<Leaf>) {
-      Count count = 0;
+      ListSize count = 0;
       read_leaves(count, rest);
       require_bytes(rest, count * head_bytes(typename Leaf::value_type{}));
       leaf.resize(count);
