@@ -50,6 +50,10 @@ They were taken before writes were prepared without the lock.
 | `fairfetch restore`, every block changed | 36, 38 | 80, 76 | 515, 568 |
 | `fairfetch checkpoint` | 124, 128 | 268, 273 | 10,193, 21,100 |
 
+A changed block has one changed row. With the states apart, and writes prepared without the lock, 3.4 GB took 497 ms for the snapshot, 140 to 167, 200 to 225 and 675 to 753 ms for the three restores,
+and 11.5 and 22.0 s for a checkpoint. Those restores cost a step for each row that differs, and one of every row was not timed. The 26 small tables took 111 to 750 ms in that turn, for a cause that was not found.
+Each second checkpoint took twice as long as the first, which was not explained either.
+
 **What stands in the way.** A restore of every block costs what a snapshot does, and by the code for the same reason: both copies check each of the snapshot's blocks, 1.7 GB a server. That was not profiled.
 A checkpoint waits for three copies on disks, which here are 10 GB on one virtual disk that others were using. A `sync` alone took 7.8 s. It writes every block each time: saving only those that changed since the last would need segments that refer to another region's.
 
@@ -57,3 +61,4 @@ A checkpoint waits for three copies on disks, which here are 10 GB on one virtua
 
 The simulator restores beside steps under random faults, and `spec/table_restores.pml` fails without any one of its seven rules. `spec/shared_frames.pml` is the first model of shared frames, with six.
 It held without the rule that a waiting share holds its frame, until it checked that the frame is in use when the share's turn comes: with two blocks, nobody took the freed frame in time.
+A planted restore that shares a damaged frame was not caught at first. The frame keeps its checksum, so the test's read had it mended. The test now looks at both copies before it reads.

@@ -385,6 +385,11 @@ TEST_F(RestoredBlock, ComesFromTheOtherCopyIfTheSnapshotsIsDamaged) {
   EXPECT_EQ(writer.write(1, {2}), FF_OK);
   flip_a_bit(cluster.servers[cluster.map().shards[0].primary], 0, {saved[0].id, 1}, 0);
   EXPECT_EQ(restore(), FF_OK);
+  for (ServerHost& host : cluster.servers) {  // A read would have the block mended.
+    host.server()->for_each_block(0, [&](const BlockCopy& block) {
+      EXPECT_TRUE(block.key.region != region.id || checksum(block.key, block.data) == block.crc);
+    });
+  }
   EXPECT_EQ(reader.read(1).row[0], 1);
 }
 
