@@ -31,6 +31,7 @@ Steps refuse lost blocks, so two passes before it write those whole, the state's
 The server's own writes had no term, since a snapshot's go to hidden regions. A restore's have one, which only the program's questions put off.
 
 **Tables that have grown** keep their length. Handles remember a length, and check it only for ids beyond it, so a shorter table would have acknowledged writes to rows that it no longer had.
+That still happens if the header was lost, and the length with it. Taking all of the region's room for the length would end it, but add rows that nobody appended. The cure is for a handle to hear of a restore, as it does of a new agent.
 
 **A checkpoint's mark** is an empty region, with the number of tables in its name. Any bytes in it would need a second wait for the disks. Renaming the folder in its place would not show that a table had been deleted from it.
 The controllers give the age, so that the metric still rises when the command has died.

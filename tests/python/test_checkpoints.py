@@ -179,3 +179,15 @@ def test_a_restore_from_a_snapshot_that_is_lost_in_part_says_so_and_can_be_repea
         job.restore({tables[0]: saved[0], tables[1]: unsaved})
     job.restore({"a": saved[0], "b": saved[1]})
     assert values_in(tables) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost header takes an older length")
+def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job):
+    (table,) = store(job, "a")
+    output(FAIRFETCH, "checkpoint", "run", "a")
+    (row,) = table.append(np.ones((1, SHAPE[1])))
+    lose_every_server()
+    output(FAIRFETCH, "restore", "run")
+    with contextlib.suppress(IndexError):
+        table[row] = 7
+        assert len(job.table("a")) > row
