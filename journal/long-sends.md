@@ -74,5 +74,7 @@ A server's work for small rows was also charged in bytes of a link of 25 Gb/s, w
 
 ## What stands in the way
 
-The flood still costs two to three times bare TCP's CPU. A node asks for 8 blocks at a time, and a server's allowance for one node ends a send early. When other threads want both cores, the sender waits for one (0.23 of a core beside the two tasks, with the link 78% full).
+The flood still costs two to three times bare TCP's CPU. Quick reads earn less than the whole leeway, and a server's allowance for one node may end a send early.
+I suspected nodes' requests of 8 blocks, but 16 (f9dd7155) changed nothing in three runs each: 0.56 to 0.60 of a core against 0.56 to 0.59, and 0.43 against 0.44 beside the two tasks. A flooding node's agent takes 0.9 of a core either way.
+When other threads want both cores, the sender waits for one (0.23 of a core beside the two tasks, with the link 78% full).
 It has no short time slices, since it would then take its core from writes, which are demand.

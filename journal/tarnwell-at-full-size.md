@@ -48,7 +48,10 @@ I suspected that nodes which all leave a busy copy at once overload its partner.
 | Half of them go to each, once either is full | 2.59 | 3,786, 14,764 |
 | Half of them go to each, always | 2.53 | 3,974, 13,874 |
 
-So leaving is what keeps such a group within the promise, and it stays.
+So leaving is what keeps such a group within the promise, and it stays. A run in which a quarter of the nodes leave did not finish.
+
+**The queue is for threads.** With four threads for single reads in place of two, that reader's p99 fell from 154 µs to 112, and its p99.9 from 294 to 144. The baseline fell as much, so the ratio stayed at 1.33, but waits of 250 µs were gone.
+I did not make that the default. A third thread [did not help a real server](late-threads.md), and a gain in the model alone would prove nothing. The next step is to measure real threads for single reads on 8 cores, and to charge the simulator what they cost.
 
 ## Known issues that I looked at and left
 
