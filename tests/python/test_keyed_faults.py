@@ -1,11 +1,12 @@
 import os
 import shutil
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, first, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
 from numpy.testing import assert_array_equal
 from test_disks import lose_every_server
 from test_keyed import FORK, random_ids
@@ -98,6 +99,44 @@ def test_writers_that_are_killed_as_they_insert_leave_nothing_wrong():
         is_written = (rows == unsure.view(np.uint16).reshape(-1, 4)).all(1)
         assert_array_equal(rows[~is_written], blank[unsure[~is_written]])
         assert_array_equal(fresh.keys(), np.sort(np.concatenate([ids, unsure])))
+
+
+def test_inserts_and_reads_go_on_through_crashes_of_their_agent():
+    """An add that fails may have taken effect only if it says so."""
+    batches, outcomes, done = random_ids(1 << 20).reshape(-1, 64), [], FORK.Event()
+    limit, start = FORK.RawValue("i", 0), (FAIRFETCH, "cluster", "start", "agent", 0)
+
+    def write(table):
+        for at, ids in enumerate(batches):
+            wait_for(lambda: at < limit.value or done.is_set())
+            if done.is_set():
+                return
+            try:
+                table.add(ids, ids[:, None] % 1000 + 1)
+            except fairfetch.Error as error:
+                outcomes.append(error.status.name)
+            else:
+                outcomes.append("OK")
+                assert_array_equal(table.take_async(ids).result()[:, 0], ids % 1000 + 1)
+
+    with local_cluster(slowdown=4), fairfetch.Job(timeout_ms=120_000) as job:
+        writer = ThreadPoolExecutor(1).submit(write, job.keyed_table("t", 1, scale=0))
+        try:
+            for crash in range(6):
+                goal = len(outcomes) + 20
+                limit.value = goal + 2000
+                wait_for(lambda: len(outcomes) >= goal or writer.done())
+                if crash != 5:
+                    os.kill(first("agent"), signal.SIGKILL)
+                    wait_for(lambda: not attempt(*start).returncode)
+        finally:
+            done.set()
+        writer.result()
+        table, ids = job.table("t"), batches[:len(outcomes)]
+        rows, said = table[ids][..., 0], np.array(outcomes)[:, None]
+        assert set(outcomes) <= {"OK", "WRITE_UNKNOWN", "TIMEOUT"}
+        assert ((rows == ids % 1000 + 1) & (said != "TIMEOUT") | (rows == 0) & (said != "OK")).all()
+        assert len(table) == table.contains(ids).sum()
 
 
 def test_handles_that_outlast_a_restore_from_a_backup_use_no_row_of_another_id(tmp_path):
