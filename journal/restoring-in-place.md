@@ -31,7 +31,8 @@ Steps refuse lost blocks, so two passes before it write those whole, the state's
 The server's own writes had no term, since a snapshot's go to hidden regions. A restore's have one, which only the program's questions put off.
 
 **Tables that have grown** keep their length. Handles remember a length, and check it only for ids beyond it, so a shorter table would have acknowledged writes to rows that it no longer had.
-That still happens if the header was lost, and the length with it. Taking all of the region's room for the length would end it, but add rows that nobody appended. The cure is for a handle to hear of a restore, as it does of a new agent.
+That still happened if the header was lost, and the length with it. Taking all of the region's room for the length would have added rows that nobody appended, and reading the header after each write would make all writers wait for every append.
+Now a handle checks its length again after a write unless the leases on the header's shard have held since it last did, which is the rule by which a cached header would be good. A header that is damaged in both copies ends no lease, so that case remains.
 
 **A checkpoint's mark** is an empty region, with the number of tables in its name. Any bytes in it would need a second wait for the disks. Renaming the folder in its place would not show that a table had been deleted from it.
 The controllers give the age, so that the metric still rises when the command has died.

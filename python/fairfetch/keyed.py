@@ -91,10 +91,12 @@ class KeyedTable(Table):
         self._refuses_writes, self._layout, self._rows = False, layout, _ANY_ID
         self.shape: Any = None, self.dim
 
-    def _require_rows(self, end: int, has_written: bool = False) -> None:
+    def _require_rows(self, end: int, has_written: bool = False) -> bool:
         """It has all ids."""
+        return True
 
-    _confirm = _require_rows
+    def _confirm(self, end: int, has_written: bool = False, /) -> None:
+        """Likewise."""
 
     def __repr__(self) -> str:
         return f"<fairfetch.KeyedTable {self.region.name!r}: float32[{self.dim}]>"

@@ -139,17 +139,21 @@ class Table(Rows):
             raise ValueError(f"region '{self.region.name}' is shorter than its .npy header says")
         return self._grow_to(rows)
 
-    def _require_rows(self, end: int, has_written: bool) -> None:
-        """For the base class, once the cluster may have been restored from a backup."""
+    def _require_rows(self, end: int, has_written: bool) -> bool:
+        """For the base class, once a restore may have shortened it. False if the header is lost,
+        so that any such restore comes after the write."""
         try:
             length = len(self)
         except Error as error:
             if not has_written:
                 raise
+            if error.status in (Status.DATA_LOST, Status.CORRUPT):
+                return False
             raise Error(Status.WRITE_UNKNOWN, f"can't confirm the write: {error}") from error
         if length < end:
             others = ", and only those were written" if has_written else ""
             raise IndexError(f"a restore has left the table only {length} rows{others}")
+        return True
 
     def append(self, rows: ArrayLike) -> range:
         """Adds rows at the end, and gives their ids. Any number of nodes may do so at once."""

@@ -55,12 +55,16 @@ PyObject* shorten(PyObject* self, PyObject* given) {
   return lengthen(self, given);
 }
 
-// _confirm(end) raises unless the table still has the rows below that, which have been read.
-PyObject* confirm(PyObject* self, PyObject* given) {
-  const long long end = PyLong_AsLongLong(given);
-  if (PyErr_Occurred() != nullptr) return nullptr;
+// _confirm(end, has_written=False) raises unless the table still has the rows below that.
+PyObject* confirm(PyObject* self, PyObject* arguments) {
+  long long end = 0;
+  int has_written = 0;
+  if (PyArg_ParseTuple(arguments, "L|p", &end, &has_written) == 0) return nullptr;
   return with_table(self, [&](const Rows& table, PyObject* handle) {
-    return handle == Py_None || still_has(table, end, [&] { return end; }) ? none() : nullptr;
+    return handle == Py_None || still_has(
+                                    table, end, [&] { return end; }, has_written != 0)
+               ? none()
+               : nullptr;
   });
 }
 
@@ -70,7 +74,7 @@ void destroy(PyObject* self) {
 }
 
 std::array<PyMethodDef, 9> methods{{
-    {"_confirm", confirm, METH_O},
+    {"_confirm", confirm, METH_VARARGS},
     {"_shorten", shorten, METH_O},
     {"_lengthen", lengthen, METH_O},
     {"_hint", table_methods::hint, METH_O},

@@ -8,6 +8,7 @@
 #define Py_LIMITED_API 0x03090000
 #include <Python.h>
 #include <fairfetch/rows.h>
+#include <fairfetch/snapshots.h>
 
 #include <algorithm>
 #include <array>
@@ -51,23 +52,30 @@ struct Rows {
   long long rows;  // -1 if it is keyed, and any 64 bits are an id.
   long long row_bytes;
   long long offset;
-  bool may_grow;             // Only Table can tell then where a negative id counts from.
-  std::uint64_t reopenings;  // Of the region, when its length was last confirmed.
+  bool may_grow;              // Only Table can tell then where a negative id counts from.
+  std::uint64_t reopenings;   // Of the region, when its length was last confirmed.
+  std::uint64_t header_term;  // Likewise its ff_region_first_block_term, after a write.
   Numpy numpy;
   std::size_t row_axes;
   std::array<Py_ssize_t, Numpy::kMaxAxes> row_shape;
 };
 
-// A restore from a backup can undo appends. So a call that has used rows below `end()`, trusting a
-// length of `known`, ends with this. False, with an exception set, if the table lacks them.
+// A restore from a backup, or after its header's loss, can undo appends. So a call that has used
+// rows below `end()`, trusting a length of `known`, ends with this. False, with an exception set,
+// if the table lacks them.
 template <typename End>
 bool still_has(const Rows& table, long long known, const End& end, bool has_written = false) {
   if (!table.may_grow) return true;
   const std::uint64_t reopenings = ff_region_reopenings(table.address);
-  if (reopenings == table.reopenings && known <= table.rows) return true;
+  const std::uint64_t term = has_written ? ff_region_first_block_term(table.address) : 0;
+  const bool has_kept_header = !has_written || (term != 0 && term == table.header_term);
+  if (reopenings == table.reopenings && known <= table.rows && has_kept_header) return true;
   PyObject* result = PyObject_CallMethod(table.self, "_require_rows", "Ki",
                                          static_cast<unsigned long long>(end()), int{has_written});
-  if (result != nullptr) reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
+  if (result != nullptr && result != Py_False) {
+    reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
+    reinterpret_cast<Rows*>(table.self)->header_term = term;
+  }
   Py_DecRef(result);
   return result != nullptr;
 }

@@ -181,13 +181,16 @@ def test_a_restore_from_a_snapshot_that_is_lost_in_part_says_so_and_can_be_repea
     assert values_in(tables) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost header takes an older length")
-def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job):
+@pytest.mark.parametrize("writes_while_lost", [False, True])
+def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job, writes_while_lost):
     (table,) = store(job, "a")
     output(FAIRFETCH, "checkpoint", "run", "a")
     (row,) = table.append(np.ones((1, SHAPE[1])))
+    table[row] = 6
     lose_every_server()
+    if writes_while_lost:
+        table[:table.region.block_bytes // (SHAPE[1] * table.dtype.itemsize)] = 6  # One block.
     output(FAIRFETCH, "restore", "run")
-    with contextlib.suppress(IndexError):
+    with pytest.raises(IndexError, match=f"only {row} rows"):
         table[row] = 7
-        assert len(job.table("a")) > row
+    assert len(job.table("a")) == len(table) == row

@@ -163,7 +163,7 @@ def _confirm_rows(steps: list[Step]) -> None:
     """Raises if a restore has undone the append of one."""
     for each in steps:
         if isinstance(each.table, Table):
-            each.table._confirm(int(each.ids.max(initial=-1)) + 1)
+            each.table._confirm(int(each.ids.max(initial=-1)) + 1, True)
 
 
 def _adding(steps: list[Step]) -> list[Write]:
