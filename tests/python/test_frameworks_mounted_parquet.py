@@ -8,8 +8,10 @@ import io
 import mmap
 import os
 import random
+import signal
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import duckdb
@@ -18,7 +20,7 @@ import numpy as np
 import polars
 import pyarrow.parquet
 import pytest
-from harness import FAIRFETCH, attempt, kill_all, local_cluster, wait_for
+from harness import FAIRFETCH, attempt, first, kill_all, local_cluster, wait_for
 from mounts import error_of, mounted
 
 PAGE = mmap.PAGESIZE
@@ -151,6 +153,35 @@ def test_a_deleted_file_gives_only_the_pages_that_are_cached(here, there):
 
 
 @pytest.mark.timed
+def test_reads_in_many_threads_are_right_while_a_server_and_the_agent_die():
+    contents = {f"{seed}.parquet": parquet(400_000, 20_000, seed) for seed in range(4)}
+    with local_cluster(servers=3), mounted(local="4M") as (folder, _):
+        for name, content in contents.items():
+            (folder / name).write_bytes(content)
+
+        def read(seed):
+            while not has_ended.is_set():
+                name, content = list(contents.items())[(seed := seed + 1) % len(contents)]
+                try:
+                    assert (folder / name).read_bytes() == content
+                except OSError as error:
+                    assert error.errno == errno.EIO
+
+        has_ended = threading.Event()
+        with concurrent.futures.ThreadPoolExecutor(6) as threads:
+            readers = threads.map(read, range(6))
+            try:
+                os.kill(first("server"), signal.SIGKILL)
+                read_at_random(folder, contents, 1, 50)
+                kill_all("agent")
+                start("agent", 0)
+                read_at_random(folder, contents, 2, 50)
+            finally:
+                has_ended.set()
+            list(readers)
+
+
+@pytest.mark.timed
 def test_reads_outlast_their_agent_and_lost_data_is_an_error():
     contents = {"a.parquet": parquet(900_000, 20_000)}
     with local_cluster(slowdown=2), mounted(local="2M") as (folder, _):
@@ -170,7 +201,8 @@ def test_reads_outlast_their_agent_and_lost_data_is_an_error():
 
 @pytest.mark.timed
 @pytest.mark.skipif(os.getuid() != 0, reason="it needs root, or else fusectl")
-def test_a_mount_that_is_killed_while_it_pushes_pages_leaves_nobody_waiting():
+@pytest.mark.parametrize("ending", [signal.SIGKILL, signal.SIGTERM])
+def test_a_mount_that_ends_while_it_pushes_pages_leaves_nobody_waiting(ending):
     script = """if True:
         import concurrent.futures, os, random, sys
         file = os.open(sys.argv[1], os.O_RDONLY)
@@ -188,6 +220,6 @@ def test_a_mount_that_is_killed_while_it_pushes_pages_leaves_nobody_waiting():
             command = [sys.executable, "-c", script, folder / "busy.parquet"]
             with subprocess.Popen(command, stdout=subprocess.PIPE) as reader:
                 assert reader.stdout.readline()
-                process.kill()
+                process.send_signal(ending)
                 process.wait(60)
                 reader.wait(60)
