@@ -1,5 +1,7 @@
 # What a query pays for the mount
 
+Parquet files have since [moved to the kernel's page cache](kernel-page-cache.md), which also explains Polars. What follows holds for other files.
+
 **The problem.** On four cores one round of the columnar program took 4.1 s through the mount, and 1.9 s on local files. With all of the data cached it still took 4.2, so the time was in the mount's requests, and not in the network.
 Figures are single runs on cores of their own, on a virtual machine whose other cores were busy. One build's times differ by 10%.
 
