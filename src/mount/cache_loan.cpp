@@ -54,14 +54,16 @@ std::uint64_t CacheLoan::wanted_bytes() const {
 void CacheLoan::run(const std::stop_token& stop) {
   const auto is_outdated = [&] { return wanted_bytes() != asked_bytes_; };
   std::unique_lock lock(mutex_);
-  for (;;) {
-    asked_bytes_ == 0 ? has_changed_.wait(lock, stop, is_outdated)
-                      : has_changed_.wait_for(lock, stop, kRenewalPeriod, is_outdated);
+  for (bool has_no_loan = true;;) {
+    has_no_loan ? has_changed_.wait(lock, stop, is_outdated)
+                : has_changed_.wait_for(lock, stop, kRenewalPeriod, is_outdated);
     if (stop.stop_requested()) return;
     const std::uint64_t asked = asked_bytes_ = wanted_bytes();
     lock.unlock();
     if (asked < bytes_) borrower_.shrink(bytes_ = asked);
-    if (const auto lent = lender_(asked)) borrower_.shrink(bytes_ = std::min(*lent, asked));
+    const auto lent = lender_(asked);
+    if (lent) borrower_.shrink(bytes_ = std::min(*lent, asked));
+    has_no_loan = lent && asked == 0;
     lock.lock();
   }
 }
