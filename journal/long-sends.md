@@ -62,7 +62,7 @@ Batches get the long sends too, which took their thread from 0.33 of a core to 0
 A read takes at least as long as such an echo, so the leeway is a small part of reads' p99 even on a wire that absorbs none of it. That round trip is measured under load, so this is a bound in practice and no proof.
 The thread then never polls for its turn, and leaves new prefetches in their sockets until then. Servers with idle cores, paths with a limit, and the simulator are as before.
 
-Sleeping frees half a core, so without the memory of 3 s the rule switched itself off half of the time: that is the third row.
+Sleeping frees half a core, so without the memory of 3 s the rule switched itself off half of the time: that is the third row. The rows with a number have that leeway fixed, which the rule gave whenever it was on.
 
 | not chosen | why |
 |---|---|
