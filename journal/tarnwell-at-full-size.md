@@ -32,6 +32,9 @@ Simulated, at 258c2a11, one seed. No read was wrong or refused, and no write was
 
 In the first run every broken reader has fewer slow reads with prefetching, and far fewer reads in all. The last row is a real loss. Trainers and the flooder's neighbours, which broke before, now hold.
 
+A quarter of the size (`--length 0.2 --crowd 1.25 --seed 1`), at df345972, held all five promises: 12.2 million blocks a second, and a worst ratio of 1.41 among 78 readers. That was a probe, with 13 slow reads against 68, which waited at its node's link.
+The median was 1.14. Graph jobs' slow reads there spent 25 to 40 µs before they were sent, probably waiting for a late prefetch.
+
 ## Where they wait
 
 The worst readers' slow reads spend 210 to 250 µs in a server's queue for demand, and under 10 at any other thread or link.
