@@ -58,8 +58,10 @@ void IdleCores::look(Nanos now) {
   } catch (const std::bad_alloc&) {
     return;
   }
-  next_look_ =
-      now + std::clamp((clock_now() - now) * kPeriodPerLookTime, kLookPeriodNs, kLongestPeriodNs);
+  // The first look is slow, and so is any that loses its core.
+  const Nanos took_ns = clock_now() - now;
+  const Nanos usual_ns = std::min(took_ns, last_look_ns_.exchange(took_ns));
+  next_look_ = now + std::clamp(usual_ns * kPeriodPerLookTime, kLookPeriodNs, kLongestPeriodNs);
 }
 
 void IdleCores::note(const CoreTimes& times) {

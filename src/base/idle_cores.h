@@ -48,6 +48,7 @@ class IdleCores {
   std::atomic<bool> are_to_spare_ = false;
   std::atomic<Nanos> brisk_until_ = 0;
   std::atomic<Nanos> next_look_ = 0;
+  std::atomic<Nanos> last_look_ns_ = 0;
   std::mutex mutex_;
   CoreTimes last_;
 };
