@@ -80,7 +80,9 @@ void JobModel::plan(const Access& access) {
       planner_free_ns_ > access.time + Nanos{kServers} * latencies_.request_ns;
   std::uint32_t servers = 0;
   for (const BlockKey key : proposals_) {
-    if (key.block >= region_blocks_[key.region] || contains(key)) continue;
+    // Only the oracle names a region before it is read.
+    const auto blocks = region_blocks_.find(key.region);
+    if ((blocks != region_blocks_.end() && key.block >= blocks->second) || contains(key)) continue;
     if (flights_.size() >= cache_blocks_) return;
     const std::uint32_t server =
         1U << mix(BlockKey{key.region, key.block / kExtentBlocks}.bits()) % kServers;

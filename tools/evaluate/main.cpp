@@ -13,6 +13,7 @@
 #include "predict/ensemble.h"
 #include "rival_evictions.h"
 #include "wait_causes.h"
+#include "workload/oracle.h"
 #include "workload/scenario.h"
 
 namespace ff {
@@ -29,9 +30,33 @@ struct Result {
   std::array<Nanos, WaitCauses::kCount> waits_ns{};
 };
 
+// Foresees the job's trace, from the step that the job has reached.
+class Foresight final : public Predictor {
+ public:
+  Foresight(const JobSpec& job, const std::size_t& step)
+      : oracle_(*job.trace, job.cache_blocks), step_(&step) {}
+
+  void observe(const Access& /*access*/, const Conditions& /*conditions*/,
+               const Residency& residency, std::vector<BlockKey>& proposals) override {
+    oracle_.run_ahead(*step_, [&](const Step& ahead) {
+      if (residency.contains(ahead.key())) return false;
+      proposals.push_back(ahead.key());
+      return true;
+    });
+  }
+  [[nodiscard]] std::size_t memory_bytes() const override { return 0; }
+
+ private:
+  Oracle oracle_;
+  const std::size_t* step_;
+};
+
 // "auto", then any of "-SOURCE" to leave one out, "-due" to fetch no due blocks and "-learning" for
 // fixed rules.
-std::unique_ptr<Predictor> predictor_named(std::string_view name, std::size_t cache_blocks) {
+std::unique_ptr<Predictor> predictor_named(std::string_view name, const JobSpec& job,
+                                           const std::size_t& step) {
+  const std::size_t cache_blocks = job.cache_blocks;
+  if (name == "oracle") return std::make_unique<Foresight>(job, step);
   if (name == "off") return nullptr;
   if (name == "leap") return make_predictor(FF_PREFETCH_LEAP, cache_blocks);
   if (name == "leap64") return make_predictor(FF_PREFETCH_LEAP64, cache_blocks);
@@ -93,8 +118,8 @@ class TimedPredictor final : public Predictor {
 Result run(const Scenario& scenario, const JobSpec& job, const std::string& policy,
            const Latencies& latencies, bool find_causes) {
   const std::pair<std::string, std::string> names = absl::StrSplit(policy, '/');
-  const auto predictor = predictor_named(names.first, job.cache_blocks);
   std::size_t index = 0;
+  const auto predictor = predictor_named(names.first, job, index);
   const auto eviction = eviction_named(names.second, job, index);
   WaitCauses causes;
   TimedPredictor timed(predictor.get());
@@ -225,11 +250,11 @@ int evaluate(int argc, char** argv) {
   Latencies latencies;
   bool causes = false;
   app.add_option("scenario", file)->required();
-  app.add_option(
-      "policies", policies,
-      "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
-      "PREFETCH: off, leap, leap64, readahead, auto, auto-SOURCE, auto-due, auto-learning. "
-      "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
+  app.add_option("policies", policies,
+                 "PREFETCH[/EVICTION]. One is compared with the baselines, several with the first. "
+                 "PREFETCH: off, leap, leap64, readahead, oracle, auto, auto-SOURCE, auto-due, "
+                 "auto-learning. "
+                 "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
   app.add_option("--local", overrides.local, "The part of each job's data that its cache holds");
   app.add_option("--seed", overrides.seed);
   app.add_option("--length", overrides.length, "Shorten generated jobs and their data");
