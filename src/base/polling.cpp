@@ -15,8 +15,8 @@ constexpr Nanos kFreshNs = 50 * kMicrosecond;
 constexpr Nanos kPeriodNs = 4 * kMillisecond;
 // It keeps its core for this long afterwards, since claiming one may mean moving to it.
 constexpr Nanos kLongestLullNs = 100 * kMillisecond;
-// Work is brisk if waits of over this length took less than half of such a period. Requests that
-// come at random, 1,000 times a second, must not seem so by chance.
+// Work is also brisk if waits of over this length took less than half of such a period. Requests
+// that come at random, 1,000 times a second, must not seem so by chance.
 constexpr Nanos kLongLullNs = 700 * kMicrosecond;
 constexpr Nanos kLongPeriodNs = 32 * kMillisecond;
 // With fewer cores, none is to spare for long.
@@ -61,17 +61,19 @@ void Polling::note_work() {
     short_period_.waits_ns += wait_ns;
     if (wait_ns > kIdleCoreWorthNs) short_period_.lulls_ns += wait_ns;
     if (wait_ns > kLongLullNs) long_period_.lulls_ns += wait_ns;
-    if (wait_ns > kSpareCoreWorthNs) long_period_.rests_ns += wait_ns;
+    if (wait_ns > kIdleCoreWorthNs && wait_ns < kSpareCoreWorthNs) {
+      frequent_until_ = now + kLongestLullNs;
+    }
   }
   if (now - short_period_.began < kPeriodNs) return;
   const Period last = std::exchange(short_period_, {now});
-  if (last.is_minor(last.lulls_ns, now)) steady_until_ = now + kLongestLullNs;
+  const bool is_steady = last.had_few_lulls(now);
+  if (is_steady) steady_until_ = now + kLongestLullNs;
   load_ = 1 - static_cast<float>(last.waits_ns) / static_cast<float>(now - last.began);
 
-  if (now - long_period_.began < kLongPeriodNs) return;
-  const Period period = std::exchange(long_period_, {now});
-  if (period.is_minor(period.rests_ns, now)) frequent_until_ = now + kLongestLullNs;
-  if (!period.is_minor(period.lulls_ns, now)) return;
+  const bool is_brisk = now - long_period_.began >= kLongPeriodNs &&
+                        std::exchange(long_period_, {now}).had_few_lulls(now);
+  if (!is_steady && !is_brisk) return;
   brisk_until_ = now + kLongestLullNs;
   idle_cores_.note_brisk_work(brisk_until_);
 }

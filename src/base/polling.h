@@ -63,11 +63,8 @@ class Polling {
     Nanos began = 0;
     Nanos waits_ns = 0;
     Nanos lulls_ns = 0;  // The long ones.
-    Nanos rests_ns = 0;  // Those that are too long even for a spare core.
 
-    [[nodiscard]] bool is_minor(Nanos part_ns, Nanos now) const {
-      return 2 * part_ns < now - began;
-    }
+    [[nodiscard]] bool had_few_lulls(Nanos now) const { return 2 * lulls_ns < now - began; }
   };
 
   [[nodiscard]] bool may_use_spare_core(Nanos now) const;
@@ -91,7 +88,7 @@ class Polling {
   float load_ = 0;  // In the last short period.
   Nanos steady_until_ = 0;
   Nanos brisk_until_ = 0;
-  Nanos frequent_until_ = 0;  // Its work is frequent enough for a spare core.
+  Nanos frequent_until_ = 0;  // Only a spare core would have covered a wait of late.
 };
 
 }  // namespace ff
