@@ -64,7 +64,7 @@ The same eight jobs, one run each. Rows of one sitting are together.
 | *Later, on a noisier machine:* with a bulk thread that has short time slices | 483 | 219 | 1,869 |
 | Without one | 465 | 151 | 2,551 |
 
-So a server's separate bulk thread costs scans a third on 20 cores, and neither longer polling nor quicker wake-ups mend that. I did not find why. Deployed servers keep it, since single reads would otherwise wait behind batches.
+So a server's separate bulk thread costs scans a third on 20 cores, and neither longer polling nor quicker wake-ups mend that. I did not find why then: [its threads slept](spare-cores.md). Deployed servers keep it, since single reads would otherwise wait behind batches.
 Letting the main thread send prefetches until it is busy, as the agent's does, is the next thing to try. The worst job is `btree`, which writes.
 
 ## A planner that is behind
