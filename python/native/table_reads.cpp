@@ -60,10 +60,18 @@ struct Lookups {
     return is_added;
   }
 
+  // With a place for a reading, it only starts.
+  ff_status read(ff_reading** reading) const {
+    if (reading != nullptr) return ff_read_rows_start(parts.data(), parts.size(), reading);
+    if (will_change.empty()) return ff_read_rows(parts.data(), parts.size());
+    return ff_read_rows_to_change(parts.data(), parts.size(), will_change.data());
+  }
+
   PyObject* handles = nullptr;  // A list, which keeps the regions open.
   const Rows* last_table = nullptr;
   std::deque<RowIds> all_ids;
   std::vector<ff_rows> parts;
+  std::vector<std::uint8_t> will_change;  // For each of those, or empty.
 };
 
 }  // namespace
@@ -133,14 +141,16 @@ PyObject* ranges(PyObject* self, PyObject* arguments) {
   });
 }
 
-// _gather(pairs, reading, ends) gives a list of arrays, or None unless it can take each (table,
-// ids) as it is. If `reading` is the place for an ff_reading, and not 0, it only starts to fill
-// them. Unless `ends` is None, that list gets what to give each table's _confirm afterwards.
+// _gather(pairs, reading, ends, will_change) gives a list of arrays, or None unless it can take
+// each (table, ids) as it is. If `reading` is the place for an ff_reading, and not 0, it only
+// starts to fill them. Unless `ends` is None, that list gets what to give each table's _confirm
+// afterwards.
 PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
   PyObject* pairs = nullptr;
   unsigned long long place = 0;
   PyObject* ends = nullptr;
-  if (PyArg_ParseTuple(arguments, "O!KO", &PyTuple_Type, &pairs, &place, &ends) == 0)
+  int will_change = 0;
+  if (PyArg_ParseTuple(arguments, "O!KOp", &PyTuple_Type, &pairs, &place, &ends, &will_change) == 0)
     return nullptr;
   auto** reading = reinterpret_cast<ff_reading**>(place);
   return with_reference(PyList_New(0), [&](PyObject* handles) {
@@ -152,12 +162,10 @@ PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
         PyList_SetItem(arrays, at, rows);
         if (!lookups.add_last_end(ends)) return nullptr;
       }
-      const std::vector<ff_rows>& parts = lookups.parts;
       if (lookups.last_table == nullptr) return new_reference(arrays);
-      const bool succeeded = succeeds_without_gil(*lookups.last_table, [&] {
-        return reading == nullptr ? ff_read_rows(parts.data(), parts.size())
-                                  : ff_read_rows_start(parts.data(), parts.size(), reading);
-      });
+      lookups.will_change.assign(will_change * lookups.parts.size(), 1);
+      const bool succeeded =
+          succeeds_without_gil(*lookups.last_table, [&] { return lookups.read(reading); });
       const auto is_within = [&](const RowIds& ids) {
         return reading != nullptr || ids.are_still_within();
       };
