@@ -16,7 +16,7 @@ constexpr std::uint64_t kSampledPart = 16;
 constexpr float kSamples = 32;
 // A working set that just fits gives 0.2.
 constexpr float kManySoon = 0.15F;
-// The same for summable rows: a working set of half the cache, and not the tail of a hot table.
+// The same for summable rows: a small working set, and not the tail of a hot table.
 constexpr float kManySummableSoon = 0.4F;
 // A share that rises by so much shows a new working set, for which the door opens for a while.
 // That is only for hinted rows, which must be written anyway. It costs a loop that is a little too
