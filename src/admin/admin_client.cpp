@@ -44,6 +44,15 @@ std::string get_nonce(HttpClient& client, const std::string& address, const std:
   return fmt::format("{}-{}", proof->substr(end + 1), own);
 }
 
+// A caller that gave up in a crowd would join the end of another controller's queue. Controllers
+// that commit at once void each other's commits, so all would then wait longer still.
+Nanos stretch_for_crowd(const std::string& nonce) {
+  constexpr Nanos kCallsInATimeout = 128;
+  const std::size_t mark = nonce.find(kCrowdMark);
+  const Nanos crowd = mark == std::string::npos ? 0 : std::strtoll(&nonce[mark + 1], nullptr, 10);
+  return std::clamp<Nanos>(1 + crowd / kCallsInATimeout, 1, kMostStretch);
+}
+
 // One copy of a call, to one daemon.
 struct Attempt {
   Nanos deadline = kNever;
@@ -76,6 +85,8 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   if (needs_same_version && !nonce.starts_with(version_mark())) {
     throw Stranger(address + " runs another version");
   }
+  if (reply_timeout_ns != 0)
+    reply_timeout_ns = std::max(reply_timeout_ns, stretch_for_crowd(nonce) * timeout_ns);
   // The daemon counts this from its challenge, which it issued before now.
   const Nanos patience_ns = time_left(std::max(timeout_ns, reply_timeout_ns));
   const Nanos life_ns = patience_ns - patience_ns / kDriftMarginDivisor;

@@ -100,7 +100,8 @@ class AdminServer::Impl {
 
   Answer answer_get(const HttpRequest& request) {
     if (request.path == "/challenge") {
-      const std::string proof = options_.address + "\n" + challenges_.issue();
+      const std::string proof = fmt::format("{}\n{}{}{}", options_.address, challenges_.issue(),
+                                            kCrowdMark, server_.connections());
       return {{200, encrypt(options_.secret, proof_context(request.nonce), proof)}};
     }
     if (const bool is_strict = request.path == "/ready"; is_strict || request.path == "/serving") {

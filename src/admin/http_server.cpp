@@ -3,6 +3,7 @@
 #include "admin/beast.h"
 
 // After beast.h, which configures Asio.
+#include <array>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
@@ -80,22 +81,33 @@ class HttpServer::Impl {
     thread_ = std::thread([this] { io_.run(); });
   }
 
+  [[nodiscard]] std::size_t connections() const { return open_.size(); }
+
  private:
-  enum class State : std::uint8_t { kStranger, kProbing, kMakingPage, kSendingPage, kCall };
+  enum class State : std::uint8_t {
+    kStranger,
+    kProbing,
+    kMakingPage,
+    kSendingPage,
+    kCall,
+    kClosed
+  };
+  struct Connection;
+  using Link = std::shared_ptr<Connection>;
 
   struct Connection {
     explicit Connection(asio::io_context& io) : socket(io), deadline(io) {}
 
     Socket socket;
     asio::steady_timer deadline;
-    State state = State::kStranger;
+    State state = State::kClosed;
+    std::list<Link>::iterator place;  // In `open_`, unless it is closed.
     std::string input;
     HttpRequest request;
     bool keeps_alive = false;
     bool wants_body = true;
     std::string output;
   };
-  using Link = std::shared_ptr<Connection>;
 
   void stop() {
     close_socket(listener_);
@@ -108,7 +120,13 @@ class HttpServer::Impl {
   // ---- Connections ----
 
   [[nodiscard]] std::size_t count(State state) const {
-    return std::ranges::count(open_, state, &Connection::state);
+    return counts_[static_cast<std::size_t>(state)];
+  }
+
+  void set_state(const Link& link, State state) {
+    if (link->state == State::kClosed) return;
+    --counts_[static_cast<std::size_t>(std::exchange(link->state, state))];
+    ++counts_[static_cast<std::size_t>(state)];
   }
 
   void await_connection() {
@@ -127,7 +145,8 @@ class HttpServer::Impl {
       const auto link = std::make_shared<Connection>(io_);
       if (accepted.get() < 0 || adopt(link->socket, std::move(accepted))) return true;
       if (count(State::kStranger) >= kMaxStrangers) close_stalest(State::kStranger);
-      open_.push_back(link);
+      link->place = open_.insert(open_.end(), link);
+      ++counts_[static_cast<std::size_t>(link->state = State::kStranger)];
       await_request(link);
       return true;
     } catch (const Error& error) {
@@ -139,7 +158,7 @@ class HttpServer::Impl {
 
   // Starts the time that the peer has.
   void wait_on_peer(const Link& link) {
-    open_.splice(open_.end(), open_, std::ranges::find(open_, link));
+    open_.splice(open_.end(), open_, link->place);
     link->deadline.expires_after(kPatience);
     link->deadline.async_wait([this, link](ErrorCode /*error*/) {
       if (link->deadline.expiry() <= std::chrono::steady_clock::now()) close(link);
@@ -154,7 +173,9 @@ class HttpServer::Impl {
   void close(const Link& link) {
     close_socket(link->socket);
     link->deadline.cancel();
-    open_.remove(link);
+    if (link->state == State::kClosed) return;
+    set_state(link, State::kClosed);
+    open_.erase(link->place);
   }
 
   bool close_stalest(State state) {
@@ -165,9 +186,9 @@ class HttpServer::Impl {
   }
 
   void make_stranger(const Link& link) {
-    if (link->state == State::kStranger) return;
+    if (link->state == State::kStranger || link->state == State::kClosed) return;
     if (count(State::kStranger) >= kMaxStrangers) close_stalest(State::kStranger);
-    link->state = State::kStranger;
+    set_state(link, State::kStranger);
   }
 
   // A handler that takes the next step if the transfer succeeded and the connection is still open.
@@ -233,7 +254,7 @@ class HttpServer::Impl {
       // The connection must end on its own thread.
       asio::post(io_, [this, link = std::move(link), reply = run_task(task)] {
         if (link->state == State::kProbing) make_stranger(link);
-        if (link->state == State::kMakingPage) link->state = State::kSendingPage;
+        if (link->state == State::kMakingPage) set_state(link, State::kSendingPage);
         send(link, reply);
       });
     });
@@ -242,17 +263,17 @@ class HttpServer::Impl {
   // Null if there is no room for the task.
   ThreadPool* admit(const Link& link, Task::Kind kind) {
     if (kind == Task::Kind::kCall) {
-      link->state = State::kCall;
+      set_state(link, State::kCall);
       return &*call_threads_;
     }
     if (kind == Task::Kind::kProbe) {
       if (count(State::kProbing) >= kMaxProbes) return nullptr;
-      link->state = State::kProbing;
+      set_state(link, State::kProbing);
       return &*probe_thread_;
     }
     const bool is_full = count(State::kMakingPage) + count(State::kSendingPage) >= kMaxPages;
     if (is_full && !close_stalest(State::kSendingPage)) return nullptr;
-    link->state = State::kMakingPage;
+    set_state(link, State::kMakingPage);
     return &*page_thread_;
   }
 
@@ -292,6 +313,7 @@ class HttpServer::Impl {
   asio::steady_timer accept_pause_{io_};
   Router router_;
   std::list<Link> open_;  // The stalest first.
+  std::array<std::size_t, static_cast<std::size_t>(State::kClosed) + 1> counts_{};  // By state.
   std::array<char, kMaxHeadBytes> discarded_{};
   LogTopic accept_failures_{spdlog::level::warn};
   std::optional<ThreadPool> probe_thread_;
@@ -302,6 +324,8 @@ class HttpServer::Impl {
 
 HttpServer::HttpServer(const std::string& address) : impl_(std::make_unique<Impl>(address)) {}
 HttpServer::~HttpServer() = default;
+
+std::size_t HttpServer::connections() const { return impl_->connections(); }
 
 void HttpServer::start(Router router, std::size_t call_threads) {
   impl_->start(std::move(router), call_threads);

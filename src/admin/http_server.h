@@ -18,8 +18,9 @@ class HttpServer {
   static constexpr std::size_t kMaxPages = 16;
   // Probes that wait for their answer.
   static constexpr std::size_t kMaxProbes = 128;
-  // With this many calls under way, new connections wait in the kernel's backlog.
-  static constexpr std::size_t kMaxCalls = 256;
+  // With this many calls under way, new connections wait in the kernel's backlog. Their callers
+  // can't tell that from a death, so there is room for every node to call at once.
+  static constexpr std::size_t kMaxCalls = 4096;
 
   // Work that may be slow or have a large reply. Each kind has its own threads, and only a call
   // needs the secret.
@@ -46,6 +47,8 @@ class HttpServer {
   HttpServer& operator=(const HttpServer&) = delete;
 
   void start(Router router, std::size_t call_threads);
+  // Only for the router.
+  [[nodiscard]] std::size_t connections() const;
 
  private:
   class Impl;

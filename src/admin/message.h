@@ -10,6 +10,8 @@ namespace ff {
 
 inline constexpr const char* kNonceHeader = "Fairfetch-Nonce";
 inline constexpr char kPatienceMark = '+';
+// In a challenge, before the number of connections that the daemon has open.
+inline constexpr char kCrowdMark = '*';
 inline constexpr const char* kBinary = "application/octet-stream";
 // A message's first line and all its headers.
 inline constexpr std::size_t kMaxHeadBytes = 16 << 10;

@@ -13,6 +13,7 @@
 #include "admin/admin_client.h"
 #include "admin/admin_server.h"
 #include "admin/http_server.h"
+#include "admin/wait_until.h"
 #include "cluster/ports.h"
 #include "fails.h"
 #include "net/socket.h"
@@ -120,6 +121,28 @@ TEST_F(AdminLimitsTest, IdleConnectionsHoldUpNoCall) {
   }
   EXPECT_TRUE(echoes());
   EXPECT_EQ(receive_all(idle.front()), "");
+}
+
+TEST_F(AdminLimitsTest, HundredsOfCallsKeepNoNewCallerFromItsChallenge) {
+  constexpr int kCalls = 300;
+  net::raise_descriptor_limit();
+  const std::string busy_address = ports.reserve();
+  AdminServer busy({busy_address, "secret", "test", kCalls});
+  std::atomic<int> waiting = 0;
+  std::promise<void> release;
+  busy.handle("/wait", [&, released = release.get_future().share()](const Json& request) {
+    ++waiting;
+    released.wait();
+    return request;
+  });
+  busy.start([] { return true; }, [] { return Json::object(); });
+  std::vector<std::future<Json>> calls(kCalls);
+  for (auto& call : calls)
+    call = std::async([&] { return admin_call(busy_address, "secret", "/wait", 1, kTimeout); });
+  EXPECT_TRUE(wait_until(kTimeout, [&] { return waiting == kCalls; }));
+  EXPECT_TRUE(running_version(busy_address, "secret", kTimeout));
+  release.set_value();
+  for (auto& call : calls) EXPECT_EQ(call.get(), 1);
 }
 
 TEST_F(AdminLimitsTest, SlowPagesHoldUpNoCall) {
