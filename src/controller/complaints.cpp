@@ -11,13 +11,18 @@ constexpr int kMostDoublings = 6;
 constexpr Nanos kLeasesOfAFalseAlarm = 3;
 constexpr Nanos kLeasesToForgetIt = 120;
 constexpr std::size_t kFewComplaints = 3;
+constexpr std::ptrdiff_t kFewServers = 3;
 
 }  // namespace
 
 void Complaints::add(LinkId link, const Complaint& complaint, Nanos now) {
   if (complaint.unreachable.size() > kMaxServers) return;
   Standing& standing = standing_.try_emplace(link, Standing{.since = now}).first->second;
-  standing.complaint = complaint;
+  const std::vector<ServerId> before = std::exchange(standing.complaint, complaint).unreachable;
+  if (!complaint.unreachable.empty() &&
+      std::ranges::find_first_of(before, complaint.unreachable) == before.end()) {
+    standing.since = now;
+  }
   standing.until = now + kLeasesStanding * timing_.lease_ns;
   if (!complaint.unreachable.empty()) return;
   if (standing.is_of_a_heard_server &&
@@ -53,8 +58,9 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates, 
   for (auto& [link, standing] : standing_) {
     const auto& [from, unreachable, cluster_id] = standing.complaint;
     const bool is_agent = from == kNoServer;
-    // An agent that misses half of the servers has a fault of its own.
-    if (is_agent ? 2 * std::ranges::count_if(unreachable, counts) >= all : !counts(from)) continue;
+    // An agent that misses half of the servers, or more than a few, has a fault of its own.
+    const auto missed = std::ranges::count_if(unreachable, counts);
+    if (is_agent ? 2 * missed >= all || missed > kFewServers : !counts(from)) continue;
     const bool is_proven = now >= false_alarms_end_at_[0] ||
                            now - standing.since >= kLeasesOfAFalseAlarm * timing_.lease_ns;
     for (const ServerId id : unreachable) {

@@ -67,10 +67,18 @@ bool PeerWatch::reaches_most_in_use() const {
 }
 
 // The controllers can tell which end is at fault only if they know whom else this one can't reach.
+// A few are enough for that. Asking hundreds would keep a congested host congested.
 void PeerWatch::ask_all(Nanos now) {
+  constexpr std::ptrdiff_t kMostAwaited = 16;
   const std::vector<ServerEntry>& servers = maps_.map().servers;
-  for (std::size_t id = 0; id < servers.size(); ++id) {
+  std::ptrdiff_t awaited = 0;
+  for (std::size_t id = 0; id < servers.size(); ++id)
+    awaited += servers[id].up && rounds_[id] != 0 ? 1 : 0;
+  const std::uint64_t first = mix(static_cast<std::uint64_t>(now)) % servers.size();
+  for (std::size_t step = 0; step < servers.size() && awaited < kMostAwaited; ++step) {
+    const std::size_t id = (first + step) % servers.size();
     if (!servers[id].up || id == told_.from || rounds_[id] != 0) continue;
+    ++awaited;
     asked(static_cast<ServerId>(id), now);
     probe_(static_cast<ServerId>(id), now);
   }

@@ -239,7 +239,7 @@ TEST_F(ControllerTest, AComplaintThatIsNotRepeatedLapses) {
 TEST_F(ControllerTest, AfterTwoFalseAlarmsALoneComplaintMustStand) {
   const auto is_taken_out = [&](int leases, LinkId complainers = 1) {
     bool is_out = false;
-    const auto complain = [&](std::vector<ServerId> ids) {
+    const auto complain = [&](const std::vector<ServerId>& ids) {
       for (LinkId link = 9; link < 9 + complainers; ++link)
         controller->on_message(link, Lane::kDemand, Complaint{.unreachable = ids}, now);
     };
@@ -307,7 +307,7 @@ class LargeClustersRebuild : public ControllerTest {
     silent = {1};
     controller->on_closed(2, now);
     run(kTiming.heartbeat_ns);
-    for (ShardId id = 0; id < stored->shards.size(); ++id) {
+    for (ShardId id = 0; id < static_cast<ShardId>(stored->shards.size()); ++id) {
       if (stored->shards[id].filling) filling.push_back(id);
     }
   }

@@ -154,6 +154,15 @@ TEST_F(ControlTraffic, NorAreServersThatAreHeardOnlyInTurns) {
   EXPECT_EQ(cluster.map().epoch, epoch);
 }
 
+TEST_F(ControlTraffic, ANodeThatMissesManyServersGetsNoneTakenOut) {
+  ScriptedJob job(cluster, 0, ScriptedJob::shared_region(cluster, 1));
+  const Epoch epoch = cluster.map().epoch;
+  for (ServerId id = 0; id < 8; ++id)
+    set_cut(cluster.nodes[0].host(), cluster.servers[id].host(), true);
+  cluster.wait(5 * kSecond);
+  EXPECT_EQ(cluster.map().epoch, epoch);
+}
+
 TEST_F(ControlTraffic, AControllerThatTookMostForDeadRecoversByItself) {
   set_most_heard(false);
   ASSERT_TRUE(cluster.await([&] { return servers_up() == kServers - kMost; }));
