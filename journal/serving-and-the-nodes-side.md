@@ -48,7 +48,7 @@ The agent takes 0.5 of the four cores, and the node's link is busy for 3 s. The 
 ## A step's batches
 
 A step made a batch for each table and server, about 90, with 1 MiB under way. Each batch woke its server and three backups. Tables now share a server's batch up to 256 KiB, and a table of single ids goes along as lists of one vector, so the wire didn't change.
-A thread keeps 3 MiB under way once its writes have shown that those would queue for under a 32nd of their timeout.
+For a while (940eb794) a thread also kept 3 MiB under way, once its writes had shown that those would queue for under a 32nd of their timeout. The next table has that window.
 
 | | seconds | servers' packets | the agent's two write threads, CPU s |
 |---|---|---|---|
@@ -58,7 +58,7 @@ A thread keeps 3 MiB under way once its writes have shown that those would queue
 
 The window by itself, in one binary (16b9d12f) that has the write threads:
 
-| seconds | 1 MiB | **3 MiB** | 7.5 MiB |
+| seconds | **1 MiB** | 3 MiB | 7.5 MiB |
 |---|---|---|---|
 | Four servers, twice | 7.9, 7.8 | 6.6, 6.6 | 6.5, 6.7 |
 | With a round trip of 2 ms | 8.4 | 7.3 | 6.9 |
@@ -66,9 +66,13 @@ The window by itself, in one binary (16b9d12f) that has the write threads:
 | 2,048 samples a step, links not limited | 17.4 | 15.1 | 14.7 |
 | Serving's p99 beside them, ms | 39 | 39 | 54 |
 
-7.5 MiB (141722d8) lost for the last line, and for its memory.
+7.5 MiB (141722d8) lost for the last line, and for its memory. **3 MiB was taken out again for a promise:** a long call may take any time as long as 1 MiB crosses in each timeout.
+But each batch has its own timeout from its start, so a fast path that suddenly slows to between 1 and 3 MiB a timeout would have failed the call.
+To have the wider window back, the agent must put a batch's deadline off while earlier batches of its call end. That touches the claims of calls, and was not built.
 
 ### The timeline
+
+This is with 3 MiB under way.
 
 One step alone takes 33 ms in the library, of which about 5 are checks and plans. Python adds 2 before it. The count of steps is one more round trip after it, of 1 to 5 ms. The next lookup, of 25 to 40 ms, is hidden behind all that.
 A step begins with its long tables, which keep the servers' cores full, and ends with short ones, which keep the node's link full.
@@ -81,7 +85,7 @@ The agent's busiest thread uses under half a core, so it wasn't divided. A row's
 
 ## Other shapes
 
-Training alone, on 16 cores. The later column has the write threads and the window of 7.5 MiB, so main is up to a tenth slower.
+Training alone, on 16 cores. The later column has the write threads and the window of 7.5 MiB, which by the table above is 15 to 30% faster than 1 MiB.
 
 | seconds | 0.6.0 | later |
 |---|---|---|
@@ -99,8 +103,9 @@ With `lr=` and `adagrad=` and no limit on links, training took 8.7 s against 6.2
 | 0.6.0, serving alone | 6.4 | 11.1 | |
 | 0.6.0 | 16.8 | 29 | 11.8 |
 | Now, serving alone | 5.2 | 9.6 | |
-| **Now** | 22.6 | **39** | 10.2 |
-| With 400 KiB under way for each trainer | 15.5 | 25 | 13.6 |
+| **Now** | 19.4 | **39** | 10.2 |
+| With 3 MiB under way for each trainer | 22.6 | 39 | 10.2 |
+| With 400 KiB | 15.5 | 25 | 13.6 |
 | 7.5 MiB for each trainer | 26.7 | 54 | 9.4 |
 | The same, and a primary holds writes while a backup has 128 KiB unanswered | 19.9 | 38 | 10.5 |
 | The same with 32 KiB | 16.2 | **23** | 9.3 |

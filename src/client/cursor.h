@@ -143,7 +143,6 @@ class Cursor {
   // For LeaseTable::covers.
   [[nodiscard]] Nanos lease_time() { return clock_.lease_time(clock_now()); }
   [[nodiscard]] Density& density();
-  std::size_t& write_window_blocks() { return write_window_blocks_; }  // See WritePace.
   [[nodiscard]] bool has_free_slots(std::uint32_t count) {
     return has_free_ticket() && free_slots(count) < kSlots;
   }
@@ -274,7 +273,6 @@ class Cursor {
   std::uint64_t abandoned_tickets_ = 0;  // The agent may still write to their blocks.
   // For each slot, the bit of the ticket that took it, until that ticket is taken again.
   std::array<std::uint64_t, kSlots> slot_holders_{};
-  std::size_t write_window_blocks_ = 0;
   Nanos thinking_since_ = kNever;  // Kept only while tracing.
   Nanos last_glance_ = 0;
   Nanos checked_period_ = 0;

@@ -1,7 +1,7 @@
 #include "client/scatter.h"
 
 #include "client/bag_batches.h"
-#include "client/write_pace.h"
+#include "client/window.h"
 #include "client/write_plan.h"
 #include "protocol/state_layout.h"
 
@@ -70,11 +70,7 @@ std::vector<SectionHead> heads_of(std::span<const RowWrite> writes, Unit unit) {
 class Scatter {
  public:
   Scatter(Cursor& cursor, std::span<const RowWrite> writes, Unit unit)
-      : cursor_(cursor),
-        writes_(writes),
-        unit_(unit),
-        plan_(heads_of(writes, unit)),
-        pace_(cursor.write_window_blocks(), cursor.timeout_ns()) {
+      : cursor_(cursor), writes_(writes), unit_(unit), plan_(heads_of(writes, unit)) {
     regions_.reserve(writes.size());
     for (const RowWrite& write : writes) {
       regions_.push_back(write.region);
@@ -95,7 +91,6 @@ class Scatter {
       }
       has_cut_all_ = true;
       send_all(window);
-      pace_.remember(window);
     };
     const bool is_step = !writes_.empty() && writes_.front().op == PatchOp::kStep;
     write_together(cursor_, regions_, start, is_step);
@@ -194,7 +189,9 @@ class Scatter {
 
   void send(Window& window, std::uint32_t source, std::size_t most_bytes,
             absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
-    pace_.make_room(window, most_bytes / kBlockBytes);
+    while (window.exceeds_timeout(most_bytes / kBlockBytes) && window.ended() != window.begun()) {
+      window.wait_until(window.ended() + 1);
+    }
     window.make_room_in_slots(slots_for(most_bytes));
     std::size_t bytes = 0;
     const ff_ticket ticket = cursor_.start_patches(
@@ -208,7 +205,6 @@ class Scatter {
   Unit unit_;
   WritePlan plan_;
   BagBatches bags_;
-  WritePace pace_;
   std::vector<std::shared_ptr<RegionHandle>> regions_;  // Of each write.
   std::size_t bytes_ = 0;                               // About what they take when packed.
   bool has_cut_all_ = false;

@@ -36,9 +36,11 @@ class Window {
   void make_room_in_slots(std::uint32_t slots) {
     while (!cursor_.has_free_slots(slots) && oldest_ != next_) wait_until(oldest_ + 1);
   }
-  // Both count operations, of which a ticket may stand for many.
-  [[nodiscard]] std::size_t flying() const { return flying_; }
-  [[nodiscard]] std::size_t ended_operations() const { return ended_operations_; }
+  // Each operation's own timeout runs from its start, so none may queue behind more than that
+  // allows. This says whether so many more would.
+  [[nodiscard]] bool exceeds_timeout(std::size_t operations) const {
+    return flying_ + operations > operations_per_timeout_;
+  }
   void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
     if (!ticket) return;
     if (next_ == 0) deadline_ = std::min(deadline_, cursor_.deadline(*ticket));
@@ -57,7 +59,6 @@ class Window {
     while (oldest_ < end) {
       const auto [ticket, key, operations] = pending_[oldest_++ % kTickets];
       flying_ -= operations;
-      ended_operations_ += operations;
       awaited_deadline_ = cursor_.limit(ticket, deadline_);
       cursor_.wait(ticket);
       awaited_deadline_ = kNever;
@@ -101,7 +102,6 @@ class Window {
   std::size_t oldest_ = 0;
   std::size_t next_ = 0;
   std::size_t flying_ = 0;
-  std::size_t ended_operations_ = 0;
   std::size_t progress_ = 0;  // Operations that have ended since the deadline was set.
   Nanos deadline_;
   Nanos awaited_deadline_ = kNever;
