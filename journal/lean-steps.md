@@ -84,7 +84,7 @@ The kernel and polling alone come to 610, so 700 needs fewer messages as well as
 The next step would be one pass for a settled block with sound sums, at the primary and at the backup, with the general code for all others. Two of the CRCs only guard a bag's expanded gradient inside the server,
 and the backup's of the old row could go if the primary sent the block's new checksum.
 
-**Writes are not divided among threads.** Three fifths of the thread's time is under the machine's lock, so moving only the sockets to other threads could give 1.6 times, and not 3.
+[prepared-writes.md](prepared-writes.md) goes on from here. **Writes were not divided among threads.** Three fifths of the thread's time is under the machine's lock, so moving only the sockets to other threads could give 1.6 times, and not 3.
 That needs a lock, commits and a log for each group of shards, and a simulator that interleaves them. It was not begun. With two cores a server, whose other threads take 620 ns a row, it could gain 1.5 times at most.
 
 **Overwrites of the same blocks by several nodes** still pay for [asking whether their programs live](bugs/a-killed-programs-write-came-late.md). In one run of `contended_writes`, four nodes set 1.86M rows a second in the same blocks and 2.52M in their own.
