@@ -96,6 +96,7 @@ fsspec's path is unchanged. On 32 idle cores, at 8940f814:
 
 ## What it costs
 
-- After `ff_delete`, an open file still gives the pages that the kernel has.
+- After a deletion or a change of credential, an open file gives the pages that the kernel has for up to half a second. At first it did so for as long as it stayed open, which independent testing found.
+  Now its attributes expire after 0.25 s, and the mount reads one byte from a server before it renews them. The figures above are from before that.
 - A read under a lock is checked in the `getattr` that the kernel sends before it, once the file has been locked. A reader's `close` sends no flush, so it doesn't end the process's locks on other descriptors.
 - A push waits for any page that the kernel is asking for, and can't be killed. A mount that is killed just then can't exit, so its child aborts the connection. That needs root or fusectl.

@@ -15,6 +15,9 @@ namespace {
 
 constexpr std::size_t kMostReadBytes = 1 << 20;  // The kernel cuts longer reads.
 constexpr double kForEverSeconds = 1e9;
+// The kernel reads from its cache for so long before it asks for a file's attributes again. So a
+// deletion, or a change of credential, ends those reads within twice that.
+constexpr Nanos kTrustingNs = 250 * kMillisecond;
 
 Served& served(fuse_req_t request) { return *static_cast<Served*>(fuse_req_userdata(request)); }
 Tree& tree(fuse_req_t request) { return served(request).tree; }
@@ -94,11 +97,19 @@ void guarded(fuse_req_t request, Arguments... arguments) {
   }
 }
 
+bool needs_confirming(const Facts& facts) { return clock_now() - facts.readable_at > kTrustingNs; }
+
+double seconds_to_keep(const Facts& facts) {
+  if (facts.kind != Facts::kSealed || facts.has_been_locked) return 0;
+  if (!facts.may_be_paged) return kForEverSeconds;
+  return needs_confirming(facts) ? 0 : static_cast<double>(kTrustingNs) / kSecond;
+}
+
 fuse_entry_param entry_of(const Facts& facts) {
   static const uid_t user = getuid();
   static const gid_t group = getgid();
   fuse_entry_param entry{.ino = facts.number};
-  entry.attr_timeout = facts.kind == Facts::kSealed && !facts.has_been_locked ? kForEverSeconds : 0;
+  entry.attr_timeout = seconds_to_keep(facts);
   struct stat& status = entry.attr;
   status.st_ino = facts.shown_number;
   status.st_mode = facts.kind == Facts::kFolder ? S_IFDIR | 0755 : S_IFREG | 0644;
@@ -172,10 +183,16 @@ void check_after_lock(fuse_req_t request, OpenFile& file,
 // The kernel doesn't say which descriptor an fstat is of, so a lock's holder is known by its
 // process. It does name the one of a read from its cache, before each of which it asks.
 void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
-  const Facts facts = tree(request).facts(inode);
+  Facts facts = tree(request).facts(inode);
+  const bool is_for_read =
+      info != nullptr && facts.kind == Facts::kSealed && file_of(info).is_paged;
+  if (is_for_read && needs_confirming(facts)) {
+    tree(request).confirm_readable(inode, file_of(info));
+    facts = tree(request).facts(inode);
+  }
   if (facts.has_been_locked) {
     const pid_t process = process_of(caller(request));
-    if (info != nullptr && file_of(info).is_paged) {
+    if (is_for_read) {
       check_after_lock(request, file_of(info),
                        [&](const Lock& held) { return !held.is_flock && held.asker == process; });
     }

@@ -98,6 +98,14 @@ std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::
   throw std::system_error(ESTALE, std::system_category(), error.what());
 }
 
+bool read_if_sound(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out) try {
+  read_version(version, offset, out, Caching::kElsewhere);
+  return true;
+} catch (const fairfetch::Error& error) {
+  if (error.status() != FF_DATA_LOST && error.status() != FF_CORRUPT) throw;
+  return false;
+}
+
 void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t bytes) {
   const std::uint64_t size = version.info().size_bytes;
   if (offset < size && !version.states())

@@ -70,6 +70,8 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
   ++inode.references;
   if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
     inode.version_id = *id;
+    inode.facts.may_be_paged |= facts.kind == Facts::kSealed && path.ends_with(".parquet");
+    inode.facts.readable_at = clock_now();
     inode.facts.time = stamps_.time_of(*id, content.version ? content.version->published_at() : 0);
     if (content.version) inode.facts.modified_at = content.version->modified_at();
     // It may have been written at any moment. The time rests between lookups, or tar would fail.
@@ -219,6 +221,14 @@ Facts Tree::facts(InodeNumber number) {
     inode.facts.size_bytes = version->info().size_bytes;
   }
   return inode.facts;
+}
+
+void Tree::confirm_readable(InodeNumber number, const OpenFile& file) {
+  const Nanos began_at = clock_now();
+  std::byte unused{};
+  read_if_sound(*file.version, 0, {&unused, 1});
+  const std::scoped_lock lock(mutex_);
+  inodes_.at(number).second.facts.readable_at = began_at;
 }
 
 std::shared_ptr<Draft> Tree::draft_of(const std::string& path) {
@@ -385,9 +395,8 @@ void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, In
   }
   std::erase_if(file.identity->inodes, [&](InodeNumber each) { return !inodes_.contains(each); });
   file.identity->inodes.insert(number);
-  file.is_paged = path.ends_with(".parquet") && is_sealed(file.version) &&
+  file.is_paged = inodes_.at(number).second.facts.may_be_paged && is_sealed(file.version) &&
                   !file.version->states() && !file.lockable->has_been_locked;
-  inodes_.at(number).second.is_paged |= file.is_paged;
   const bool is_overtaken = identities_[path].lock() != file.identity;
   if (is_overtaken) inodes_.at(number).second.unlinking = ++unlinkings_;
 }

@@ -36,6 +36,8 @@ struct Facts {
   std::optional<Nanos> modified_at;  // As a program has set it.
   InodeNumber shown_number = 0;      // What programs see. The twins of an inode share it.
   bool is_unlinked = false;
+  bool may_be_paged = false;     // It has had the name of a Parquet file.
+  Nanos readable_at = 0;         // When the cluster last showed that it may be read.
   bool has_been_locked = false;  // Then the kernel must ask for its size each time.
 };
 
@@ -81,6 +83,8 @@ class Tree {
   void refuse_if_outdated(const OpenFile& file);
   // The same for the size of a version that is locked, if one of another size has been published.
   void refuse_if_resized(InodeNumber number, const void* lockable);
+  // Fails as a read of the file's version would that went to a server.
+  void confirm_readable(InodeNumber number, const OpenFile& file);
   // Returns the inodes whose facts the kernel must no longer keep: the locked one, if it is sealed,
   // and the file's others that are read through the kernel's cache.
   std::set<InodeNumber> note_lock_on(InodeNumber number, const OpenFile& file);
@@ -112,7 +116,6 @@ class Tree {
     std::uint64_t references = 0;
     std::uint64_t version_id = 0;
     bool is_twin = false;
-    bool is_paged = false;        // Some opening has been.
     std::uint64_t unlinking = 0;  // Which one has taken its name, if any.
     Version::weak_type version;
     std::weak_ptr<Draft> draft;

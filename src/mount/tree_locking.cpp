@@ -36,7 +36,8 @@ std::set<InodeNumber> Tree::note_lock_on(InodeNumber number, const OpenFile& fil
   const auto add_paged = [&](const FileIdentity& identity) {
     if (!identity || (identity != file.identity && identity->lockable != file.lockable)) return;
     for (const InodeNumber each : identity->inodes) {
-      if (inodes_.contains(each) && inodes_.at(each).second.is_paged) numbers.insert(each);
+      if (inodes_.contains(each) && inodes_.at(each).second.facts.may_be_paged)
+        numbers.insert(each);
     }
   };
   add_paged(file.identity);

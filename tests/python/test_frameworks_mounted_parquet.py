@@ -12,6 +12,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 import duckdb
@@ -143,12 +144,16 @@ def test_nor_does_it_through_another_descriptor(here):
                 assert error_of(last.read, 1) == errno.ESTALE
 
 
-def test_a_deleted_file_gives_only_the_pages_that_are_cached(here, there):
+def test_a_deleted_file_soon_gives_no_cached_page_either(here, there):
     (there / "a.parquet").write_bytes(content := parquet(60_000, 20_000))
     with open(here / "a.parquet", "rb", 0) as file, fairfetch.Job() as job:
         assert file.read(4) == b"PAR1"
         job.delete(f"{here.name}/a.parquet")
         assert error_of(os.pread, file.fileno(), 1, len(content) // 2) == errno.ESTALE
+        for _ in range(10):  # Those don't renew the kernel's trust.
+            os.fstat(file.fileno())
+            time.sleep(0.1)
+        assert error_of(os.pread, file.fileno(), 4, 0) == errno.ESTALE
     assert not (here / "a.parquet").exists()
 
 
