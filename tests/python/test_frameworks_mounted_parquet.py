@@ -21,7 +21,7 @@ import numpy as np
 import polars
 import pyarrow.parquet
 import pytest
-from harness import FAIRFETCH, attempt, first, kill_all, local_cluster, wait_for
+from harness import FAIRFETCH, attempt, first, kill_all, local_cluster, output, wait_for
 from mounts import error_of, mounted
 
 PAGE = mmap.PAGESIZE
@@ -155,6 +155,23 @@ def test_a_deleted_file_soon_gives_no_cached_page_either(here, there):
             time.sleep(0.1)
         assert error_of(os.pread, file.fileno(), 4, 0) == errno.ESTALE
     assert not (here / "a.parquet").exists()
+
+
+@pytest.mark.timed
+def test_nor_does_one_whose_credential_has_been_changed():
+    def is_refused():
+        try:
+            return not os.pread(file.fileno(), 3, 0)
+        except OSError:
+            return True
+
+    credential = output(FAIRFETCH, "tenant", "add", "analyst").split()[-1]
+    with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
+        (folder / "a.parquet").write_bytes(b"old")
+        with open(folder / "a.parquet", "rb", 0) as file:
+            assert not is_refused()
+            output(FAIRFETCH, "tenant", "set", "analyst", "--new-credential")
+            wait_for(is_refused)
 
 
 @pytest.mark.timed
