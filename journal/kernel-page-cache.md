@@ -96,7 +96,9 @@ fsspec's path is unchanged. On 32 idle cores, at 8940f814:
 
 ## What it costs
 
-- After a deletion or a change of credential, an open file gives the pages that the kernel has for up to half a second. At first it did so for as long as it stayed open, which independent testing found.
-  Now its attributes expire after 0.25 s, and the mount reads one byte from a server before it renews them. The figures above are from before that.
-- A read under a lock is checked in the `getattr` that the kernel sends before it, once the file has been locked. A reader's `close` sends no flush, so it doesn't end the process's locks on other descriptors.
+- **Each `read` is still a request.** At first an open file gave the kernel's pages after a deletion or a change of credential, which independent testing found. Attributes that expired after 0.25 s bounded that, but the promise allows no delay.
+  A lease that the change waits out can't be exact, since the kernel's timer starts when the caller wakes, and a paused mount must not delay the change.
+  So while a file is open the kernel keeps none of its attributes, and asks for them before each `read`. The mount then looks up the file's last block in the job's cache, which every such change ends. Mappings ask nothing.
+  **All times and counts above are from before that.** It adds about 30,000 `getattr`, nearly all DuckDB's, and was not timed on quiet cores.
+- A read under a lock is checked in that `getattr` too. A reader's `close` sends no flush, so it doesn't end the process's locks on other descriptors.
 - A push waits for any page that the kernel is asking for, and can't be killed. A mount that is killed just then can't exit, so its child aborts the connection. That needs root or fusectl.

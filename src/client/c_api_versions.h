@@ -27,6 +27,10 @@ ff_status set_time(const ff_region& region, std::int64_t modified_at);
 ff_status read_for_other_cache(const ff_region& region, std::uint64_t offset,
                                std::span<std::byte> out);
 
+// Fails as a read of a sealed region would, unless only for a loss. It reads the last block through
+// the job's cache, so it mostly makes no system call.
+ff_status check_readable(const ff_region& region);
+
 // Whether a failing disk has kept one of this thread's calls from replacing a synced region, since
 // it last asked. Their status is that of an outage.
 bool has_met_disk_failure();

@@ -118,6 +118,23 @@ void read_one_range(ClientJob& job, Cursor& cursor, const std::shared_ptr<Region
   ahead ? read_foreseen(cursor, region, offset, out, *ahead) : read_ranges(cursor);
 }
 
+ff_status check_readable(const ff_region& region) {
+  const ff_status status = guarded([&] {
+    Cursor& cursor = begin_rows_call(&region);
+    const RegionHandle& handle = *region.handle;
+    if (handle.size_bytes == 0) return;
+    const std::uint64_t block = handle.layout.block_of(handle.size_bytes - 1);
+    std::byte unused{};
+    handle.check({&block, 1});
+    if (cursor.peek(handle.key(block), {&unused, 1})) return;
+    cursor.use_stream(kForeseenStream);
+    BlockReads reads(cursor, region.handle);
+    reads.add(block, 0, 1, &unused);
+    reads.finish();
+  });
+  return status == FF_DATA_LOST || status == FF_CORRUPT ? FF_OK : status;
+}
+
 ff_status read_for_other_cache(const ff_region& region, std::uint64_t offset,
                                std::span<std::byte> out) {
   return guarded([&] {

@@ -42,10 +42,13 @@ struct OpenFile : Content {
       0;  // The last lock since which it is known to be current.
   std::atomic<bool> has_read = false;
   std::atomic<bool> has_faulted = false;
-  bool is_paged = false;  // Its reads go through the kernel's cache: see parquet_pages.h.
+  // One for all of an inode's whose reads go through the kernel's cache: see parquet_pages.h.
+  std::shared_ptr<const std::uint64_t> paged_openings;
   // Of the latest fills that have followed each other.
   std::atomic<std::uint64_t> run_end = 0;
   std::atomic<std::uint64_t> run_bytes = 0;
+
+  [[nodiscard]] bool is_paged() const { return paged_openings != nullptr; }
 };
 
 }  // namespace ff::mount

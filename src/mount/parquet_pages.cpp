@@ -14,6 +14,15 @@ constexpr std::uint64_t kMostTailBytes = 128 << 10;
 // A reader that has gone on from each fill to the next gets this part of its run at once.
 constexpr std::uint64_t kRunShare = 4;
 
+// False if some of it is lost or damaged.
+bool read_if_sound(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out) try {
+  read_version(version, offset, out, Caching::kElsewhere);
+  return true;
+} catch (const fairfetch::Error& error) {
+  if (error.status() != FF_DATA_LOST && error.status() != FF_CORRUPT) throw;
+  return false;
+}
+
 // The last bytes of a file.
 class Tail {
  public:

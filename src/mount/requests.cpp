@@ -15,9 +15,6 @@ namespace {
 
 constexpr std::size_t kMostReadBytes = 1 << 20;  // The kernel cuts longer reads.
 constexpr double kForEverSeconds = 1e9;
-// The kernel reads from its cache for so long before it asks for a file's attributes again. So a
-// deletion, or a change of credential, ends those reads within twice that.
-constexpr Nanos kTrustingNs = 250 * kMillisecond;
 
 Served& served(fuse_req_t request) { return *static_cast<Served*>(fuse_req_userdata(request)); }
 Tree& tree(fuse_req_t request) { return served(request).tree; }
@@ -97,19 +94,12 @@ void guarded(fuse_req_t request, Arguments... arguments) {
   }
 }
 
-bool needs_confirming(const Facts& facts) { return clock_now() - facts.readable_at > kTrustingNs; }
-
-double seconds_to_keep(const Facts& facts) {
-  if (facts.kind != Facts::kSealed || facts.has_been_locked) return 0;
-  if (!facts.may_be_paged) return kForEverSeconds;
-  return needs_confirming(facts) ? 0 : static_cast<double>(kTrustingNs) / kSecond;
-}
-
 fuse_entry_param entry_of(const Facts& facts) {
   static const uid_t user = getuid();
   static const gid_t group = getgid();
   fuse_entry_param entry{.ino = facts.number};
-  entry.attr_timeout = seconds_to_keep(facts);
+  const bool are_kept = facts.kind == Facts::kSealed && !facts.has_been_locked && !facts.is_paged;
+  entry.attr_timeout = are_kept ? kForEverSeconds : 0;
   struct stat& status = entry.attr;
   status.st_ino = facts.shown_number;
   status.st_mode = facts.kind == Facts::kFolder ? S_IFDIR | 0755 : S_IFREG | 0644;
@@ -141,13 +131,14 @@ std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
 
 void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
   if (file->draft) file->process = process_of(file->opener);
-  info->direct_io = file->is_paged ? 0 : 1;
-  info->keep_cache = info->noflush = file->is_paged ? 1 : 0;
+  info->direct_io = file->is_paged() ? 0 : 1;
+  info->keep_cache = info->noflush = file->is_paged() ? 1 : 0;
   info->fh = reinterpret_cast<std::uint64_t>(file.release());
 }
 
 void on_init(void* /*served*/, fuse_conn_info* connection) {
   connection->max_readahead = 0;
+  connection->want |= FUSE_CAP_AUTO_INVAL_DATA;  // It asks for attributes before a cached read.
   connection->max_write = kMostReadBytes;
   // Past this many, the kernel would hold releases back, and later requests would overtake them.
   connection->max_background = std::numeric_limits<std::uint16_t>::max();
@@ -181,15 +172,12 @@ void check_after_lock(fuse_req_t request, OpenFile& file,
 }
 
 // The kernel doesn't say which descriptor an fstat is of, so a lock's holder is known by its
-// process. It does name the one of a read from its cache, before each of which it asks.
+// process. It does name the one of a read from its cache, before each of which it asks. So that
+// read is refused here, if its file has been deleted or the credential has been changed.
 void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
-  Facts facts = tree(request).facts(inode);
-  const bool is_for_read =
-      info != nullptr && facts.kind == Facts::kSealed && file_of(info).is_paged;
-  if (is_for_read && needs_confirming(facts)) {
-    tree(request).confirm_readable(inode, file_of(info));
-    facts = tree(request).facts(inode);
-  }
+  const Facts facts = tree(request).facts(inode);
+  const bool is_for_read = info != nullptr && facts.is_paged && file_of(info).is_paged();
+  if (is_for_read) check_readable(*file_of(info).version);
   if (facts.has_been_locked) {
     const pid_t process = process_of(caller(request));
     if (is_for_read) {
@@ -214,7 +202,10 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
     const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
     tree(request).set_time(inode, is_now ? std::nullopt : std::optional(as_ns(wanted->st_mtim)));
   }
-  reply_attributes(request, tree(request).facts(inode));
+  Facts facts = tree(request).facts(inode);
+  facts.is_paged =
+      facts.may_be_paged;  // The kernel would keep these, though an open overtook them.
+  reply_attributes(request, facts);
 }
 
 void on_access(fuse_req_t request, fuse_ino_t inode, int wanted) {
@@ -268,6 +259,7 @@ void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   if (opens_to_write(info->flags)) refuse_unless_owner(request);
   auto file = new_file(request);
   tree(request).open(inode, info->flags, *file);
+  if (file->is_paged()) drop_attributes(request, inode);
   const auto backing_id = file->unsealed_region ? unmappable_id(request) : std::nullopt;
   if (backing_id && (info->flags & O_DIRECT) != 0) {  // The kernel would open that file so too.
     throw std::system_error(EINVAL, std::system_category(),
@@ -315,7 +307,7 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
     check_after_lock(request, file,
                      [&](const Lock& held) { return held.owner == info->lock_owner; });
   };
-  if (is_for_cache && file.is_paged) {
+  if (is_for_cache && file.is_paged()) {
     check_locks();
     const auto begin = static_cast<std::uint64_t>(offset);
     return served(request).parquet->read(file, {inode, begin, begin + size}, reply);
@@ -426,6 +418,7 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
                                [&](const Lock& lock) { return lock.handle == file.get(); });
     file->mode.reset();
     file->pages_home.reset();
+    file->paged_openings.reset();
     tree(request).releases().finish(file.get());
   };
   const auto& draft = file->draft;

@@ -98,12 +98,11 @@ std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::
   throw std::system_error(ESTALE, std::system_category(), error.what());
 }
 
-bool read_if_sound(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out) try {
-  read_version(version, offset, out, Caching::kElsewhere);
-  return true;
-} catch (const fairfetch::Error& error) {
-  if (error.status() != FF_DATA_LOST && error.status() != FF_CORRUPT) throw;
-  return false;
+void check_readable(const OpenVersion& version) {
+  const ff_status status = ff::check_readable(*version.region().get());
+  if (status == FF_NOT_FOUND)
+    throw std::system_error(ESTALE, std::system_category(), ff_last_error());
+  fairfetch::check(status);
 }
 
 void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t bytes) {

@@ -58,8 +58,8 @@ enum class Caching : std::uint8_t { kInJob, kElsewhere };
 std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out,
                          Caching caching = Caching::kInJob);
 
-// The same for a caller that caches it. False if some of it is lost or damaged.
-bool read_if_sound(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out);
+// Fails if the version may no longer be read.
+void check_readable(const OpenVersion& version);
 
 // It must outlast the result.
 inline ByteSource bytes_of(const Version& version) {

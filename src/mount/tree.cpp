@@ -71,7 +71,7 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
   if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
     inode.version_id = *id;
     inode.facts.may_be_paged |= facts.kind == Facts::kSealed && path.ends_with(".parquet");
-    inode.facts.readable_at = clock_now();
+    inode.facts.is_paged = !inode.openings.expired();
     inode.facts.time = stamps_.time_of(*id, content.version ? content.version->published_at() : 0);
     if (content.version) inode.facts.modified_at = content.version->modified_at();
     // It may have been written at any moment. The time rests between lookups, or tar would fail.
@@ -208,6 +208,7 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
 Facts Tree::facts(InodeNumber number) {
   Inode inode = find(number);
   inode.facts.is_unlinked = inode.unlinking != 0;
+  inode.facts.is_paged = inode.facts.may_be_paged && !inode.openings.expired();
   if (inode.facts.kind == Facts::kFolder) {
     inode.facts.time = time_of_folder(inode.path, !inode.openings.expired());
   }
@@ -221,14 +222,6 @@ Facts Tree::facts(InodeNumber number) {
     inode.facts.size_bytes = version->info().size_bytes;
   }
   return inode.facts;
-}
-
-void Tree::confirm_readable(InodeNumber number, const OpenFile& file) {
-  const Nanos began_at = clock_now();
-  std::byte unused{};
-  read_if_sound(*file.version, 0, {&unused, 1});
-  const std::scoped_lock lock(mutex_);
-  inodes_.at(number).second.facts.readable_at = began_at;
 }
 
 std::shared_ptr<Draft> Tree::draft_of(const std::string& path) {
@@ -395,10 +388,14 @@ void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, In
   }
   std::erase_if(file.identity->inodes, [&](InodeNumber each) { return !inodes_.contains(each); });
   file.identity->inodes.insert(number);
-  file.is_paged = inodes_.at(number).second.facts.may_be_paged && is_sealed(file.version) &&
-                  !file.version->states() && !file.lockable->has_been_locked;
+  Inode& opened = inodes_.at(number).second;
+  if (opened.facts.may_be_paged && is_sealed(file.version) && !file.version->states() &&
+      !file.lockable->has_been_locked) {
+    file.paged_openings = opened.openings.lock();
+    if (!file.is_paged()) opened.openings = file.paged_openings = std::make_shared<InodeNumber>();
+  }
   const bool is_overtaken = identities_[path].lock() != file.identity;
-  if (is_overtaken) inodes_.at(number).second.unlinking = ++unlinkings_;
+  if (is_overtaken) opened.unlinking = ++unlinkings_;
 }
 
 std::set<InodeNumber> Tree::end_identity(const std::string& path, std::uint64_t latest_id) {

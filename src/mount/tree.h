@@ -37,7 +37,7 @@ struct Facts {
   InodeNumber shown_number = 0;      // What programs see. The twins of an inode share it.
   bool is_unlinked = false;
   bool may_be_paged = false;     // It has had the name of a Parquet file.
-  Nanos readable_at = 0;         // When the cluster last showed that it may be read.
+  bool is_paged = false;         // It is open as one. The kernel must then ask before each read.
   bool has_been_locked = false;  // Then the kernel must ask for its size each time.
 };
 
@@ -83,8 +83,6 @@ class Tree {
   void refuse_if_outdated(const OpenFile& file);
   // The same for the size of a version that is locked, if one of another size has been published.
   void refuse_if_resized(InodeNumber number, const void* lockable);
-  // Fails as a read of the file's version would that went to a server.
-  void confirm_readable(InodeNumber number, const OpenFile& file);
   // Returns the inodes whose facts the kernel must no longer keep: the locked one, if it is sealed,
   // and the file's others that are read through the kernel's cache.
   std::set<InodeNumber> note_lock_on(InodeNumber number, const OpenFile& file);
@@ -120,7 +118,7 @@ class Tree {
     Version::weak_type version;
     std::weak_ptr<Draft> draft;
     std::string inhabitant;  // Of a folder. Opening that costs less than listing.
-    std::weak_ptr<const InodeNumber> openings;  // Of a folder.
+    std::weak_ptr<const InodeNumber> openings;  // Of a folder, or a file's that are paged.
   };
   // A folder is known by its path, a version by its id, and a draft by its address.
   using Identity = std::variant<std::string, std::uint64_t, const Draft*>;

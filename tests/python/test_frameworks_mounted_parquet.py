@@ -12,7 +12,6 @@ import signal
 import subprocess
 import sys
 import threading
-import time
 from pathlib import Path
 
 import duckdb
@@ -144,34 +143,28 @@ def test_nor_does_it_through_another_descriptor(here):
                 assert error_of(last.read, 1) == errno.ESTALE
 
 
-def test_a_deleted_file_soon_gives_no_cached_page_either(here, there):
-    (there / "a.parquet").write_bytes(content := parquet(60_000, 20_000))
+def test_a_deleted_file_gives_no_cached_page(here, there):
+    (there / "a.parquet").write_bytes(parquet(60_000, 20_000))
     with open(here / "a.parquet", "rb", 0) as file, fairfetch.Job() as job:
         assert file.read(4) == b"PAR1"
+        os.utime(file.name)
+        os.stat(file.name)
         job.delete(f"{here.name}/a.parquet")
-        assert error_of(os.pread, file.fileno(), 1, len(content) // 2) == errno.ESTALE
-        for _ in range(10):  # Those don't renew the kernel's trust.
-            os.fstat(file.fileno())
-            time.sleep(0.1)
+        os.fstat(file.fileno())
         assert error_of(os.pread, file.fileno(), 4, 0) == errno.ESTALE
     assert not (here / "a.parquet").exists()
 
 
 @pytest.mark.timed
 def test_nor_does_one_whose_credential_has_been_changed():
-    def is_refused():
-        try:
-            return not os.pread(file.fileno(), 3, 0)
-        except OSError:
-            return True
-
     credential = output(FAIRFETCH, "tenant", "add", "analyst").split()[-1]
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
         (folder / "a.parquet").write_bytes(b"old")
         with open(folder / "a.parquet", "rb", 0) as file:
-            assert not is_refused()
+            assert file.read(3) == b"old"
+            os.stat(file.name)
             output(FAIRFETCH, "tenant", "set", "analyst", "--new-credential")
-            wait_for(is_refused)
+            assert error_of(os.pread, file.fileno(), 3, 0) in (errno.EACCES, errno.ESTALE)
 
 
 @pytest.mark.timed
