@@ -38,7 +38,7 @@ A profile put under a tenth of the mount's time in copies and checksums. Most of
 | The kernel keeps folders' names | 6.6, 6.2 | | |
 | It keeps all names | 6.0, 6.2 | | Point queries fall from 0.64 s to 0.43. |
 
-I had estimated that pages would cost as much as the requests that they save. They cost about 1 s for each GB, to add, charge and drop, since FUSE gave no large folios here. But a hit is then free, and the agent no longer keeps a record of each block.
+I had estimated that pages would cost as much as the requests that they save. They cost about 1 s for each GB, to add, charge and drop, since FUSE gave no large folios here. But a mapping's hit is then free, and the agent no longer keeps a record of each block.
 
 **Fills are demand.** The kernel asks for one page however long the program's read is, so the mount can't know what is waited for, and takes the chunk as the unit. Nothing is guessed beyond it, but for a reader that has gone straight through several.
 So these files cause no prefetches, and the 400 MB that crossed twice beside the flooder are gone. At first `--prefetch off` kept the old path. That credited prefetching with 6 s, and compared the tail of 128 KiB reads with that of single pages (2.64), so now all policies read alike.
@@ -99,6 +99,6 @@ fsspec's path is unchanged. On 32 idle cores, at 8940f814:
 - **Each `read` is still a request.** At first an open file gave the kernel's pages after a deletion or a change of credential, which independent testing found. Attributes that expired after 0.25 s bounded that, but the promise allows no delay.
   A lease that the change waits out can't be exact, since the kernel's timer starts when the caller wakes, and a paused mount must not delay the change.
   So while a file is open the kernel keeps none of its attributes, and asks for them before each `read`. The mount then looks up the file's last block in the job's cache, which every such change ends. Mappings ask nothing.
-  **All times and counts above are from before that.** It adds about 30,000 `getattr`, nearly all DuckDB's, and was not timed on quiet cores.
+  **All times and counts above are from before that.** It adds about 50,000 requests, nearly all for DuckDB's reads and its `fstat` between them, which is more than DuckDB made in 0.6.0. On busy cores DuckDB and the mount then took 4.7 and 5.6 CPU seconds, against 4.4 before and 5.5 in 0.6.0. It was not timed on quiet ones.
 - A read under a lock is checked in that `getattr` too. A reader's `close` sends no flush, so it doesn't end the process's locks on other descriptors.
 - A push waits for any page that the kernel is asking for, and can't be killed. A mount that is killed just then can't exit, so its child aborts the connection. That needs root or fusectl.
