@@ -176,7 +176,7 @@ void LocalEtcd::launch(std::size_t id, const std::string& state) {
        "--initial-cluster-state=" + state, "--pre-vote", "--heartbeat-interval=50",
        alone ? "--election-timeout=250" : "--election-timeout=500",
        "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
-       "--snapshot-count=10000",  // It keeps that many commits in memory, whatever is compacted.
+       "--snapshot-count=1000",  // It keeps 5,000 more commits in memory, whatever is compacted.
        "--logger=zap", "--log-level=warn"},
       folder(), own_environment().data());
 }
