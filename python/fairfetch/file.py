@@ -9,6 +9,7 @@ import struct
 from typing import Any, Optional
 
 from fairfetch._core.abi import check, lib, new_bytes
+from fairfetch._core.layout import KEYED_MAGIC
 from fairfetch._interop import exit_wait as _exit_wait
 from fairfetch.region import Region
 
@@ -157,7 +158,17 @@ class File(io.RawIOBase):
         length = min(self._length_at(position, size), self.region.first_block_bytes - int(position))
         head = new_bytes(length)
         self._fill(position, length, head)
+        if position < len(KEYED_MAGIC) and length > 0:
+            self._refuse_keyed(head if position == 0 else b"")
         return head
+
+    def _refuse_keyed(self, start: bytes) -> None:
+        """A copy's index and rows would be of different moments. None is a table without these."""
+        if len(start) < len(KEYED_MAGIC) <= self.region.size_bytes:
+            self._fill(0, len(KEYED_MAGIC), start := new_bytes(len(KEYED_MAGIC)))
+        if start.startswith(KEYED_MAGIC):
+            advice = "read a snapshot of it, or use `fairfetch get`"
+            raise OSError(errno.EBUSY, f"a writable keyed table may change: {advice}", self.name)
 
     def _fill(self, position: int, length: int, target: Any, head: bytes = b"") -> None:
         if head:

@@ -6,6 +6,7 @@
 
 #include "client/c_api.h"
 #include "client/c_api_versions.h"
+#include "client/keyed/layout.h"
 #include "controller/names.h"
 #include "mount/transfer_turns.h"
 
@@ -63,6 +64,20 @@ void read_range(const fairfetch::Region& version, std::uint64_t offset, std::spa
   throw;
 }
 
+// Its index and rows would be of different moments, so the copy could give an id another's row.
+// Only the start is refused, since no copy is a keyed table without that.
+void refuse_live_keyed_table(const OpenVersion& version, std::size_t head, std::uint64_t offset) {
+  std::array<std::byte, keyed::Header::kMagic.size()> start{};
+  if (offset >= start.size() || head < start.size()) return;
+  read_range(version.region(), 0, start, Caching::kInJob);
+  if (!std::ranges::equal(start, std::as_bytes(std::span(keyed::Header::kMagic)))) return;
+  throw std::system_error(
+      EBUSY, std::system_category(),
+      fmt::format("'{}' is a writable keyed table, which may change as it is copied: read a "
+                  "snapshot of it, or use `fairfetch get`",
+                  without_root(version.region().get()->handle->name)));
+}
+
 }  // namespace
 
 std::uint64_t OpenVersion::file_id() const {
@@ -81,6 +96,7 @@ std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::
                          Caching caching) try {
   if (const auto& states = version.states()) return states->read(offset, out);
   const std::size_t head = head_bytes(version.region());
+  refuse_live_keyed_table(version, head, offset);
   const std::size_t first = std::min(head - std::min(head, offset), out.size());
   if (first != 0) read_range(version.region(), offset, out.first(first), caching);
   offset += first;

@@ -1,5 +1,7 @@
 import copy
+import errno
 import multiprocessing
+import os
 import pickle
 import subprocess
 import threading
@@ -8,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 from harness import FAIRFETCH, output, python_blocks
+from mounts import error_of, mounted
 from numpy.testing import assert_array_equal
 
 import fairfetch
@@ -114,6 +117,18 @@ def test_get_fails_if_the_index_changes_under_it(job):
         get.stdout.read(5000)  # Beyond the header.
         table[-1] = 1
         assert b"get a snapshot" in get.communicate()[1] and get.returncode != 0
+
+
+def test_only_a_snapshot_can_be_copied_through_a_mount(job):
+    table = job.keyed_table("t", 4)
+    table[[5, -5]] = 1
+    job.snapshot({"saved": table})
+    with mounted() as (folder, _):
+        assert error_of((folder / "t").read_bytes) == errno.EBUSY
+        with open(folder / "t", "rb", 0) as file:
+            assert error_of(os.pread, file.fileno(), 1, 7) == errno.EBUSY
+        output(FAIRFETCH, "put", "again", folder / "saved")
+    assert_array_equal(job.table("again")[[5, -5, 6]], table[[5, -5, 6]])
 
 
 def test_mistakes_are_refused_and_make_nothing(job):

@@ -35,7 +35,7 @@ _OTHER_FORMATS = {
 _START_BYTES = 512
 GRAPH_MAGIC = b"\x93FFGRAPH"
 RAGGED_MAGIC = b"\x93FFRAGGD"
-_KEYED_MAGIC = b"\x93FFKEYS1"
+KEYED_MAGIC = b"\x93FFKEYS1"
 
 
 class IsKeyed(ValueError):
@@ -117,7 +117,7 @@ def find_layout(
 
     advice = "load the array with the library that wrote it, and store that"
     if dtype is None or np.dtype(dtype) != np.uint8 or sizes:
-        if start.startswith(_KEYED_MAGIC):
+        if start.startswith(KEYED_MAGIC):
             raise IsKeyed(f"region '{name}' holds rows under keys: open it with job.keyed_table")
         if start.startswith(RAGGED_MAGIC):
             raise ValueError(f"region '{name}' holds strings or lists: open it with job.ragged")

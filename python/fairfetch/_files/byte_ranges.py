@@ -5,6 +5,7 @@ from ctypes import c_char_p, c_size_t, c_uint64, c_void_p
 from typing import Optional
 
 from fairfetch._core.abi import check, lib, new_bytes
+from fairfetch._core.layout import KEYED_MAGIC
 from fairfetch.file import File
 from fairfetch.region import Region
 
@@ -26,9 +27,13 @@ class _Rows(ctypes.Structure):
 def _read_if_counted(region: Region, part: slice) -> Optional[bytes]:
     """A table's header counts its rows. File reads it before them, and before the size."""
     start, head = part.start or 0, region.first_block_bytes
-    if region._is_frozen or not 0 <= start < head or part.stop is not None and part.stop <= head:
+    if region._is_frozen:
         return None
-    return File(region).read_at(start, None if part.stop is None else part.stop - start)
+    if 0 <= start < head and (part.stop is None or part.stop > head):
+        return File(region).read_at(start, None if part.stop is None else part.stop - start)
+    if (span := range(region.size_bytes)[part]) and span.start < len(KEYED_MAGIC):
+        return File(region).read_at(span.start, len(span))  # It refuses a keyed table.
+    return None
 
 
 def read_ranges(ranges: list[tuple[Region, slice]]) -> list[bytes]:
