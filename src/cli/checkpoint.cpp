@@ -86,8 +86,12 @@ void restore_latest(const CheckpointArguments& arguments) {
   const auto next = [&] {
     std::vector<CheckpointFolder::Checkpoint> all = folder.list();
     std::erase_if(all, [&](const auto& each) {
-      return !each.is_whole || std::ranges::count(tried, each.path) != 0;
+      return !(each.is_whole() || each.has_others()) || std::ranges::count(tried, each.path) != 0;
     });
+    if (!all.empty() && all.front().has_others()) {
+      fail(FF_INVALID, "'{}' has {} regions, but only {} are its tables: move the others out of it",
+           all.front().path, all.front().tables.size(), all.front().count.value_or(0));
+    }
     return all.empty() ? std::nullopt : std::optional(all.front());
   };
   auto latest = next();

@@ -1,6 +1,5 @@
 #include "cli/checkpoint_folder.h"
 
-#include <map>
 #include <set>
 
 #include "client/c_api_sync.h"
@@ -11,6 +10,14 @@
 
 namespace ff {
 namespace {
+
+constexpr const char* kBegunMark = ".begun";
+constexpr const char* kRestoringMark = ".restoring";
+constexpr const char* kRestoredMark = ".restored";
+
+bool is_mark(std::string_view name) {
+  return name == kBegunMark || number_after(kWholeMarkPrefix, name);
+}
 
 std::string without_outer_slashes(std::string name) {
   name.erase(0, name.find_first_not_of('/'));
@@ -62,7 +69,7 @@ CheckpointFolder::CheckpointFolder(fairfetch::Job job, std::string folder)
   if (folder_ == "/") fail(FF_INVALID, "checkpoints need a folder of their own");
 }
 
-std::vector<CheckpointFolder::Checkpoint> CheckpointFolder::list() const {
+std::map<std::string, CheckpointFolder::Checkpoint> CheckpointFolder::subfolders() const {
   std::map<std::string, Checkpoint> found;
   job_.list(folder_ + std::string(kCheckpointPrefix), false, [&](const ff_entry& entry) {
     const std::string_view name = std::string_view(entry.name).substr(folder_.size());
@@ -72,13 +79,16 @@ std::vector<CheckpointFolder::Checkpoint> CheckpointFolder::list() const {
     const std::string path = folder_ + std::string(name.substr(0, slash + 1));
     Checkpoint& checkpoint = found.try_emplace(path, Checkpoint{*number, path}).first->second;
     const std::string rest(name.substr(slash + 1));
-    (number_after(kWholeMarkPrefix, rest) ? checkpoint.mark : checkpoint.tables.emplace_back()) =
-        rest;
+    (is_mark(rest) ? checkpoint.marks : checkpoint.tables).push_back(rest);
+    if (const auto count = number_after(kWholeMarkPrefix, rest)) checkpoint.count = count;
   });
+  return found;
+}
+
+std::vector<CheckpointFolder::Checkpoint> CheckpointFolder::list() const {
   std::vector<Checkpoint> all;
-  for (auto& [path, each] : found) {
-    each.is_whole = number_after(kWholeMarkPrefix, each.mark) == each.tables.size();
-    all.push_back(std::move(each));
+  for (auto& [path, each] : subfolders()) {
+    if (!each.marks.empty()) all.push_back(std::move(each));
   }
   std::ranges::sort(all, std::greater(), &Checkpoint::number);
   return all;
@@ -88,7 +98,7 @@ std::vector<std::string> CheckpointFolder::tables_in(const std::vector<std::stri
   std::set<std::string> tables;
   for (const std::string& given : names) {
     const std::string name = without_outer_slashes(given);
-    if (number_after(kWholeMarkPrefix, name)) fail(FF_INVALID, "rename '{}' first", name);
+    if (is_mark(name)) fail(FF_INVALID, "rename '{}' first", name);
     std::vector<std::string> below;
     job_.list(name + '/', false, [&](const ff_entry& entry) {
       if (entry.kind == FF_REGION_SHARED) below.emplace_back(entry.name);
@@ -99,24 +109,66 @@ std::vector<std::string> CheckpointFolder::tables_in(const std::vector<std::stri
   return {tables.begin(), tables.end()};
 }
 
+CheckpointFolder::Checkpoint CheckpointFolder::next_checkpoint() const {
+  const std::map<std::string, Checkpoint> taken = subfolders();
+  Checkpoint next;
+  for (const auto& [path, each] : taken) {
+    if (!each.marks.empty()) next.number = std::max(next.number, each.number);
+  }
+  do {
+    if (++next.number == 0) fail(FF_LIMIT, "'{}' has no number left for a checkpoint", folder_);
+    next.path = fmt::format("{}{}{:06}/", folder_, kCheckpointPrefix, next.number);
+  } while (taken.contains(next.path));
+  return next;
+}
+
+std::optional<std::uint64_t> CheckpointFolder::id_of(std::string_view mark) const {
+  const std::string name = folder_ + std::string(mark);
+  std::optional<std::uint64_t> id;
+  job_.list(name, false, [&](const ff_entry& entry) {
+    if (entry.name == name) id = entry.id;
+  });
+  return id;
+}
+
+// In this order, a mark that is renamed meanwhile is seen under one of its names.
+std::optional<std::uint64_t> CheckpointFolder::last_restore() const {
+  if (id_of(kRestoringMark)) {
+    fail(FF_UNAVAILABLE,
+         "a restore has not ended, so the tables may have rows of two moments: if it has stopped, "
+         "repeat it, or delete '{}{}' to keep them as they are",
+         folder_, kRestoringMark);
+  }
+  return id_of(kRestoredMark);
+}
+
+void CheckpointFolder::add_mark(const std::string& name) const {
+  job_.create('/' + name, {.kind = FF_REGION_SEALED, .replace = 1}).seal();
+}
+
 CheckpointFolder::Checkpoint CheckpointFolder::take(const std::vector<std::string>& names) const {
-  const std::vector<Checkpoint> earlier = list();
-  const std::uint64_t number = earlier.empty() ? 1 : earlier.front().number + 1;
-  Checkpoint made{number, fmt::format("{}{}{:06}/", folder_, kCheckpointPrefix, number),
-                  tables_in(names)};
+  const std::optional<std::uint64_t> restored = last_restore();
+  Checkpoint made = next_checkpoint();
+  made.tables = tables_in(names);
+  made.marks = {kBegunMark};
   try {
     take_snapshot(made);
   } catch (const Error& error) {
-    const auto is_left_over = [](const Checkpoint& each) { return each.mark.empty(); };
-    if (error.status() != FF_FULL || std::ranges::none_of(earlier, is_left_over)) throw;
-    for (const Checkpoint& each : earlier) {
-      if (is_left_over(each)) remove(each);
-    }
+    if (error.status() != FF_FULL) throw;
+    std::vector<Checkpoint> left_over = list();
+    std::erase_if(left_over, [](const Checkpoint& each) { return each.count.has_value(); });
+    if (left_over.empty()) throw;
+    for (const Checkpoint& each : left_over) remove(each);
     take_snapshot(made);
   }
-  made.mark = fmt::format("{}{}", kWholeMarkPrefix, made.tables.size());
-  job_.create('/' + made.path + made.mark, {.kind = FF_REGION_SEALED}).seal();
-  made.is_whole = true;
+  if (last_restore() != restored) {
+    remove(made);
+    fail(FF_UNAVAILABLE, "the tables were restored while the checkpoint was taken");
+  }
+  made.count = made.tables.size();
+  made.marks.push_back(fmt::format("{}{}", kWholeMarkPrefix, made.tables.size()));
+  add_mark(made.path + made.marks.back());
+  remove(made.path, {kBegunMark});
   return made;
 }
 
@@ -126,32 +178,49 @@ void CheckpointFolder::take_snapshot(const Checkpoint& checkpoint) const {
     if (table->handle->kind == RegionKind::kShared) continue;
     fail(FF_INVALID, "'{}' is sealed, so it needs no checkpoint", table->handle->name);
   }
-  const OwnedRegions copies =
-      snapshot_as(joined({}, tables), own_names(checkpoint.path, checkpoint.tables), {});
+  add_mark(checkpoint.path + kBegunMark);
+  OwnedRegions copies;
   try {
+    copies = snapshot_as(joined({}, tables), own_names(checkpoint.path, checkpoint.tables), {});
     sync_regions(joined({}, copies));
   } catch (const Error& error) {
-    const std::vector<std::string> all = own_names(checkpoint.path, checkpoint.tables);
-    ff_delete_many(job_.get(), c_strings(all).data(), all.size(), nullptr);  // Or a later prune.
-    fail(error.status(), "the checkpoint has not reached the disks: {}", error.what());
+    // A later prune takes what is left. Tables that may yet get their names need the mark for that.
+    const ff_status status = error.status();
+    if (!copies.empty()) {
+      std::ignore = guarded([&] { remove(checkpoint); });
+      fail(status, "the checkpoint has not reached the disks: {}", error.what());
+    }
+    if (status != FF_TIMEOUT && status != FF_UNAVAILABLE && status != FF_WRITE_UNKNOWN) {
+      std::ignore = guarded([&] { remove(checkpoint.path, checkpoint.marks); });
+    }
+    throw;
   }
 }
 
 void CheckpointFolder::prune(std::size_t kept) const {
   std::size_t whole = 0;
   for (const Checkpoint& each : list()) {
-    if (each.is_whole ? ++whole > kept : whole != 0) remove(each);
+    if (!each.has_others() && (each.is_whole() ? ++whole > kept : whole != 0)) remove(each);
   }
 }
 
+void CheckpointFolder::remove(const std::string& path,
+                              const std::vector<std::string>& names) const {
+  const std::vector<std::string> all = own_names(path, names);
+  std::vector<ff_status> statuses(all.size());
+  const ff_status first =
+      ff_delete_many(job_.get(), c_strings(all).data(), all.size(), statuses.data());
+  if (first != FF_NOT_FOUND) return require_ok(first);
+  for (std::size_t at = 0; at < all.size(); ++at) {
+    if (statuses[at] == FF_OK || statuses[at] == FF_NOT_FOUND) continue;
+    fail(statuses[at], "can't delete '{}'", all[at]);
+  }
+}
+
+// It stops counting with its first table.
 void CheckpointFolder::remove(const Checkpoint& checkpoint) const {
-  const auto remove_all = [&](const std::vector<std::string>& names) {
-    const std::vector<std::string> all = own_names(checkpoint.path, names);
-    const ff_status status = ff_delete_many(job_.get(), c_strings(all).data(), all.size(), nullptr);
-    if (status != FF_NOT_FOUND) require_ok(status);
-  };
-  if (!checkpoint.mark.empty()) remove_all({checkpoint.mark});
-  remove_all(checkpoint.tables);
+  remove(checkpoint.path, checkpoint.tables);
+  remove(checkpoint.path, checkpoint.marks);
 }
 
 void CheckpointFolder::restore(const Checkpoint& checkpoint) const {
@@ -171,9 +240,18 @@ void CheckpointFolder::restore(const Checkpoint& checkpoint) const {
       missing.push_back(checkpoint.tables[at]);
     }
   }
-  require_ok(ff_restore(parts.data(), parts.size()));
+  const bool was_unfinished = id_of(kRestoringMark).has_value();
+  add_mark(folder_ + kRestoringMark);
+  try {
+    require_ok(ff_restore(parts.data(), parts.size()));
+  } catch (const Error& error) {
+    const bool has_written = std::string_view(error.what()).find("half-way") != std::string::npos;
+    if (!was_unfinished && !has_written) remove(folder_, {kRestoringMark});
+    throw;
+  }
   try {
     snapshot_as(models, missing, {.writable = 1, .replace = replaces ? 1 : 0});
+    job_.rename('/' + folder_ + kRestoringMark, '/' + folder_ + kRestoredMark, /*replace=*/true);
   } catch (const Error& error) {
     fail(error.status(), "the restore stopped half-way, and must be repeated: {}", error.what());
   }

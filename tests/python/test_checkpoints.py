@@ -83,11 +83,78 @@ def test_one_that_is_not_whole_does_not_count(job):
         fill(job, tables, value)
         output(FAIRFETCH, "checkpoint", "run", "a", "b")
     job.delete("run/checkpoint-000002/b")
+    job.create("run/checkpoint-000003/.begun", 0)  # As a command that was killed leaves it.
     job.snapshot({f"run/checkpoint-000003/{name}": each for name, each in zip("ab", tables)})
     output(FAIRFETCH, "restore", "run")
     assert values_in(tables) == [2]
     output(FAIRFETCH, "checkpoint", "run", "a", "b")
     assert {name[:6] for name in names_in(job, "run/checkpoint-")} == {"000001", "000004"}
+
+
+def test_folders_that_only_look_like_checkpoints_are_left_alone(job):
+    tables = store(job, "a")
+    others = [f"checkpoint-{number}/model" for number in ("000002", 2**64 - 1, 500)]
+    for name in others:
+        job.store(f"run/{name}", np.arange(5))
+    for value in range(3):
+        fill(job, tables, value)
+        output(FAIRFETCH, "checkpoint", "run", "a", "--keep", 1)
+    own = ["checkpoint-000004/.whole-1", "checkpoint-000004/a"]
+    assert names_in(job, "run/") == sorted(others + own)
+
+
+def test_a_file_that_is_added_to_a_checkpoint_is_kept_and_brings_no_older_one_back(job):
+    tables = store(job, "a")
+    for value in 2, 3:
+        fill(job, tables, value)
+        output(FAIRFETCH, "checkpoint", "run", "a")
+    job.store("run/checkpoint-000002/dense", np.arange(5))
+    assert "move the others out" in attempt(FAIRFETCH, "restore", "run").stderr
+    assert values_in(tables) == [3]
+    output(FAIRFETCH, "checkpoint", "run", "a", "--keep", 1)
+    assert {name[:6] for name in names_in(job, "run/checkpoint-")} == {"000002", "000003"}
+    assert len(job.table("run/checkpoint-000002/dense")) == 5
+
+
+def test_none_is_taken_until_a_restore_that_stopped_has_been_repeated(job):
+    tables = store(job, "model/a", "model/b")
+    checkpoint = "checkpoint", "run", "model", "--keep", 1
+    output(FAIRFETCH, *checkpoint)
+    fill(job, tables, 2)
+    job.delete("model/b")
+    job.store("model/b/in the way", np.arange(5))
+    assert "half-way" in attempt(FAIRFETCH, "restore", "run").stderr
+    assert "a restore has not ended" in attempt(FAIRFETCH, *checkpoint).stderr
+    job.delete("model/b/in the way")
+    output(FAIRFETCH, "restore", "run")
+    assert values_in([tables[0], job.table("model/b")]) == [1]
+    output(FAIRFETCH, *checkpoint)
+
+
+def test_a_restore_that_is_refused_holds_no_checkpoint_up(job):
+    store(job, "a")
+    output(FAIRFETCH, "checkpoint", "run", "a")
+    job.delete("a")
+    job.empty("a", SHAPE, "f4")
+    assert "different types" in attempt(FAIRFETCH, "restore", "run").stderr
+    output(FAIRFETCH, "checkpoint", "run", "a")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command leaves a mark")
+def test_none_is_taken_after_a_programs_restore_has_stopped(job):
+    tables = store(job, "a", "b")
+    output(FAIRFETCH, "checkpoint", "run", "a", "b")
+    (lost,) = job.snapshot({"lost": tables[1]}, writable=True)
+    lose_every_server()
+    output(FAIRFETCH, "restore", "run")
+    saved = job.table("run/checkpoint-000001/a")
+    lost.region.write(0, saved.region.read(0))
+    fill(job, tables, 2)
+    with pytest.raises(fairfetch.Error, match="half-way"):
+        job.restore({tables[0]: saved, tables[1]: lost})
+    attempt(FAIRFETCH, "checkpoint", "run", "a", "b")
+    output(FAIRFETCH, "restore", "run")
+    assert len(values_in(tables)) == 1
 
 
 def test_no_older_one_goes_while_a_disk_fails(job):
