@@ -142,6 +142,7 @@ ff_status read_for_other_cache(const ff_region& region, std::uint64_t offset,
     region.handle->check({&offset, 1}, out.size());
     cursor.use_stream(kForeseenStream);
     cursor.begin_gather();
+    cursor.call_counts().add_part(*region.handle, out.size());
     const absl::Cleanup count = [&] { cursor.end_gather(1); };
     BlockReads reads(cursor, region.handle);
     reads.pass_cache_by();

@@ -11,6 +11,7 @@ import pytest
 
 import fairfetch
 from harness import FAIRFETCH, output, python_blocks, wait_for
+from mounts import mounted
 from test_metrics import daemons, page_of
 
 ROWS = 40_000
@@ -208,6 +209,25 @@ with fairfetch.Job(local_bytes=1 << 20, name={name!r}) as job:
     assert found[0]["fetched_bytes_per_s"] > 0
     assert "\\u001b[2J" in text
     assert "\x1b" not in text
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it goes by the whole table's size")
+def test_it_names_a_cache_that_is_too_small_for_a_part_of_a_table():
+    with fairfetch.Job(local_bytes=1 << 20, prefetch="off") as job:
+        table, ids = job.table("left"), scattered(ROWS // 4)  # 2.4 MiB.
+        for _ in range(5):
+            table[ids]
+        assert "small cache" in causes_of(job)
+
+
+def test_a_mount_counts_what_it_reads_for_the_kernels_cache():
+    size = 1 << 20
+    with mounted(1) as (there, _):
+        (there / "some.parquet").write_bytes(bytes(size))
+    with mounted() as (here, _):
+        assert len((here / "some.parquet").read_bytes()) == size
+        counts = metrics_of("mount")
+    assert counts["read_bytes"] >= size and counts["read_bytes"] >= counts["missed_bytes"]
 
 
 def test_the_manuals_example_names_a_small_cache(capsys):
