@@ -77,3 +77,7 @@ The last one passed, until each process was stopped for as long as the table tak
 - Under a quota, Adam's state runs out of room before its table. A step needs room only for its own rows, and a read of the state gives zeros beyond its end, so old ids go on learning and can be saved.
 - `get` of a table that was gaining ids gave an index that pointed past the file's end. It now counts the index's changes before and after, and fails if they differ. A hidden snapshot would need room, which a full cluster lacks.
 - A `state_dict` can't be a view, since the set of ids changes. A plain copy would lose a change in place without a word, so it is read-only.
+
+**Copies as files.** A mount and fsspec copy a table from its start, where the count of the places in use lies. With two ids added in between, the copy gave their rows to the next new ids, with no error.
+They can't check afterwards as `get` does, since no reader says when its copy ends. A check in `put` would miss a copy that is made within the mount, and can't tell a row that was copied before its first value.
+So both refuse a writable keyed table's first eight bytes, without which no copy is a table.

@@ -64,3 +64,8 @@ A checkpoint waits for three copies on disks, which here are 10 GB on one virtua
 The simulator restores beside steps under random faults, and `spec/table_restores.pml` fails without any one of its seven rules. `spec/shared_frames.pml` is the first model of shared frames, with six.
 It held without the rule that a waiting share holds its frame, until it checked that the frame is in use when the share's turn comes: with two blocks, nobody took the freed frame in time.
 A planted restore that shares a damaged frame was not caught at first. The frame keeps its checksum, so the test's read had it mended. The test now looks at both copies before it reads.
+
+**What the commands may delete, and when they may take a checkpoint.** At first any subfolder called `checkpoint-NUMBER` with no mark counted as unfinished, and was deleted. Hugging Face's trainer gives its own folders such names.
+Going by the six digits would still take its step 100,000, so a checkpoint now has the mark `.begun` from before its tables, for two more commits, and loses its marks last.
+A restore that was killed left rows of two moments in 18 of 33 tries, and `--every` then made those the latest checkpoint. Now `.restoring` holds checkpoints off. Looking for it before and after a snapshot would miss a restore that fails and is repeated in between,
+so it is renamed to `.restored`, whose id must not change. `job.restore` knows no folder. A mark for each table would cover it, but needs commits in every restore, which a grantee can't make, so that is open.

@@ -74,6 +74,13 @@ def test_many_rows_take_little_more_than_their_bytes(job, elsewhere, dim):
     assert served.region.size_bytes <= max(1.5 * rows.nbytes, 32 * len(ids))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the index takes 21 bytes an id")
+def test_narrow_rows_take_little_more_than_their_bytes(job):
+    table, ids = job.keyed_table("t", 4), random_ids(30_000)
+    table[ids] = 1
+    assert job.table("t").region.size_bytes <= 1.5 * table[ids].nbytes
+
+
 def test_calls_on_many_tables_take_it(job):
     keyed, dense = job.keyed_table("k", 2, scale=0), job.empty("d", (4, 2), np.float32)
     job.scatter([(keyed, [-5], 1), (dense, [-1], 2)])

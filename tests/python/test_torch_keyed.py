@@ -11,6 +11,8 @@ import torch
 from harness import FAIRFETCH, SOURCE, output
 from numpy.testing import assert_array_equal
 from test_torch_ranks import started_ranks
+from torch.distributed import checkpoint as distributed_checkpoint
+from torch.distributed.checkpoint import CheckpointException
 from torch.nn.parallel import DistributedDataParallel
 
 import fairfetch
@@ -293,3 +295,14 @@ def test_the_example_resumes_while_it_is_served(job):
                 pass
         finally:
             server.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=CheckpointException, reason="a state's rows are a copy")
+def test_a_distributed_checkpoint_loads(keyed, tmp_path):
+    module = Embedding(keyed)
+    keyed[ODD_IDS] = 1
+    distributed_checkpoint.save(module.state_dict(), checkpoint_id=tmp_path)
+    keyed[ODD_IDS] = 2
+    distributed_checkpoint.load(state := module.state_dict(), checkpoint_id=tmp_path)
+    module.load_state_dict(state)
+    assert (keyed[ODD_IDS] == 1).all()
