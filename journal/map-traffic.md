@@ -35,6 +35,8 @@ The log didn't say why servers were suspected, and I guessed at late heartbeats.
 | A complaint | 19, and 11 withdrawn before the map was logged | One agent's path stalled for 0.4 s, and the server was out for 0.1 to 0.6 s. | After two such false alarms, a few daemons' complaints must stand for three leases. A quiet network keeps the quick failover. |
 
 Waiting longer for every lone complaint was rejected, since a cut from one node would then always take 2 s in place of 0.5.
+At first "a few" was three in any cluster. The promise check then cut one of four servers from all its peers on a busy host: it was taken out after 1.9 s, and 273 reads and writes timed out.
+So it is one for each eight servers, and a cluster of under eight never waits.
 
 That run also showed a second flood. The controller sent and received 10 to 25 MB a second, and maps and catalog news were under 0.5 of it. The rest can only have been long [checkups](slow-servers.md), since on these machines every heartbeat is late.
 That was with twelve examinations at once at most. 0.6.0 had no limit, which probably explains why it collapsed at a time when it was making only one or two maps a second. Long ones now take 3% of a link.

@@ -7,10 +7,11 @@ constexpr Nanos kLeasesStanding = 3;  // A complaint is repeated every lease.
 constexpr int kMostDoublings = 6;
 // Among thousands of paths, one or another is always stalling for a moment. A complaint that is
 // withdrawn within so many leases was a false alarm. After two, those of a few daemons count only
-// once they have stood for that long.
+// once they have stood for that long. A small cluster has few paths, and few who could complain.
 constexpr Nanos kLeasesOfAFalseAlarm = 3;
 constexpr Nanos kLeasesToForgetIt = 120;
-constexpr std::size_t kFewComplaints = 3;
+constexpr std::ptrdiff_t kFewComplaints = 3;
+constexpr std::ptrdiff_t kServersPerComplaint = 8;
 constexpr std::ptrdiff_t kFewServers = 3;
 
 }  // namespace
@@ -53,6 +54,7 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates, 
   constexpr std::size_t kAsker = 2;
   const auto counts = [&](ServerId id) { return id < candidates.size() && candidates[id]; };
   const auto all = std::ranges::count(candidates, true);
+  const auto few = static_cast<std::size_t>(std::min(kFewComplaints, all / kServersPerComplaint));
   std::vector<std::size_t> points(candidates.size());
   std::vector<std::size_t> unproven(candidates.size());
   for (auto& [link, standing] : standing_) {
@@ -61,7 +63,7 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates, 
     // An agent that misses half of the servers, or more than a few, has a fault of its own.
     const auto missed = std::ranges::count_if(unreachable, counts);
     if (is_agent ? 2 * missed >= all || missed > kFewServers : !counts(from)) continue;
-    const bool is_proven = now >= false_alarms_end_at_[0] ||
+    const bool is_proven = few == 0 || now >= false_alarms_end_at_[0] ||
                            now - standing.since >= kLeasesOfAFalseAlarm * timing_.lease_ns;
     for (const ServerId id : unreachable) {
       if (!counts(id)) continue;
@@ -71,7 +73,7 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates, 
     }
   }
   for (std::size_t id = 0; id < points.size(); ++id) {
-    if (unproven[id] > kFewComplaints * kAsked) points[id] += unproven[id];
+    if (unproven[id] > few * kAsked) points[id] += unproven[id];
   }
   return points;
 }

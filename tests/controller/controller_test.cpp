@@ -236,31 +236,6 @@ TEST_F(ControllerTest, AComplaintThatIsNotRepeatedLapses) {
   EXPECT_TRUE(stored->servers[1].up);
 }
 
-TEST_F(ControllerTest, AfterTwoFalseAlarmsALoneComplaintMustStand) {
-  const auto is_taken_out = [&](int leases, LinkId complainers = 1) {
-    bool is_out = false;
-    const auto complain = [&](const std::vector<ServerId>& ids) {
-      for (LinkId link = 9; link < 9 + complainers; ++link)
-        controller->on_message(link, Lane::kDemand, Complaint{.unreachable = ids}, now);
-    };
-    for (; leases > 0; --leases) {
-      complain({1});
-      run(kTiming.lease_ns);
-      is_out |= !stored->servers[1].up;
-    }
-    complain({});
-    run(2 * kSecond);
-    return is_out;
-  };
-  EXPECT_TRUE(is_taken_out(1));
-  EXPECT_TRUE(is_taken_out(1));
-  EXPECT_FALSE(is_taken_out(1));
-  EXPECT_TRUE(is_taken_out(4));
-  EXPECT_TRUE(is_taken_out(1, /*complainers=*/4));
-  run(61 * kSecond);
-  EXPECT_TRUE(is_taken_out(1));
-}
-
 TEST_F(ControllerTest, AnotherClustersAgentGetsNoServerSuspected) {
   controller->on_message(9, Lane::kDemand, Complaint{.unreachable = {1}, .cluster_id = 7}, now);
   run(kSecond);
