@@ -133,7 +133,8 @@ void Cursor::wait(ff_ticket ticket) {
     return channel_->tickets[ticket].load(std::memory_order_relaxed) != FF_PENDING;
   });
   const std::uint32_t asleep = agent == Whereabouts::kOnThisCore ? kTicketMakingWay : kTicketAsleep;
-  while (!poll(ticket, kAgentCheckPeriod)) {
+  for (bool has_slept = false; !poll(ticket, kAgentCheckPeriod); has_slept = true) {
+    if (has_slept && reads_) reads_->advance_others(nullptr);
     // That may have moved to another agent, and unmapped the channel that it had.
     std::atomic<std::uint32_t>& state = channel_->tickets[ticket];
     std::uint32_t pending = FF_PENDING;

@@ -87,7 +87,7 @@ void PendingReads::wait(PendingRead& read, Until until) {
     if (reads_.size() > 1) {
       const Nanos now = clock_now();
       if (now >= others_due && std::exchange(others_due, now + kLongestNeglectNs) != 0) {
-        advance_others(read);
+        advance_others(&read);
         continue;
       }
       patience_ns = std::min(patience_ns, kLongestNeglectNs);
@@ -100,9 +100,9 @@ void PendingReads::wait(PendingRead& read, Until until) {
   }
 }
 
-void PendingReads::advance_others(const PendingRead& read) {
+void PendingReads::advance_others(const PendingRead* read) {
   for (PendingRead& other : reads_) {
-    if (&other == &read) continue;
+    if (&other == read) continue;
     step(other);
     other.patience.note_wait(site_.agent()->timeout_ns());
   }

@@ -32,6 +32,8 @@ class PendingReads final : private BlockReader {
   bool poll(PendingRead& read);
   enum class Until : std::uint8_t { kDone, kNotFull };
   void wait(PendingRead& read, Until until = Until::kDone);
+  // While the thread waits for this read, or with null for a write. That counts as their time too.
+  void advance_others(const PendingRead* read);
 
  private:
   bool look_up(const CacheReader::Place& place, std::byte* out) override;
@@ -42,7 +44,6 @@ class PendingReads final : private BlockReader {
   // False if it should go on at once.
   bool may_wait(PendingRead& read, ReadPatience::Manner manner);
   void start_all_over();
-  void advance_others(const PendingRead& read);
   void await_prefetch(const PendingRead& read, Nanos patience_ns);
   [[noreturn]] void fail_with(const PendingRead& read, const ReadFailure& failure);
 

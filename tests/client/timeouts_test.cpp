@@ -284,6 +284,20 @@ TEST_F(TimeoutsTest, AWriteWhoseWaitFailedIsNotSentLater) {
   EXPECT_EQ(read(region, 1), 1001);
 }
 
+TEST_F(TimeoutsTest, AStartedReadsTimeRunsWhileItsThreadWaitsForAWrite) {
+  const auto region = job.open("data");
+  pause_agent();
+  Stamped out(0);
+  ff_ticket writing = 0;
+  ff_ticket reading = 0;
+  ASSERT_EQ(ff_write_start(region.get(), 1, Stamped(7).words.data(), &writing), FF_PENDING);
+  ASSERT_EQ(ff_read_start(region.get(), 2, out.words.data(), &reading), FF_PENDING);
+  EXPECT_NE(ff_wait(job.get(), writing), FF_OK);
+  const Nanos start = clock_now();
+  EXPECT_NE(ff_wait(job.get(), reading), FF_OK);
+  EXPECT_LT(clock_now() - start, kTimeout);
+}
+
 // Its second row lies in a block that is on its way.
 TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {
   constexpr Nanos kGatherTimeout = 6 * kSecond;
