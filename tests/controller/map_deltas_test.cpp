@@ -10,7 +10,7 @@
 namespace ff {
 namespace {
 
-MapPtr successor(ClusterMap map, std::mt19937_64& random) {
+MapPtr random_successor(ClusterMap map, std::mt19937_64& random) {
   ++map.epoch;
   const auto id = static_cast<ServerId>(random() % map.servers.size());
   switch (random() % 5) {
@@ -41,7 +41,7 @@ TEST(MapDeltas, TurnAnyEarlierMapIntoTheNewestOrAreRefused) {
   for (MapDeltas* each : {&seeing_all, &skipping}) each->on_map(maps[0]);
   int refused = 0;
   while (maps.size() < 150) {
-    const MapPtr newest = maps.emplace_back(successor(*maps.back(), random));
+    const MapPtr newest = maps.emplace_back(random_successor(*maps.back(), random));
     seeing_all.on_map(newest);
     const bool is_skipped = random() % 4 != 0;
     if (!is_skipped) skipping.on_map(newest);

@@ -8,14 +8,14 @@
 namespace ff::sim {
 namespace {
 
-constexpr ServerId kServers = 48;
-constexpr ServerId kMost = 40;
+constexpr ServerId kManyServers = 48;
+constexpr ServerId kMostOfThem = 40;
 
 class ControlTraffic : public testing::Test {
  protected:
   static ClusterOptions large_cluster() {
     return {.world = {.delay_ns = 2 * kMillisecond},
-            .servers = kServers,
+            .servers = kManyServers,
             .nodes = 48,
             .controller_gbps = 0.1};
   }
@@ -34,7 +34,7 @@ class ControlTraffic : public testing::Test {
     is_heard ? controller.release(from, Lane::kDemand) : controller.stall(from, Lane::kDemand);
   }
   void set_most_heard(bool are_heard) {
-    for (ServerId id = 0; id < kMost; ++id) set_heard(id, are_heard);
+    for (ServerId id = 0; id < kMostOfThem; ++id) set_heard(id, are_heard);
   }
   std::ptrdiff_t servers_up() {
     return std::ranges::count(cluster.map().servers, true, &ServerEntry::up);
@@ -79,7 +79,7 @@ TEST_F(ControlTraffic, NorBehindMoreChangesThanTheLinkCarries) {
     cluster.wait(50 * kMillisecond);
   }
   EXPECT_LT(failover_ns(7), 500 * kMillisecond);
-  EXPECT_EQ(servers_up(), kServers - 1);
+  EXPECT_EQ(servers_up(), kManyServers - 1);
 }
 
 TEST_F(ControlTraffic, APermitDoesNotWaitForEveryonesMaps) {
@@ -103,14 +103,14 @@ TEST_F(ControlTraffic, APausedDaemonIsSentLittleAndThenTheNewest) {
     change_weights(1000);
     cluster.wait(200 * kMillisecond);
   }
-  EXPECT_LE(sent - before, kMaps * kServers + 2 * cluster.nodes.size());
+  EXPECT_LE(sent - before, kMaps * kManyServers + 2 * cluster.nodes.size());
   for (NodeHost& node : cluster.nodes) node.host().set_paused(false);
   cluster.wait(200 * kMillisecond);
   EXPECT_TRUE(all_have(cluster.map().epoch));
 }
 
 TEST_F(ControlTraffic, SilentDaemonsHoldUpNoOthers) {
-  for (NodeId id = 0; id < kMost; ++id) cluster.nodes[id].host().set_paused(true);
+  for (NodeId id = 0; id < kMostOfThem; ++id) cluster.nodes[id].host().set_paused(true);
   change_weights(6000);
   cluster.wait(kSecond);
   EXPECT_TRUE(all_have(cluster.map().epoch));
@@ -145,11 +145,11 @@ TEST_F(ControlTraffic, ServersThatAgentsHearAreNotAllTakenForDead) {
 
 TEST_F(ControlTraffic, NorAreServersThatAreHeardOnlyInTurns) {
   const Epoch epoch = cluster.map().epoch;
-  for (ServerId id = 0; id < kServers; ++id) set_heard(id, false);
-  for (ServerId turn = 0; turn < 2 * kServers; ++turn) {
-    set_heard(turn % kServers, true);
+  for (ServerId id = 0; id < kManyServers; ++id) set_heard(id, false);
+  for (ServerId turn = 0; turn < 2 * kManyServers; ++turn) {
+    set_heard(turn % kManyServers, true);
     cluster.wait(100 * kMillisecond);
-    set_heard(turn % kServers, false);
+    set_heard(turn % kManyServers, false);
   }
   EXPECT_EQ(cluster.map().epoch, epoch);
 }
@@ -165,12 +165,12 @@ TEST_F(ControlTraffic, ANodeThatMissesManyServersGetsNoneTakenOut) {
 
 TEST_F(ControlTraffic, AControllerThatTookMostForDeadRecoversByItself) {
   set_most_heard(false);
-  ASSERT_TRUE(cluster.await([&] { return servers_up() == kServers - kMost; }));
+  ASSERT_TRUE(cluster.await([&] { return servers_up() == kManyServers - kMostOfThem; }));
   cluster.wait(5 * kSecond);
   const Epoch epoch = cluster.map().epoch;
   set_most_heard(true);
   cluster.wait(5 * kSecond);
-  EXPECT_EQ(servers_up(), kServers);
+  EXPECT_EQ(servers_up(), kManyServers);
   EXPECT_TRUE(cluster.is_whole());
   EXPECT_TRUE(all_have(cluster.map().epoch));
   EXPECT_LT(cluster.map().epoch - epoch, 30);
