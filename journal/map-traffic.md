@@ -32,13 +32,13 @@ The log didn't say why servers were suspected, and I guessed at late heartbeats.
 | reason | count | cause | remedy |
 |---|---|---|---|
 | Slow | 56 | Five machines really were slow, and only one could be out. The one that was out stopped being a candidate until it had seen the map, so the next was taken, and so on. | One for each group. It keeps its place through its neighbours' hiccups. |
-| A complaint | 19, and 11 withdrawn before the map was logged | One agent's path stalled for 0.4 s, and the server was out for 0.1 to 0.6 s. | After two such false alarms, a few daemons' complaints must stand for three leases. A quiet network keeps the quick failover. |
+| A complaint | 19, and probably the 11 that had no reason left when the map was logged | One agent's path stalled for 0.4 s, and the server was out for 0.1 to 0.6 s. | After two such false alarms, a few daemons' complaints must stand for three leases. A quiet network keeps the quick failover. |
 
 Waiting longer for every lone complaint was rejected, since a cut from one node would then always take 2 s in place of 0.5.
 At first "a few" was three in any cluster. The promise check then cut one of four servers from all its peers on a busy host: it was taken out after 1.9 s, and 273 reads and writes timed out.
 So it is one for each eight servers, and a cluster of under eight never waits.
 
-That run also showed a second flood. The controller sent and received 10 to 25 MB a second, and maps and catalog news were under 0.5 of it. The rest can only have been long [checkups](slow-servers.md), since on these machines every heartbeat is late.
+That run also showed a second flood. The controller sent and received 10 to 25 MB a second, and maps and catalog news were 0.5 MB of that. The rest can only have been long [checkups](slow-servers.md), since on these machines every heartbeat is late.
 That was with twelve examinations at once at most. 0.6.0 had no limit, which probably explains why it collapsed at a time when it was making only one or two maps a second. Long ones now take 3% of a link.
 At first that made a cured server wait longer, since the wait for a turn counts neither for it nor against. So a series that shows nothing is followed by a rest.
 
@@ -46,6 +46,16 @@ At first that made a cured server wait longer, since the wait for a turn counts 
 
 0.6.0 waited 3 s, and then believed its ears if it heard any server at all. Two kinds of evidence now start that wait again: most of those that it does hear are late too, or agents hold leases from the late ones.
 Never suspecting a majority was rejected, since the rest could then not go on after a real loss. Asking servers to probe each other, as in SWIM, would also cover an idle cluster, and was not built: there a wrong verdict costs only copying, and the controller recovers from it by itself.
+
+## Placement
+
+A tenant's first region is often tiny, and its later ones follow it. So tenants that arrived together all chose the emptiest group. Each now counts as of average size at least. On 255 machines a group then had 6 to 8 of the 104 tenants, where it had 5 to 9.
+Choosing by measured heat, and counting threads' time as heat, were not built: tenants that start together have no load yet when they are placed.
+
+## A million files
+
+`catalog_load 4 250000 900` ran once, on one machine at a load of 60 to 130, so its rates are low. With 860,000 files etcd's database took 260 MB, and its process 1.1 GB more, most of it presumably the last 10,000 to 15,000 commits.
+It is now told to keep 5,000 to 6,000. That was not measured again. [scale.md](../docs/scale.md#the-control-plane) has the rest.
 
 ## The questions for separate machines
 

@@ -48,7 +48,7 @@ The alternatives were held back by full links for 83 to 100% of their time.
 
 ### What stands in the way
 
-1. **At full size, [the control plane](#the-collapse).** That comes before any speed.
+1. **At full size, [the control plane](#the-collapse),** which has since been mended.
 2. **Each server's one bulk thread.** It runs or waits for a core 98% of the time, which the meters call waiting for messages. It applies training's steps and sends the flood, so it probably bounds both: links are 59% full, and training takes 13.5 s even with no flood.
 3. **Columnar's own node.** The mount and the agent take more CPU than the engines, and eight of the mount's threads wait for a core on average. Polars takes 6.6 s against 4.6. Prefetching adds 400 MB and saves no time.
 4. **Serving's own work,** 21 CPU seconds against 8 with local data, and the servers' `ff-batch`, which still waits for a core longer than it runs.
@@ -126,13 +126,65 @@ On a machine of its own the meter took 0.06 of a core, until it left the kernel'
 The question: one machine plays four servers and four tenants, with one group, one clock and no real network. Does the main job keep its times when 120 servers in 15 groups serve over a hundred tenants at once?
 Or do placement, the controller, or servers that are falsely suspected add a tail that four servers can't show?
 
-**No: at that size the control plane collapsed, and no trainer could finish.** No answer was wrong, but the answers of the 31 tenants that failed could not be checked.
+**All 104 tenants finish with right answers, but the times are not kept: the geometric mean is 1.15 of the alternatives', and training takes 2.5 times as long.** With 0.6.0 [the control plane collapsed](#the-collapse).
 
-There were 120 servers of 2 cores, 104 nodes of 4 cores with 26 tenants of each program, 30 flooders of 2 cores, and one controller of 4 cores with its etcd. The product is 5113ee74. Each side ran once, with seeds from 2027 on, and no tenant that finished began late.
-Token buckets held every link to 1.5 Gb/s, the controller's too, with queues of 256 MiB. Between five pairs of idle machines, four TCP streams got 0.6 to 1.4 Gb/s, and a round trip took 1.5 to 5.9 ms.
-So this network is far slower than Tarnwell's, and slower than that of the [87 machines](#87-separate-virtual-machines) below. It took 0.1 to 0.45 of a core on each machine, and the machines' speeds differ.
+There were 120 servers of 2 cores, 104 nodes of 4 cores with 26 tenants of each program, 30 flooders of 2 cores, and one controller of 4 cores with its etcd. The product is 1acbd224. Each side ran once, on the same machines, with seeds from 2027 on.
+Token buckets held every link to 1.5 Gb/s, the controller's too, and the least round trip was 4 ms. The network runs through tunnels, which took 0.1 to 0.5 of a core on each machine, and the machines' speeds differ. So it is far slower than Tarnwell's.
+The machines had no AVX-512, so the benchmark's own programs were built for AVX2. One tenant on fairfetch began 16 s late, and its time counts from its own start. fairfetch's servers stayed up during the alternatives' run, and used 0.07 of a core each.
+
+| median seconds | fairfetch | alternative | ratio | the link's limit | the cores' limit | over the limit | fairfetch at 25cbc7d9, on other machines | ratio in 0.6.0 |
+|---|---|---|---|---|---|---|---|---|
+| training | 61.8 | 24.8 | **2.49** | **20.4** | 2.9 | 3.0 | 57.3 | failed |
+| serving | 42.2 | 36.6 | 1.15 | **7.8** | 6.0 | 5.4 | 42.0 | 1.19 |
+| graph | 20.5 | 29.6 | 0.69 | **5.0** | 3.6 | 4.1 | 16.4 | 0.50 |
+| columnar | 22.7 | 25.4 | 0.89 | 3.5 | **5.4** | 4.2 | 30.5 | 1.72, of 21 |
+
+25cbc7d9 is 0.6.0 with little more than [deltas and windows](map-traffic.md), and ran on machines with AVX-512. Training's limit counts rows, and not bags. The flooders got 35% of their links on fairfetch, and 88% on the alternatives.
+They stop after 70 s, so the last trainers ended with no flood.
+
+| phase, on fairfetch | half | 90% | last | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|---|
+| **training** | 60.2 | **126.3** | 133.2 | 23.9, 29.2, 38.5 | | |
+| steps | 59.6 | 123.6 | 130.9 | 22.8, 28.3, 37.6 | **817, 6,030** | 317, 1,182, in the next lookup |
+| **serving** | 41.8 | 60.3 | 69.7 | 36.5, 50.5, 56.6 | 16.7, 85 | 15.4, 71 |
+| **graph** | 20.5 | 26.0 | 29.1 | 29.3, 34.6, 40.3 | | |
+| sampling | 17.1 | 22.5 | 25.1 | 11.3, 15.3, 18.4 | | |
+| walks | 19.3 | 25.0 | 27.7 | 27.8, 33.1, 38.5 | | |
+| **columnar** | 22.5 | 43.4 | 62.3 | 25.4, 33.3, 55.1 | | |
+| scans | 21.1 | 40.8 | 58.9 | 23.8, 31.0, 53.6 | 115, 4,357 | 75, 4,400 |
+| point queries | 21.9 | 42.6 | 61.2 | 25.0, 32.7, 54.7 | 101, 522 | 108, 462 |
+| written results | 22.5 | 43.4 | 62.3 | 25.4, 33.3, 55.1 | 666, 2,182 | 485, 1,351 |
+
+| up to the 90% | cores busy | link out, in | waiting for messages | on the alternatives, a link was full | why the last was last, on fairfetch |
+|---|---|---|---|---|---|
+| servers | 50% | 24%, 9% | 89% | 2% | |
+| the controller | 33% | 3%, 4% | | | |
+| training | 13% | 9%, 8% | 55% | 64% | **2.21** times the median's time, with its CPU seconds: waiting |
+| serving | 29% | 1%, 16% | 72% | 9% | 1.66, with 1.24: waiting |
+| graph | 36% | 1%, 28% | 76% | 19% | 1.42, with 1.20: waiting |
+| columnar | 28% | 0%, 18% | 38%, and 17% for its disk | 13% | 2.74, with 1.42: waiting |
+
+| the controller | 0.6.0 | 25cbc7d9 | 1acbd224 |
+|---|---|---|---|
+| Maps in the first 70 s | about 410 | 246 | 136 |
+| Sent in that time, MB | 7,000 | 975 | 438 |
+| Of maps in the whole run, loading included, MB | | 100 | 46 |
+| Suspicions in that time, and in the whole run | 12, 539 | 61, 90 | 11, 25 |
+| A commit, mean ms | | 5.6 | 3.9 |
+| Written results, p50 ms | 1,615 | 842 | 666 |
+
+Of the last 25 suspicions, 16 were of slow machines, 6 came from complaints and 3 from silence. Most of what the controller still sends is checkups.
+
+### What stands in the way at that size
+
+1. **Training waits, with its link 23% full.** The parameter server fills 90% of it. A step takes 817 ms where its 5.2 MB need 28, and nothing that the meters watch is full, so too little is probably in flight for this round trip.
+   A thread has 1 MiB of writes under way, and the servers' threads wait for a core twice as long as they run. Neither was traced, nor why a tenth of the trainers take twice the median's time.
+2. **Serving is bound by round trips,** on both sides.
+3. **Groups are unevenly full,** at 0.9 to 1.8 GiB a server. Placement evens out tenants, and can't know that a trainer will take a checkpoint.
 
 ### The collapse
+
+This is the same job at 5113ee74, which is 0.6.0 in all that matters here.
 
 | seconds from the start | what happened |
 |---|---|
@@ -148,46 +200,7 @@ So this network is far slower than Tarnwell's, and slower than that of the [87 m
 22 trainers had finished their steps, and failed in the check or were stopped there. Four had not finished after 160 s. Of the columnar tenants, two got `EIO` in the check, and three had not finished.
 The errors were timeouts of reads, "no controller can help", and "servers are down, and the rest have no room".
 
-The likely cause is reasoned from those counts, and was not traced. `Controller::update` sends each map whole to each daemon, on the lane for demand, however many are still unsent.
-The 7.0 GB come to about 67 KB for each map and daemon, or 17 MB a map, so this link carries 11 maps a second at best. Suspicions and returns make more maps, which makes servers later still.
-A link of 25 Gb/s would carry 17 times as many, but Tarnwell also has twice the daemons. A map's changes in place of the map, and only the newest for a daemon that is behind, would end that loop.
-
-### The programs that finished
-
-| median seconds | fairfetch | alternative | ratio | the link's limit | the cores' limit | over the limit | ratio on 87 machines |
-|---|---|---|---|---|---|---|---|
-| training | **failed** | 26 | | | | | 2.9 |
-| serving | 48.1 | 40.4 | 1.19 | **7.8** | 5.3 | 6.1 | 1.8 |
-| graph | 17.4 | 35.0 | 0.50 | **5.0** | 3.2 | 3.5 | 1.3 |
-| columnar, 21 of 26 | 43.6 | 25.3 | 1.72 | 3.5 | **5.0** | 8.8 | 1.7 |
-
-The alternatives all finished, on daemons that had been started afresh. They were 1.2 to 1.8 times slower than on 87 machines, so the two runs' ratios are not strictly comparable.
-The cores' limit is the fewer CPU seconds of the two sides. The flooders got 39% of their links on fairfetch, and 88% on the alternatives.
-
-| phase, on fairfetch | half | 90% | last | on the alternative | one call, p50 and p99, ms | on the alternative |
-|---|---|---|---|---|---|---|
-| **training** | | | | 26.4, 37.5, 42.1 | | |
-| **serving** | 46.0 | 62.7 | 71.7 | 40.1, 54.2, 77.3 | 17.9, 99 | 16.1, 96 |
-| **graph** | 17.1 | 38.5 | 50.7 | 34.9, 41.8, 46.8 | | |
-| sampling | 14.5 | 32.7 | 43.9 | 13.8, 19.8, 21.8 | | |
-| walks | 16.1 | 36.9 | 49.0 | 32.5, 40.0, 44.9 | | |
-| **columnar** | 43.6 | 50.8 | 51.4 | 25.2, 32.3, 38.6 | | |
-| scans | 42.1 | 48.3 | 48.8 | 23.5, 30.1, 35.8 | 426, 3,448 | 70, 4,436 |
-| point queries | 42.9 | 49.7 | 50.7 | 24.8, 31.8, 37.9 | 114, 1,143 | 96, 504 |
-| written results | 43.6 | 50.8 | 51.4 | 25.2, 32.3, 38.6 | **1,615, 7,551** | 474, 1,477 |
-
-Written results took 17.5 s of a columnar tenant's 45, against 3.9 on 87 machines and 3.2 on nginx, whose result stays local. They need the controller's commits, so they probably waited behind its maps.
-
-| up to the 90% | cores busy | link out, in | waiting for messages | had finished | on the alternatives, a link was full | why the last was last, on fairfetch |
-|---|---|---|---|---|---|---|
-| servers | 55% | 31%, 14% | 100% | | 2% | |
-| the controller | 44% | **51%**, 3% | | | | |
-| serving | 29% | 1%, 17% | 78% | 22% | 10% | 1.55 times the median's time, with 1.26 times its CPU seconds: waiting |
-| graph | 22% | 1%, 20% | 52% | 46% | 16% | **2.92**, with 1.53: waiting |
-| columnar | 27% | 0%, 14% | 83% | 12% | 16% | 1.18, with 1.13: waiting |
-
-No link, cores or disk held a host back for more than 2% of the time. The servers' threads still wait for a core longer than they run: `ff-bulk` ran 0.24 and waited 0.34, and `ff-batch` 0.10 and 0.32.
-**The graph now has a long tail,** in its sampling, which the alternative's lacks. Which servers its last tenants waited for was not traced.
+[map-traffic.md](map-traffic.md) has the causes, and what ended them.
 
 ## 87 separate virtual machines
 
