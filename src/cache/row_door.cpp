@@ -5,6 +5,7 @@ namespace {
 
 // A note has so many times, and the clock goes round once in four caches' worth of misses.
 constexpr unsigned kTimes = 64;
+constexpr unsigned kTags = 1024;
 constexpr std::size_t kTicksPerCache = 16;
 // "Lately" is within this part of the rows' room.
 constexpr std::size_t kLatelyPart = 4;
@@ -15,6 +16,8 @@ constexpr std::uint64_t kSampledPart = 16;
 constexpr float kSamples = 32;
 // A working set that just fits gives 0.2.
 constexpr float kManySoon = 0.15F;
+// The same for summable rows: a working set of half the cache, and not the tail of a hot table.
+constexpr float kManySummableSoon = 0.4F;
 // A share that rises by so much shows a new working set, for which the door opens for a while.
 // That is only for hinted rows, which must be written anyway. It costs a loop that is a little too
 // long most of its hits.
@@ -23,10 +26,10 @@ constexpr float kJumpLater = 0.4F;
 
 }  // namespace
 
-RowDoor::RowDoor(const RowCache& cache, RegionId region, bool is_hinted)
+RowDoor::RowDoor(const RowCache& cache, RegionId region, Misses misses)
     : cache_(cache),
       trend_(cache.state->trends[region % cache.state->trends.size()]),
-      is_hinted_(is_hinted),
+      misses_(misses),
       is_full_(cache.state->is_full.load(kRelaxed) != 0),
       tick_bytes_(cache.layout.capacity() * cache.layout.page_bytes() / kTicksPerCache + 1),
       room_bytes_(cache.room_bytes()),
@@ -48,13 +51,17 @@ RowDoor::~RowDoor() {
   if (regret_bytes_ != 0) state.regret_bytes.fetch_add(regret_bytes_, kRelaxed);
 }
 
-std::optional<unsigned> RowDoor::note(std::uint64_t hash, std::uint64_t tag_source) {
+std::optional<RowDoor::Note> RowDoor::note(std::uint64_t hash, std::uint64_t tag_source) {
   const unsigned tag = std::max<unsigned>(tag_source >> 54, 1);
+  const unsigned second_tag = misses_ == Misses::kSummable ? kTags - tag : tag;
+  auto& notes = cache_.index().home(hash).refused;
   unsigned moving = tag * kTimes + now_;
-  for (std::atomic<std::uint16_t>& each : cache_.index().home(hash).refused) {
+  for (std::atomic<std::uint16_t>& each : notes) {
     const unsigned noted = each.load(kRelaxed);
     each.store(std::exchange(moving, noted), kRelaxed);
-    if (noted / kTimes == tag) return (now_ - noted) % kTimes;
+    if (noted / kTimes != tag && noted / kTimes != second_tag) continue;
+    notes.front().store(second_tag * kTimes + now_, kRelaxed);
+    return Note{(now_ - noted) % kTimes, noted / kTimes != tag};
   }
   return std::nullopt;
 }
@@ -70,7 +77,7 @@ void RowDoor::sample(bool is_soon, bool is_later, std::size_t record_bytes) {
   };
   const float soon = jump(soon_, is_soon);
   const float later = jump(later_, is_later);
-  if (is_hinted_ && open_bytes_ <= 0 && (soon > kJumpSoon || later > kJumpLater)) {
+  if (misses_ == Misses::kHinted && open_bytes_ <= 0 && (soon > kJumpSoon || later > kJumpLater)) {
     open_bytes_ = static_cast<std::int64_t>(room_bytes_);
   }
 }
@@ -83,17 +90,20 @@ bool RowDoor::admits(std::uint64_t hash, std::size_t record_bytes) {
   if ((luck >> 48) * usual_bytes_ >> 16 < record_bytes) {
     usual_bytes_ = (7 * std::size_t{usual_bytes_} + record_bytes) / 8;
   }
-  const std::optional<unsigned> ticks = note(hash, hash);
-  const std::size_t age = ticks.value_or(kTimes) * tick_bytes_;
+  const std::optional<Note> noted = note(hash, hash);
+  const std::size_t age = (noted ? noted->ticks : kTimes) * tick_bytes_;
   // A hit is worth the same for a row of any size, so a short one may take longer to come back.
-  const bool is_soon = ticks && kLatelyPart * age * record_bytes <=
+  const bool is_soon = noted && kLatelyPart * age * record_bytes <=
                                     room_bytes_ * std::max<std::size_t>(usual_bytes_, record_bytes);
   if (age <= kTicksPerCache / 4 * tick_bytes_) regret_bytes_ += record_bytes;
   const bool is_sampled = (hash >> 40) % kSampledPart == 0;
   if (is_sampled) sample(is_soon, age < room_bytes_, record_bytes);
+  if (misses_ == Misses::kSummable) {
+    return (noted && noted->is_second) || (soon_.now > kManySummableSoon && !is_sampled);
+  }
   const bool is_open = open_bytes_ > 0 || soon_.now > kManySoon;
   if (open_bytes_ > 0) open_bytes_ -= static_cast<std::int64_t>(record_bytes);
-  return is_soon || (ticks && luck % kLatePart == 0) || (is_open && !is_sampled);
+  return is_soon || (noted && luck % kLatePart == 0) || (is_open && !is_sampled);
 }
 
 bool RowDoor::admits_rewritten(std::uint64_t hash, Stamp written) {

@@ -5,6 +5,9 @@
 // the writing. If many of a region's come back, it has a new working set, and all of its rows get
 // in.
 //
+// A row that could come inside a sum costs less to miss than to take in, so it must have been
+// refused twice. See journal/serving-and-the-nodes-side.md.
+//
 // A refusal is noted in the row's bucket of the index, which its lookup has just loaded, as a tag
 // and a time. Time is counted in the bytes that have been judged.
 #pragma once
@@ -18,7 +21,9 @@ namespace ff {
 // It serves one batch, and then adds what it has learnt to the job's state.
 class RowDoor {
  public:
-  RowDoor(const RowCache& cache, RegionId region, bool is_hinted);
+  enum class Misses : std::uint8_t { kDemanded, kHinted, kSummable };
+
+  RowDoor(const RowCache& cache, RegionId region, Misses misses);
   RowDoor(const RowDoor&) = delete;
   RowDoor& operator=(const RowDoor&) = delete;
   ~RowDoor();
@@ -35,13 +40,18 @@ class RowDoor {
     float usual;
   };
 
+  struct Note {
+    unsigned ticks;  // Ago.
+    bool is_second;  // Only summable misses tell.
+  };
+
   void sample(bool is_soon, bool is_later, std::size_t record_bytes);
-  // How many ticks ago the tag was last noted, if it is still there. Notes it anew.
-  std::optional<unsigned> note(std::uint64_t hash, std::uint64_t tag_source);
+  // The tag's last note, if it is still there. Notes it anew.
+  std::optional<Note> note(std::uint64_t hash, std::uint64_t tag_source);
 
   const RowCache& cache_;
   RowTrend& trend_;
-  const bool is_hinted_;
+  const Misses misses_;
   const bool is_full_;
   const std::size_t tick_bytes_;
   const std::size_t room_bytes_;

@@ -150,7 +150,8 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   lasting_.clear();
   passing_.clear();
   const std::uint64_t review = review_number(*cache_);
-  std::optional<RowDoor> door(std::in_place, *cache_, region, is_hinted);
+  std::optional<RowDoor> door(std::in_place, *cache_, region,
+                              is_hinted ? RowDoor::Misses::kHinted : RowDoor::Misses::kDemanded);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
   const bool are_all_indexed = pinned.empty() || std::ranges::all_of(pieces, is_indexed);
   const bool is_chosen = arrival == Arrival::kChosen;
@@ -185,10 +186,13 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   is_writing.store(0, std::memory_order_release);
 }
 
-void RowWriter::choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted) {
+void RowWriter::choose(RegionId region, std::span<const Piece> pieces, bool are_summable,
+                       std::uint8_t* is_wanted) {
   const CacheWriting writing;
   const std::uint64_t review = review_number(*cache_);
-  std::optional<RowDoor> door(std::in_place, *cache_, region, /*is_hinted=*/false);
+  std::optional<RowDoor> door(
+      std::in_place, *cache_, region,
+      are_summable ? RowDoor::Misses::kSummable : RowDoor::Misses::kDemanded);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
   Scout scout(cache_->index(), region, pieces, rewrites, /*takes_all=*/false);
   for (std::size_t at = 0; at < pieces.size(); ++at) {
@@ -197,6 +201,32 @@ void RowWriter::choose(RegionId region, std::span<const Piece> pieces, std::uint
   }
   door.reset();
   if (review_number(*cache_) != review && lacks_pages(*cache_)) ask_for_pages();
+}
+
+// Others may take the room first, or have made it, so this only moves work to a better time.
+void RowWriter::make_room(std::size_t bytes) {
+  if (cache_->state->is_full.load(kRelaxed) == 0 || spare_bytes() >= bytes) return;
+  const CacheWriting writing;
+  std::atomic<std::uint32_t>& is_writing = cache_->seats[seat_].is_writing;
+  is_writing.store(1, kRelaxed);
+  const auto era = static_cast<std::uint32_t>(cache_->stamps.now() >> 32);
+  for (int left = kMostRescues; left > 0 && spare_bytes() < bytes; --left) {
+    if (!evict(era, /*may_rescue=*/true)) break;
+  }
+  is_writing.store(0, std::memory_order_release);
+}
+
+std::size_t RowWriter::spare_bytes() const {
+  const std::size_t segment_bytes = cache_->layout.segment_bytes();
+  const std::size_t empty = empty_segments(*cache_);
+  std::size_t bytes = (empty - std::min(empty, reserve_of(*cache_))) * segment_bytes;
+  for (const auto& head : cache_->state->heads[static_cast<std::size_t>(kLasting)]) {
+    const SegmentId named = head.load(kRelaxed);
+    if (named == 0 || named > cache_->segments.size()) continue;
+    const std::size_t filled = cache_->segments[named - 1].filled_bytes.load(kRelaxed);
+    bytes += segment_bytes - std::min(filled, segment_bytes);
+  }
+  return bytes;
 }
 
 // The agent counts an unpin before it looks for blocks that are being filled, and this takes the

@@ -32,8 +32,11 @@ class RowWriter {
   void add(RegionId region, Stamp asked, std::span<const Piece> pieces, const std::byte* rows,
            Arrival arrival);
   // Says of each miss whether `add` would keep it, for a reader that otherwise needs no row of it.
-  // The region is not pinned.
-  void choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted);
+  // The region is not pinned. Summable ones could come inside sums.
+  void choose(RegionId region, std::span<const Piece> pieces, bool are_summable,
+              std::uint8_t* is_wanted);
+  // For a reader that waits for rows of so many bytes: evicts now what `add` would then.
+  void make_room(std::size_t bytes);
   // Whether it has set RowState::wants_pages since the last call. The agent must then be woken.
   [[nodiscard]] bool take_request() { return std::exchange(has_asked_, false); }
 
@@ -46,6 +49,7 @@ class RowWriter {
   };
 
   void recover();
+  [[nodiscard]] std::size_t spare_bytes() const;
   void ask_for_pages();
   void fit_index(std::span<const Piece> pieces);
   void fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,

@@ -72,11 +72,6 @@ void BagStep::sum_gradients(std::size_t first_row, std::size_t rows, std::byte* 
            {out, static_cast<std::ptrdiff_t>(terms_.input_bytes())});
 }
 
-bool BagStep::has_long_bags() const {
-  const BagLists lists = bags_.lists();
-  return lists.starts[lists.bags] > lists.bags;
-}
-
 std::size_t BagStep::divide(const LeaseTable& leases) {
   const std::size_t bytes = vector_bytes();
   const std::size_t count = row_count();

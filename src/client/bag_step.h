@@ -47,7 +47,7 @@ class BagStep {
 
  private:
   void list_bags_of_rows();
-  [[nodiscard]] bool has_long_bags() const;
+  [[nodiscard]] bool has_long_bags() const { return bags_.lists().has_long_bags(); }
   // Sets the shares, unless vectors can't be sent. Returns the bytes that the gradients then take.
   std::size_t divide(const LeaseTable& leases);
   // Marks the rows that go alone, and returns how many vectors the others need.

@@ -30,6 +30,9 @@ struct BagLists {
   std::size_t bags = 0;
   std::size_t width = 0;
   bool is_mean = false;
+
+  // If not, a bag's vector saves nothing over its row's.
+  [[nodiscard]] bool has_long_bags() const { return starts[bags] > bags; }
 };
 
 constexpr bool is_float(int element) { return element >= FF_FLOAT16 && element <= FF_FLOAT64; }

@@ -35,7 +35,7 @@ void BagReading::start(HeldDesk& desk, std::span<const BagPart> parts) {
   asked_.clear();
   sums_.reset(desk);
   sent_ = 0;
-  missed_pieces_ = flying_bytes_ = arrived_bytes_ = 0;
+  missed_pieces_ = flying_bytes_ = bytes_to_cache_ = arrived_bytes_ = 0;
   ++round_;
   sealed_epoch_ = 0;
   for (const BagPart& part : parts) {
@@ -275,6 +275,10 @@ Nanos BagReading::fetch(ReadingDriver& driver) {
     stage_ = Stage::kDone;
     return 0;
   }
+  if (bytes_to_cache_ != 0) {  // It would wait otherwise.
+    desk_->make_room_in_cache(std::exchange(bytes_to_cache_, 0));
+    return 0;
+  }
   return sums_.is_stalled() ? std::min(due, driver.now() + kStalledPause) : due;
 }
 
@@ -321,6 +325,7 @@ void BagReading::take(const Delivery& delivery) {
     row += single.piece.length;
   }
   arrived_bytes_ += delivery.size;
+  if (delivery.asked) bytes_to_cache_ -= std::min(bytes_to_cache_, delivery.size);
   desk_->cache(delivery, RowWriter::Arrival::kChosen);
 }
 

@@ -130,6 +130,7 @@ class BagReading {
 
   std::size_t missed_pieces_ = 0;
   std::size_t flying_bytes_ = 0;
+  std::size_t bytes_to_cache_ = 0;  // That no room has been made for.
   std::size_t arrived_bytes_ = 0;
 
   // Of one call's plans.

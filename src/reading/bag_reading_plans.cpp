@@ -18,7 +18,8 @@ void BagReading::list_misses(const BagPart& part, Table& table) {
   table.uses.clear();
   if (misses == 0) return;
   if (!part.rows.is_uncached) {
-    desk_->choose(part.rows.region->id, table.missed, table.is_cached.data());
+    desk_->choose(part.rows.region->id, table.missed, part.lists.has_long_bags(),
+                  table.is_cached.data());
   }
   const BagLists lists = table.lists;
   if (listed_.size() <= lists.starts[lists.bags]) listed_.resize(lists.starts[lists.bags] + 1);
@@ -62,7 +63,7 @@ std::size_t BagReading::plan(const BagPart& part, Table& table, Nanos now) {
   list_misses(part, table);
   const std::size_t misses = table.missed.size();
   table.is_alone.assign(misses, 1);
-  if (misses < 2 || part.lists.starts[part.lists.bags] <= part.lists.bags) return 0;
+  if (misses < 2 || !part.lists.has_long_bags()) return 0;
   counts_.assign(misses, 0);
   for (const RowUse& use : table.uses) ++counts_[use.row];
   table.lessors.resize(misses);
@@ -121,6 +122,7 @@ void BagReading::order(std::uint32_t number, Table& table, bool takes_sums) {
       if (table.is_alone[miss] == 0 || (table.is_cached[miss] != 0) != is_cached) continue;
       single_of[miss] = singles_.size();
       singles_.push_back({table.missed[miss], number, kNone, is_cached});
+      if (is_cached) bytes_to_cache_ += row_record_bytes(table.missed[miss].length);
     }
   }
   for (const RowUse& use : table.uses) {

@@ -56,8 +56,13 @@ void HeldDesk::cache(const Delivery& delivery, RowWriter::Arrival arrival) {
   });
 }
 
-void HeldDesk::choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted) {
-  write_cache([&] { writer_.choose(region, pieces, is_wanted); });
+void HeldDesk::choose(RegionId region, std::span<const Piece> pieces, bool are_summable,
+                      std::uint8_t* is_wanted) {
+  write_cache([&] { writer_.choose(region, pieces, are_summable, is_wanted); });
+}
+
+void HeldDesk::make_room_in_cache(std::size_t bytes) {
+  write_cache([&] { writer_.make_room(bytes); });
 }
 
 void HeldDesk::release() noexcept {

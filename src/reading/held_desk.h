@@ -39,7 +39,9 @@ class HeldDesk {
   // writers as there are reads.
   void cache(const Delivery& delivery, RowWriter::Arrival arrival);
   // See RowWriter::choose. The flags stay as they are if the cache has gone.
-  void choose(RegionId region, std::span<const Piece> pieces, std::uint8_t* is_wanted);
+  void choose(RegionId region, std::span<const Piece> pieces, bool are_summable,
+              std::uint8_t* is_wanted);
+  void make_room_in_cache(std::size_t bytes);  // See RowWriter::make_room.
 
   // How many bytes of answers its reads should have under way. The higher a desk's number, the more
   // reads the job has at once, and the less each gets.

@@ -8,8 +8,8 @@ namespace {
 
 // An extent stays warm while its reads would take more than one part in this many of the link.
 constexpr Nanos kWarmParts = 16;
-// It is crowded once they are this far ahead of that pace, and come from about 16 nodes. Those hash to
-// this many of 64 bits.
+// It is crowded once they are this far ahead of that pace, and come from about 16 nodes. Those hash
+// to this many of 64 bits.
 constexpr Nanos kCrowdReads = 32;
 constexpr int kCrowdBits = 14;
 // So many reads at random ask for 20 different blocks. Readers in step ask for a few, and do better

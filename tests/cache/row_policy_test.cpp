@@ -112,6 +112,32 @@ TEST_F(RowPolicyTest, AFullCacheLearnsANewWorkingSetInAboutOneMissEach) {
   EXPECT_LT(read_uniformly(20 * kSet, kSet).misses, kSet * 3 / 2);
 }
 
+TEST_F(RowPolicyTest, AFullCacheTakesASummableRowAtItsThirdMiss) {
+  read_uniformly(4 * kFit, 10 * kFit, kFit);
+  std::array<std::size_t, 4> misses{};
+  std::array<std::size_t, 4> taken{};
+  for (std::uint32_t row = 0, cold = 1'000'000; row < 200; ++row) {
+    for (std::size_t turn = 0; turn < misses.size(); ++turn, cold += 20) {
+      const auto [missed, wanted] = reader.sum(kFirstRegion, rows(row, 1, 64));
+      misses[turn] += missed;
+      taken[turn] += wanted;
+      reader.sum(kFirstRegion, rows(cold, 20, 64));
+    }
+  }
+  EXPECT_LT(taken[0] + taken[1], 10);
+  EXPECT_LT(misses[3], 10);
+}
+
+TEST_F(RowPolicyTest, AFullCacheLearnsANewWorkingSetOfSummableRowsInAboutThreeMissesEach) {
+  constexpr std::uint32_t kSet = kFit / 2;
+  read_uniformly(4 * kFit, 10 * kFit, kSet);
+  std::size_t misses = 0;
+  for (std::uint32_t left = 20 * kSet; left > 0; --left) {
+    misses += reader.sum(kFirstRegion, rows(random.below(kSet), 1, 64)).first;
+  }
+  EXPECT_LT(misses, kSet * 7 / 2);
+}
+
 TEST_F(RowPolicyTest, HintedRowsThatAreReadOncePushNoShortOnesOut) {
   constexpr std::uint32_t kBatch = 20;
   std::size_t misses = 0;

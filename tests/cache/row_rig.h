@@ -205,6 +205,21 @@ class RowReader {
     return pieces.size() - hits.count();
   }
   bool hits(RegionId region, Piece piece) { return read(region, {&piece, 1}) == 0; }
+  // As a lookup of bags does. Returns how many missed, and how many of those came to be cached.
+  std::pair<std::size_t, std::size_t> sum(RegionId region, std::span<const Piece> pieces) {
+    RowHits hits(rig_, region, pieces);
+    wrong += hits.copy().confirm().wrong();
+    const std::vector<Piece> misses = hits.misses();
+    std::vector<std::uint8_t> is_wanted(misses.size());
+    writer_.choose(region, misses, /*are_summable=*/true, is_wanted.data());
+    std::vector<Piece> wanted;
+    for (std::size_t at = 0; at < misses.size(); ++at) {
+      if (is_wanted[at] != 0) wanted.push_back(misses[at]);
+    }
+    if (!wanted.empty()) writer_.make_room(wanted.size() * row_record_bytes(wanted[0].length));
+    fetch(region, wanted, RowWriter::Arrival::kChosen);
+    return {misses.size(), wanted.size()};
+  }
   void hint(RegionId region, std::span<const Piece> pieces) {
     const RowHits hits(rig_, region, pieces, RowLookup::Purpose::kHint);
     hinted_bytes += fetch(region, hits.misses(), RowWriter::Arrival::kHinted);
