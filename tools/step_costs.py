@@ -39,7 +39,7 @@ def write(table: fairfetch.Table, options: Any, seed: int, barrier: Any, counts:
     if options.write in Method.__members__:
         step = CStep(table, Terms(method := Method[options.write], 0.01, 1e-8, 0, 0.9, 0.999))
         if method != Method.SGD:
-            state, _ = open_state(table, method)
+            state = open_state(table, method).region
             step.state = state._handle.address
     for seconds in 1, options.seconds:  # The servers first take their memory.
         barrier.wait()

@@ -72,9 +72,8 @@ def _states_of(table: "Table") -> Iterator[tuple[Region, int, int]]:
         return
     for method in list(Method)[1:]:
         with _unless(Status.NOT_FOUND, Status.INVALID):
-            region, rows = open_state(table, method, creates=False)
-            if rows.first_byte != 0:
-                yield region, rows.first_byte, rows.row_bytes
+            if not (state := open_state(table, method, creates=False)).is_inline:
+                yield state.region, state.first_byte, state.row_bytes
 
 
 def _mend(table: "Table") -> None:

@@ -99,8 +99,14 @@ def create_for_steps(
     return Region(name, handle)
 
 
-def open_state(table: "Table", method: Method, creates: bool = True) -> tuple[Region, RowsPart]:
-    """Its `first_byte` is 0 if its rows lie in the table's blocks."""
+class OpenState(NamedTuple):
+    region: Region
+    first_byte: int
+    row_bytes: int
+    is_inline: bool  # Its rows lie in the table's blocks, and not in its own.
+
+
+def open_state(table: "Table", method: Method, creates: bool = True) -> OpenState:
     job, found = table.region._job, RowsPart()
     handle = Handle(lib.ff_close, job)
     try:
@@ -110,7 +116,7 @@ def open_state(table: "Table", method: Method, creates: bool = True) -> tuple[Re
         ctypes.cast(handle.out(), ctypes.POINTER(c_void_p))[0] = found.region
     region = Region(f"state of {table.region.name}", handle)
     job.regions.add(region)
-    return region, found
+    return OpenState(region, found.first_byte, found.row_bytes, is_inline=found.first_byte == 0)
 
 
 def real_of(table: Rows) -> "np.dtype[Any]":

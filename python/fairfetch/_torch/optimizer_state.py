@@ -44,7 +44,8 @@ class State:
             self.count = np.ndarray(_COUNT.shape, _COUNT.dtype, memory)
 
     def _open(self, table: Table, layout: Layout) -> None:
-        region, found = open_state(table, self._terms.method)
+        found = open_state(table, self._terms.method)
+        region, self._is_inline = found.region, found.is_inline
         padded = layout.shape[0], found.row_bytes // layout.dtype.itemsize
         self.rows = Table._laid_out(region, layout._replace(shape=padded, offset=found.first_byte))
         self.count = Table._laid_out(region, _COUNT)
@@ -82,10 +83,11 @@ class State:
         step = CStep(self.table, self._terms, self.rows).of(ids, self._padded(rows))
         check(lib.ff_set_states(ctypes.byref(step), 1))
 
-    @property
+    @functools.cached_property
     def _is_inline(self) -> bool:
-        """Whether the table's blocks have the states, so that `rows` has only their shape."""
-        return isinstance(self.rows, Table) and self.rows._offset == 0
+        """Whether `rows` has only the states' shape. Pickles up to release 0.6 don't say."""
+        table = self.table
+        return isinstance(table, Table) and open_state(table, self._terms.method).is_inline
 
     def _read(self, stored: Table, part: slice) -> NDArray[Any]:
         if not self._is_inline:
