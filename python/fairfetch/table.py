@@ -395,17 +395,18 @@ def _is_slice(ids: object) -> bool:
 
 
 def gather(
-    lookups: Lookups, reading: int = 0, ends: Optional[list[int]] = None
+    lookups: Lookups, reading: int = 0, ends: Optional[list[int]] = None, will_change: bool = False
 ) -> list[NDArray[Any]]:
     """Given the place for an ff_reading, it only starts to fill the arrays."""
     pairs = tuple(lookups)
-    rows = Rows._gather(pairs, reading, ends)
+    rows = Rows._gather(pairs, reading, ends, will_change)
     if rows is not None:
         return rows if reading else [each if each.ndim else each[()] for each in rows]
     _handles_of(pairs)
     if ends:
         ends.clear()
-    rows = gather([(table, table._row_numbers(ids)) for table, ids in pairs], reading, ends)
+    numbered = [(table, table._row_numbers(ids)) for table, ids in pairs]
+    rows = gather(numbered, reading, ends, will_change)
     return [read_only(each) if _is_slice(ids) else each for each, (_, ids) in zip(rows, pairs)]
 
 

@@ -133,14 +133,16 @@ PyObject* ranges(PyObject* self, PyObject* arguments) {
   });
 }
 
-// _gather(pairs, reading, ends) gives a list of arrays, or None unless it can take each (table,
-// ids) as it is. If `reading` is the place for an ff_reading, and not 0, it only starts to fill
-// them. Unless `ends` is None, that list gets what to give each table's _confirm afterwards.
+// _gather(pairs, reading, ends, will_change) gives a list of arrays, or None unless it can take
+// each (table, ids) as it is. If `reading` is the place for an ff_reading, and not 0, it only
+// starts to fill them. Unless `ends` is None, that list gets what to give each table's _confirm
+// afterwards.
 PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
   PyObject* pairs = nullptr;
   unsigned long long place = 0;
   PyObject* ends = nullptr;
-  if (PyArg_ParseTuple(arguments, "O!KO", &PyTuple_Type, &pairs, &place, &ends) == 0)
+  int will_change = 0;
+  if (PyArg_ParseTuple(arguments, "O!KOp", &PyTuple_Type, &pairs, &place, &ends, &will_change) == 0)
     return nullptr;
   auto** reading = reinterpret_cast<ff_reading**>(place);
   return with_reference(PyList_New(0), [&](PyObject* handles) {
@@ -154,7 +156,9 @@ PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
       }
       const std::vector<ff_rows>& parts = lookups.parts;
       if (lookups.last_table == nullptr) return new_reference(arrays);
+      const std::vector<std::uint8_t> flags(will_change != 0 && place == 0 ? parts.size() : 0, 1);
       const bool succeeded = succeeds_without_gil(*lookups.last_table, [&] {
+        if (!flags.empty()) return ff_read_rows_to_change(parts.data(), parts.size(), flags.data());
         return reading == nullptr ? ff_read_rows(parts.data(), parts.size())
                                   : ff_read_rows_start(parts.data(), parts.size(), reading);
       });

@@ -171,7 +171,7 @@ def _adding(steps: list[Step]) -> list[Write]:
     so_far = {}
     reads = [(each.sums, each.ids, at) for at, each in enumerate(steps) if each.sums is not None]
     for group in by_job(reads):
-        found = gather((sums, ids) for sums, ids, _ in group)
+        found = gather(((sums, ids) for sums, ids, _ in group), will_change=True)
         so_far.update({at: sums for (_, _, at), sums in zip(group, found)})
     adds: list[tuple[Any, Ids, NDArray[Any]]] = []
     narrow = []

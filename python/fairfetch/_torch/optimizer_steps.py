@@ -23,7 +23,7 @@ class Plan(NamedTuple):
 def counts_of(states: list[State]) -> dict[State, int]:
     counts = {each: each.count for each in states}
     for group in by_job((each.count, each) for each in states if isinstance(each.count, Table)):
-        found = gather((count, [0]) for count, _ in group)
+        found = gather(((count, [0]) for count, _ in group), will_change=True)
         counts.update(zip((each for _, each in group), found))
     return {state: int(count[0]) for state, count in counts.items()}
 
