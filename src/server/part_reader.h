@@ -78,23 +78,26 @@ class PartReader {
   }
   [[nodiscard]] Reason objection() const { return objection_.value_or(Reason::kRetry); }
 
-  // Sets each piece's block, or null if it has none that may be read, and starts loading its bytes.
-  void find_all(std::span<const RoutedPiece> pieces, bool will_copy, Block** blocks) const {
-    std::array<const ExtentIndex*, kGroupPieces> indexes;
-    for (std::size_t at = 0; at < pieces.size(); ++at) {
-      indexes[at] = index_for(pieces[at]);
-      if (indexes[at] != nullptr) indexes[at]->expect(extent_of(key_of(pieces[at])));
+  // Calls use(index, block) for each piece in turn, with null if it has no block that may be read.
+  // Meanwhile the next group's bytes are being loaded, and the blocks of the one after it.
+  template <typename Use>
+  void for_each(std::span<const RoutedPiece> pieces, bool will_copy, Use use) const {
+    std::array<std::array<Block*, kGroupPieces>, 4> blocks;
+    const std::size_t groups = (pieces.size() + kGroupPieces - 1) / kGroupPieces;
+    const auto group = [&](std::size_t number) {
+      const auto rest = pieces.subspan(number * kGroupPieces);
+      return rest.first(std::min(rest.size(), kGroupPieces));
+    };
+    const auto blocks_of = [&](std::size_t number) {
+      return blocks[number % blocks.size()].data();
+    };
+    for (std::size_t step = 0; step < groups + 2; ++step) {
+      if (step < groups) find_all(group(step), blocks_of(step));
+      if (will_copy && step - 1 < groups) expect_bytes_of(group(step - 1), blocks_of(step - 1));
+      for (std::size_t at = 0; step >= 2 && at < group(step - 2).size(); ++at) {
+        use((step - 2) * kGroupPieces + at, blocks_of(step - 2)[at]);
+      }
     }
-    std::array<const void*, 2 * kGroupPieces> lines;
-    std::size_t count = 0;
-    for (std::size_t at = 0; at < pieces.size(); ++at) {
-      blocks[at] = indexes[at] != nullptr ? find(*indexes[at], pieces[at]) : nullptr;
-      if (blocks[at] == nullptr) continue;
-      lines[count++] = &blocks[at]->state;
-      lines[count++] = &blocks[at]->crc;
-    }
-    expect_pages(std::span(lines).first(count));
-    if (will_copy) expect_bytes_of(pieces, blocks);
   }
 
   // Copies the piece to `out`, or with none sets `page` to its whole frame, which it freezes.
@@ -133,6 +136,23 @@ class PartReader {
   [[nodiscard]] Block* find(const ExtentIndex& index, RoutedPiece piece) const {
     Extent* extent = index.find(extent_of(key_of(piece)));
     return extent != nullptr ? &(*extent)[piece.block % kExtentBlocks] : nullptr;
+  }
+
+  void find_all(std::span<const RoutedPiece> pieces, Block** blocks) const {
+    std::array<const ExtentIndex*, kGroupPieces> indexes;
+    for (std::size_t at = 0; at < pieces.size(); ++at) {
+      indexes[at] = index_for(pieces[at]);
+      if (indexes[at] != nullptr) indexes[at]->expect(extent_of(key_of(pieces[at])));
+    }
+    std::array<const void*, 2 * kGroupPieces> lines;
+    std::size_t count = 0;
+    for (std::size_t at = 0; at < pieces.size(); ++at) {
+      blocks[at] = indexes[at] != nullptr ? find(*indexes[at], pieces[at]) : nullptr;
+      if (blocks[at] == nullptr) continue;
+      lines[count++] = &blocks[at]->state;
+      lines[count++] = &blocks[at]->crc;
+    }
+    expect_pages(std::span(lines).first(count));
   }
 
   // With the rest of the sectors that they lie in.

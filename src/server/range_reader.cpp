@@ -56,24 +56,18 @@ class RangeReader {
   };
 
   void read_part(PartReader& reader, std::size_t first, std::size_t end) {
-    constexpr std::size_t kGroupPieces = PartReader::kGroupPieces;
-    std::array<Block*, kGroupPieces> blocks;
-    for (; first < end; first += kGroupPieces) {
-      const auto pieces =
-          std::span(order_.pieces).subspan(first, std::min(kGroupPieces, end - first));
-      reader.find_all(pieces, room_ != nullptr, blocks.data());
-      for (std::size_t at = 0; at < pieces.size(); ++at) {
-        const AnswerRange& last = runs_.back().range;
-        const AnswerRange range{last.first_piece + last.pieces, 1, last.offset + last.bytes,
-                                pieces[at].length};
-        std::byte* out = room_ != nullptr ? room_ + (range.offset - range_.offset) : nullptr;
-        Bytes page;
-        std::uint32_t sum = 0;
-        const Outcome outcome = reader.read(pieces[at], blocks[at], out, page, sum);
-        if (room_ == nullptr) pages_[range.first_piece - range_.first_piece] = page;
-        note({range, outcome, sum});
-      }
-    }
+    const auto pieces = std::span(order_.pieces).subspan(first, end - first);
+    reader.for_each(pieces, room_ != nullptr, [&](std::size_t at, Block* block) {
+      const AnswerRange& last = runs_.back().range;
+      const AnswerRange range{last.first_piece + last.pieces, 1, last.offset + last.bytes,
+                              pieces[at].length};
+      std::byte* out = room_ != nullptr ? room_ + (range.offset - range_.offset) : nullptr;
+      Bytes page;
+      std::uint32_t sum = 0;
+      const Outcome outcome = reader.read(pieces[at], block, out, page, sum);
+      if (room_ == nullptr) pages_[range.first_piece - range_.first_piece] = page;
+      note({range, outcome, sum});
+    });
   }
 
   void note(const Run& piece) {

@@ -42,26 +42,20 @@ class SumReader {
     const std::size_t width = row_bytes / stored_bytes(element);
     const std::size_t bytes = sum_bytes(element, row_bytes);
     alignas(kCacheLine) std::array<std::byte, kBlockBytes> row;
-    std::array<Block*, PartReader::kGroupPieces> blocks;
     SumCheck check(part.region);
-    for (std::size_t next = first; next < end; ++next) {
-      const std::size_t at = (next - first) % blocks.size();
-      if (at == 0) {
-        reader.find_all(std::span(order_.pieces).subspan(next, std::min(blocks.size(), end - next)),
-                        true, blocks.data());
-      }
+    const auto pieces = std::span(order_.pieces).subspan(first, end - first);
+    reader.for_each(pieces, /*will_copy=*/true, [&](std::size_t at, Block* block) {
       std::byte* const sum = &room_[done_bytes_];
-      if (const RoutedPiece piece = order_.pieces[next];
-          reader.read_checked(piece, blocks[at], row.data())) {
+      if (reader.read_checked(pieces[at], block, row.data())) {
         add_row(element, width, row.data(), sum);
-        check.add(piece.piece());
+        check.add(pieces[at].piece());
       } else {
-        leave_out(next);
+        leave_out(first + at);
       }
-      if (next + 1 != end && order_.joins_sum[next + 1] != 0) continue;
+      if (at + 1 != pieces.size() && order_.joins_sum[first + at + 1] != 0) return;
       check_ += std::exchange(check, SumCheck(part.region)).of({sum, bytes});
       done_bytes_ += bytes;
-    }
+    });
   }
 
   void leave_out(std::uint32_t piece) {
