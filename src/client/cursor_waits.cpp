@@ -48,7 +48,7 @@ ff_ticket Cursor::take_ticket(Ticket details) {
 std::uint32_t Cursor::free_slots(std::uint32_t count) const {
   std::uint32_t first = 0;
   for (std::uint32_t slot = 0; slot < first + count; ++slot) {
-    if (slot == kSlots) return kSlots;
+    if (slot == (count == 1 ? kUsualSlots : kSlots)) return kSlots;
     if ((slot_holders_[slot] & ~free_tickets_) != 0) first = slot + 1;
   }
   return first;

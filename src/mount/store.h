@@ -92,7 +92,7 @@ struct Found {
 // A hidden region that keeps room for a file's next version, and becomes it if it is not too large.
 struct Room {
   Version region;
-  std::string path;  // Empty once it has been loaded.
+  std::string path;                       // Empty once it has been loaded.
   std::shared_ptr<const int> head_start;  // The store counts those that have one by this.
 };
 

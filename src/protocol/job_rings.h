@@ -53,8 +53,11 @@ struct alignas(32) RequestRecord {
   std::atomic<std::uint32_t> has_more;  // The channel's next request belongs to the same call.
 };
 
-// Together they fill 25 Gb/s at a round trip of 2 ms.
-inline constexpr std::uint32_t kSlots = 24;
+// Together they fill 25 Gb/s at a round trip of 1 ms.
+inline constexpr std::uint32_t kUsualSlots = 24;
+// The rest are for batches that need several. A server takes milliseconds over some of those, and
+// the link must go on meanwhile.
+inline constexpr std::uint32_t kSlots = 60;
 static_assert(kSlots * kMaxWriteBytes < 1 << 24);
 
 // A longer batch than one slot holds goes on in the next ones.

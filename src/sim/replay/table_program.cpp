@@ -136,7 +136,7 @@ void TableProgram::write(Nanos now) {
   const std::size_t most_block_bytes =
       sizeof(BlockHead) + block_rows * sizeof(PatchHead) + kBlockBytes;
   ++unanswered_;
-  for (std::size_t slot = 0; slot < kSlots && rows_sent_ < updated_.size(); ++slot) {
+  for (std::size_t slot = 0; slot < kUsualSlots && rows_sent_ < updated_.size(); ++slot) {
     const BlockKey first = block_of(rows_sent_);
     std::vector<std::byte> patches;
     while (rows_sent_ < updated_.size() && patches.size() + most_block_bytes <= kMaxWriteBytes) {
