@@ -58,7 +58,7 @@ std::size_t BagBatches::plan_batch(RouteOf route_of, WritePlan::OnBlock on_block
   piles_.clear();
   listed_ = rows_ = runs_ = sections_bytes_ = 0;
   WritePlan plan(heads_);
-  while (!queue.empty() && planned_bytes() < kSharedBatchBytes &&
+  while (!queue.empty() && planned_bytes() < (getenv("SB") ? std::size_t(atoi(getenv("SB"))) << 10 : kSharedBatchBytes) &&
          tables_[queue.front().table].step->vector_bytes() == vector_bytes_) {
     take(queue.front(), plan, route_of);
     if (!queue.front().rows.empty()) break;

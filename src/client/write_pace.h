@@ -36,7 +36,8 @@ class WritePace {
       blocks_ = static_cast<std::size_t>(
           std::min(kQueuedPart * static_cast<double>(window.ended_operations()) / timeouts, 1e9));
     }
-    return std::max(blocks_, kLeastBlocks);
+    static const std::size_t most = getenv("WIN") ? atoi(getenv("WIN")) / 4 : 1 << 30;
+    return std::min(most, std::max(blocks_, kLeastBlocks));
   }
 
   std::size_t& remembered_;

@@ -153,7 +153,7 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
   // What a server will make of it, which has a gradient in place of each list of vectors.
   std::size_t expanded = used;
   const bool uses_vectors = head.role == SectionRole::kUsesVectors;
-  const std::size_t usual_bytes = uses_vectors ? kBagSectionBytes : kSectionBytes;
+  const std::size_t usual_bytes = uses_vectors && !getenv("SHORT") ? kBagSectionBytes : kSectionBytes;
   for (std::size_t claimed = 0; !pile.runs_.empty() && expanded < usual_bytes;) {
     Pile::Run& run = pile.runs_.back();
     if (run.source != source) break;

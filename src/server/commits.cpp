@@ -22,7 +22,8 @@ bool Commits::has_room() const {
 }
 
 bool Commits::is_backed_up(ServerId backup) const {
-  return backup < outlets_.size() && outlets_[backup].patch_bytes_in_flight >= kPatchBytesInFlight;
+  static const std::size_t most = getenv("BK") ? atoi(getenv("BK")) << 10 : kPatchBytesInFlight;
+  return backup < outlets_.size() && outlets_[backup].patch_bytes_in_flight >= most;
 }
 
 void Commits::begin(RegionId region, std::uint64_t task, const PreparedWrite::Terms* steps) {
