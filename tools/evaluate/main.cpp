@@ -171,8 +171,8 @@ void print_against_baselines(const Scenario& scenario, const std::vector<Result>
               {ratio(own.time_ns, off.time_ns), ratio(own.time_ns, leap.time_ns),
                ratio(own.time_ns, best.time_ns), ratio(own.stall_ns, leap.stall_ns),
                ratio(own.stall_ns, best.stall_ns), ratio(own.fetched(), off.fetched())},
-              fmt::format("  miss {:6}/{:<6} late {:5} used {:.2f} {:4.0f} ns {:.1f}% memory",
-                          own.misses, off.misses, own.late, ratio(own.used, own.prefetched),
+              fmt::format("  {:4} ms miss {:6}/{:<6} late {:5} used {:.2f} {:4.0f} ns {:.1f}% memory",
+                          own.time_ns / kMillisecond, own.misses, off.misses, own.late, ratio(own.used, own.prefetched),
                           all.back().cpu_ns, 100 * all.back().memory_share));
   }
   table.finish();
@@ -230,6 +230,7 @@ int evaluate(int argc, char** argv) {
       "EVICTION: lru, s3fifo, arc, tinylfu, belady.");
   app.add_option("--local", overrides.local, "The part of each job's data that its cache holds");
   app.add_option("--seed", overrides.seed);
+  app.add_option("--length", overrides.length, "Shorten generated jobs and their data");
   app.add_option("--only", overrides.only, "The jobs to run")->delimiter(',');
   app.add_option("--prefetch-ns", latencies.prefetch_ns, "A prefetch's round trip");
   app.add_option("--miss-ns", latencies.miss_ns, "A demand read's round trip");
