@@ -66,9 +66,12 @@ void IdleCores::note(const CoreTimes& times) {
   const std::scoped_lock lock(mutex_);
   const CoreTimes last = std::exchange(last_, times);
   if (times.cores != last.cores || times.all <= last.all || times.idle < last.idle) return;
-  const bool is_one_idle = (times.idle - last.idle) * times.cores >= times.all - last.all;
-  worth_ns_ = std::clamp(is_one_idle ? worth_ns() * 3 / 2 : worth_ns() / 2, kBusyCoreWorthNs,
-                         kIdleCoreWorthNs);
+  const std::uint64_t idle = (times.idle - last.idle) * times.cores / (times.all - last.all);
+  const Nanos goal_ns = idle >= kSeveral ? kSpareCoreWorthNs
+                        : idle != 0      ? kIdleCoreWorthNs
+                                         : kBusyCoreWorthNs;
+  const Nanos old_ns = worth_ns();
+  worth_ns_ = std::clamp(goal_ns, std::min(old_ns / 2, kIdleCoreWorthNs), old_ns * 3 / 2);
 }
 
 }  // namespace ff

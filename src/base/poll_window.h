@@ -16,6 +16,10 @@ namespace ff {
 // thread could use. There it is worth only the time that sleeping takes from both threads' cores.
 inline constexpr Nanos kIdleCoreWorthNs = 300 * kMicrosecond;
 inline constexpr Nanos kBusyCoreWorthNs = 40 * kMicrosecond;
+// In a daemon that has brisk work, on a host with cores to spare. A job's misses, prefetches and
+// writes pass different threads of several servers, so each may be needed only once a millisecond
+// by a job that never stops waiting. And the more of them sleep, the rarer its requests become.
+inline constexpr Nanos kSpareCoreWorthNs = 2400 * kMicrosecond;
 
 // For one thread, and one kind of wait.
 class PollWindow {
@@ -45,8 +49,10 @@ class PollWindow {
   }
 
  private:
-  static constexpr std::array kWindows{16 * kMicrosecond,  32 * kMicrosecond,  64 * kMicrosecond,
-                                       128 * kMicrosecond, 256 * kMicrosecond, 512 * kMicrosecond};
+  static constexpr std::array kWindows{
+      16 * kMicrosecond,   32 * kMicrosecond,   64 * kMicrosecond,
+      128 * kMicrosecond,  256 * kMicrosecond,  512 * kMicrosecond,
+      1024 * kMicrosecond, 2048 * kMicrosecond, 4096 * kMicrosecond};
   static constexpr float kNewestWeight = 1.0F / 32;
   static constexpr float kNegligible = 1e-6F;
   static constexpr float kAsGood = 0.95F;

@@ -15,14 +15,21 @@ constexpr Nanos kFreshNs = 50 * kMicrosecond;
 constexpr Nanos kPeriodNs = 4 * kMillisecond;
 // It keeps its core for this long afterwards, since claiming one may mean moving to it.
 constexpr Nanos kLongestLullNs = 100 * kMillisecond;
+// Work is brisk if waits of over this length took less than half of such a period. Requests that
+// come at random, 1,000 times a second, must not seem so by chance.
+constexpr Nanos kLongLullNs = 700 * kMicrosecond;
+constexpr Nanos kLongPeriodNs = 32 * kMillisecond;
+// On fewer cores, a thread for single reads can't take for granted that one is to spare.
+constexpr std::size_t kAmpleCores = 8;
 
 thread_local const Polling* this_threads = nullptr;
 
 }  // namespace
 
-Polling::Polling(const Options& options)
+Polling::Polling(const Options& options, IdleCores& idle_cores)
     : options_(options),
-      has_one_core_(usable_cores() == 1),
+      cores_(usable_cores()),
+      idle_cores_(idle_cores),
       core_(options.duty == Duty::kSingleReads ? OwnCore::Rank::kSingleReads
                                                : OwnCore::Rank::kSpare),
       precedence_(options.may_claim && options.duty != Duty::kPrefetches) {
@@ -50,17 +57,24 @@ void Polling::note_work() {
   if (PollWindow* window = std::exchange(waiting_in_, nullptr)) {
     const Nanos wait_ns = std::max<Nanos>(now - waiting_since_, 0);
     window->note_wait(wait_ns);
-    waits_ns_ += wait_ns;
-    if (wait_ns > kIdleCoreWorthNs) lulls_ns_ += wait_ns;
+    short_period_.waits_ns += wait_ns;
+    if (wait_ns > kIdleCoreWorthNs) short_period_.lulls_ns += wait_ns;
+    if (wait_ns > kLongLullNs) long_period_.lulls_ns += wait_ns;
   }
-  if (now - period_began_ < kPeriodNs) return;
-  if (2 * std::exchange(lulls_ns_, 0) < now - period_began_) steady_until_ = now + kLongestLullNs;
-  load_ =
-      1 - static_cast<float>(std::exchange(waits_ns_, 0)) / static_cast<float>(now - period_began_);
-  period_began_ = now;
+  if (now - short_period_.began < kPeriodNs) return;
+  const Period last = std::exchange(short_period_, {now});
+  if (last.had_few_lulls(now)) steady_until_ = now + kLongestLullNs;
+  load_ = 1 - static_cast<float>(last.waits_ns) / static_cast<float>(now - last.began);
+
+  if (now - long_period_.began < kLongPeriodNs) return;
+  if (!std::exchange(long_period_, {now}).had_few_lulls(now)) return;
+  brisk_until_ = now + kLongestLullNs;
+  idle_cores_.note_brisk_work(brisk_until_);
 }
 
-float Polling::load(Nanos now) const { return now - period_began_ < 2 * kPeriodNs ? load_ : 0; }
+float Polling::load(Nanos now) const {
+  return now - short_period_.began < 2 * kPeriodNs ? load_ : 0;
+}
 
 void Polling::let_go() {
   core_.want(false);
@@ -68,10 +82,14 @@ void Polling::let_go() {
 }
 
 // A host with one core needs it for the packets themselves, and may be stopped for using all of it.
-Nanos Polling::worth_ns() const {
-  if (has_one_core_) return 0;
-  const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
-  return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();
+Nanos Polling::worth_ns(Nanos now) const {
+  if (cores_ == 1) return 0;
+  if (options_.duty == Duty::kSingleReads && options_.may_claim) {
+    if (now < brisk_until_ && cores_ >= kAmpleCores) return kSpareCoreWorthNs;
+    if (core_.is_held()) return kIdleCoreWorthNs;
+  }
+  return std::min(idle_cores_.worth_ns(),
+                  idle_cores_.has_brisk_work(now) ? kSpareCoreWorthNs : kIdleCoreWorthNs);
 }
 
 bool Polling::is_fresh(Nanos now) const { return now - waiting_since_ < kFreshNs; }
@@ -81,7 +99,7 @@ bool Polling::should_poll(Nanos now, Nanos due, bool expects_answer) {
   if (waiting_in_ == nullptr) {
     waiting_in_ = &windows_[static_cast<std::size_t>(expects_answer)];
     waiting_since_ = now;
-    polls_until_ = now + waiting_in_->length_ns(worth_ns());
+    polls_until_ = now + waiting_in_->length_ns(worth_ns(now));
   }
   if (owes_its_core) return false;
   if (is_crowded(now)) return options_.may_claim && options_.stands_ground && is_fresh(now);

@@ -1,8 +1,9 @@
 // What a daemon's thread does when it has run out of work: the one rule for all of them.
 //
 // It polls for as long as that has lately paid (PollWindow), and less while its host has no idle
-// core (IdleCores). Only while work comes steadily does it claim a core (OwnCore). If it keeps
-// losing its core, it sleeps (Crowding).
+// core (IdleCores). It polls for longer while its process has brisk work and several are idle. Only
+// while work comes steadily does it claim a core (OwnCore). If it keeps losing its core, it sleeps
+// (Crowding).
 #pragma once
 
 #include "base/crowding.h"
@@ -28,7 +29,7 @@ class Polling {
     Nanos delay_ns = 0;  // Of an emulated wire.
   };
 
-  explicit Polling(const Options& options);
+  explicit Polling(const Options& options, IdleCores& idle_cores = IdleCores::of_this_process());
   // Only for a thread that has one.
   static const Polling& of_this_thread();
 
@@ -57,12 +58,21 @@ class Polling {
   }
 
  private:
-  [[nodiscard]] Nanos worth_ns() const;
+  // The waits of one period.
+  struct Period {
+    Nanos began = 0;
+    Nanos waits_ns = 0;
+    Nanos lulls_ns = 0;  // The long ones.
+
+    [[nodiscard]] bool had_few_lulls(Nanos now) const { return 2 * lulls_ns < now - began; }
+  };
+
+  [[nodiscard]] Nanos worth_ns(Nanos now) const;
   [[nodiscard]] bool is_fresh(Nanos now) const;
 
   const Options options_;
-  const bool has_one_core_;
-  IdleCores& idle_cores_ = IdleCores::of_this_process();
+  const std::size_t cores_;
+  IdleCores& idle_cores_;
   OwnCore core_;
   Precedence precedence_;
   Crowding crowding_;
@@ -72,11 +82,11 @@ class Polling {
   bool has_worked_ = false;  // In this turn.
   Nanos waiting_since_ = 0;
   Nanos polls_until_ = 0;
-  Nanos period_began_ = 0;
-  Nanos waits_ns_ = 0;  // In this period.
-  Nanos lulls_ns_ = 0;  // Those that were too long to poll through.
-  float load_ = 0;      // In the last period.
+  Period short_period_;
+  Period long_period_;
+  float load_ = 0;  // In the last short period.
   Nanos steady_until_ = 0;
+  Nanos brisk_until_ = 0;
 };
 
 }  // namespace ff

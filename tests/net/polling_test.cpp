@@ -73,6 +73,18 @@ TEST(IdleCores, AreScarceWhileLessThanOneIsIdle) {
   EXPECT_EQ(cores.worth_ns(), kIdleCoreWorthNs);
 }
 
+TEST(IdleCores, AreToSpareOnlyWhileSeveralAreIdle) {
+  IdleCores cores;
+  CoreTimes times{.cores = 20};
+  const auto pass = [&](std::uint64_t idle_cores) {
+    cores.note({times.idle += idle_cores, times.all += 20, times.cores});
+  };
+  for (int look = 0; look < 8; ++look) pass(IdleCores::kSeveral);
+  EXPECT_EQ(cores.worth_ns(), kSpareCoreWorthNs);
+  pass(IdleCores::kSeveral - 1);
+  EXPECT_EQ(cores.worth_ns(), kIdleCoreWorthNs);
+}
+
 // Works for 10 us at a time, with waits of this length between. Returns the time.
 Nanos work_with_waits(Polling& polling, Nanos now, Nanos wait_ns) {
   for (int count = 0; count < 1000; ++count) {
@@ -98,6 +110,23 @@ TEST(Polling, NeverPollsOnAHostWithOneCore) {
       EXPECT_FALSE(polls());
     }
   }).join();
+}
+
+TEST(Polling, CoversLongWaitsOnlyWhileAnotherThreadHasBriskWork) {
+  if (usable_cores() == 1) GTEST_SKIP() << "it needs two cores";
+  IdleCores cores;
+  CoreTimes times{.cores = 20};
+  for (int look = 0; look < 8; ++look) cores.note({times.idle += 10, times.all += 20, times.cores});
+  Polling rare({.duty = Duty::kSingleReads}, cores);
+  Polling other({.duty = Duty::kSingleReads}, cores);
+  const auto polls_beside = [&](Nanos start, Nanos others_wait_ns) {
+    const Nanos end = work_with_waits(other, start, others_wait_ns);
+    const Nanos now = work_with_waits(rare, end - kSecond, kMillisecond);
+    return rare.should_poll(now, kNever, false);
+  };
+  EXPECT_FALSE(polls_beside(2 * kSecond, kMillisecond));
+  EXPECT_TRUE(polls_beside(10 * kSecond, 400 * kMicrosecond));
+  EXPECT_FALSE(polls_beside(20 * kSecond, kMillisecond));
 }
 
 // Claims are names in a network namespace, so with its own the test meets no other program's.

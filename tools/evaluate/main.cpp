@@ -167,13 +167,15 @@ void print_against_baselines(const Scenario& scenario, const std::vector<Result>
     const JobTotals& leap = all[1].totals;
     const auto time_of = [](const Result& result) { return result.totals.time_ns; };
     const JobTotals best = std::ranges::min(all.first(kBaselines.size()), {}, time_of).totals;
-    table.row(scenario.jobs[j].name,
-              {ratio(own.time_ns, off.time_ns), ratio(own.time_ns, leap.time_ns),
-               ratio(own.time_ns, best.time_ns), ratio(own.stall_ns, leap.stall_ns),
-               ratio(own.stall_ns, best.stall_ns), ratio(own.fetched(), off.fetched())},
-              fmt::format("  {:4} ms miss {:6}/{:<6} late {:5} used {:.2f} {:4.0f} ns {:.1f}% memory",
-                          own.time_ns / kMillisecond, own.misses, off.misses, own.late, ratio(own.used, own.prefetched),
-                          all.back().cpu_ns, 100 * all.back().memory_share));
+    table.row(
+        scenario.jobs[j].name,
+        {ratio(own.time_ns, off.time_ns), ratio(own.time_ns, leap.time_ns),
+         ratio(own.time_ns, best.time_ns), ratio(own.stall_ns, leap.stall_ns),
+         ratio(own.stall_ns, best.stall_ns), ratio(own.fetched(), off.fetched())},
+        fmt::format("  {:4} ms miss {:6}/{:<6} late {:5} used {:.2f} {:4.0f} ns {:.1f}% memory",
+                    own.time_ns / kMillisecond, own.misses, off.misses, own.late,
+                    ratio(own.used, own.prefetched), all.back().cpu_ns,
+                    100 * all.back().memory_share));
   }
   table.finish();
 }
