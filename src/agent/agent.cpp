@@ -57,10 +57,12 @@ void Agent::invalidate(BlockKey key, Nanos now) {
 
 void Agent::retry_blocked(Nanos now) { writes_.retry_blocked(now); }
 
-void Agent::dispatch(std::size_t most_bytes, Nanos now) {
-  for (std::size_t total = 0; total < most_bytes;) {
+void Agent::dispatch(Nanos now) {
+  // Bounds one hold of the lock.
+  constexpr std::size_t kBytesAtOnce = std::size_t{kExtentBlocks} * kWireBlockBytes;
+  for (std::size_t total = 0; total < kBytesAtOnce;) {
     const auto turn = node_.admission->next(now);
-    if (!turn) return;
+    if (!turn) break;
     Job& job = node_.jobs.at(turn->job);
     const bool has_more = prefetches_.skip_abandoned_hints(job, now);
     const std::uint32_t asked = has_more ? 0 : prefetches_.ask_ahead(job, turn->bytes, now);
@@ -68,6 +70,7 @@ void Agent::dispatch(std::size_t most_bytes, Nanos now) {
     if (has_more) node_.admission->offer(job.id, now, turn->traffic);
     total += std::max(asked, kWireBlockBytes);
   }
+  prefetches_.advance(now);
 }
 
 void Agent::advance(Lane lane, Nanos now) {
@@ -76,10 +79,7 @@ void Agent::advance(Lane lane, Nanos now) {
     prefetches_.take_landings(now);
     caches_.advance(now);
     reclaimer_.advance(now);
-    constexpr std::size_t kBytesAtOnce =
-        std::size_t{kExtentBlocks} * kWireBlockBytes;  // Bounds one hold of the lock.
-    dispatch(kBytesAtOnce, now);
-    return prefetches_.advance(now);
+    return dispatch(now);
   }
   if (uses_.forget_unused(node_.calls.ended_below())) publish_uses(now);
   node_.servers.advance(now);

@@ -111,6 +111,8 @@ class Agent final : public Machine {
     prefetches_.queue(job, keys, kind, now);
   }
   void hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now);
+  // Asks for some of the queued prefetches that admission lets go. `advance` does so too.
+  void dispatch(Nanos now);
   // Guesses the blocks that the eviction rule holds to be due.
   void fetch_due(Job& job, Nanos now);
 
@@ -126,7 +128,6 @@ class Agent final : public Machine {
   [[nodiscard]] static Status check_write(Job& job, BlockKey key);
   void invalidate(BlockKey key, Nanos now);
   // Asks for as many waiting prefetches as admission allows.
-  void dispatch(std::size_t most_bytes, Nanos now);
   // Tells the couriers what the job may now do with the region, before the job can learn of it.
   void entitle(const Job& job, RegionId region);
   void take_reports(Nanos now);

@@ -37,9 +37,9 @@ bool Prefetches::board(Job& job, EntryId entry, LastRoute& last, Nanos now) {
   slot.voided = false;
   flight.passengers.push_back({key, lessors, entry});
   ++flight.unended;
-  // Nobody can tell when a block will come that waits in a server's queue.
-  const bool is_queueing = node_.routes().servers[to.server].fullness(now) != 0;
-  job.cache.mark_due(entry, now + (is_queueing ? kSecond : job.round_trip_ns));
+  // The job's mean says little of a server with a queue.
+  job.cache.mark_due(entry,
+                     now + std::max(job.round_trip_ns, node_.servers[to.server].prefetch_wait_ns));
 
   const std::size_t ahead = job.prefetches_in_flight++;
   const bool may_wait = ahead >= kLeastAhead && flight.passengers.size() < kEnoughBlocks;

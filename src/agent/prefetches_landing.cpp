@@ -79,6 +79,7 @@ void Prefetches::land(Flight& flight, Landing& landing, Nanos now) {
   }
   wake_readers(job);
   note_round_trip(job, now - flight.begun_at, ended);
+  node_.servers[flight.to.server].prefetch_wait_ns = landing.waited_us * kMicrosecond;
   tell_admission(flight, ended, Ending::kArrived, now, landing);
   free_if_ended(flight);
 }

@@ -27,6 +27,7 @@ class ServerLinks {
     Nanos clock = 0;            // Its clock showed at least this,
     Nanos clock_read_at = 0;    // at this time.
     std::uint32_t fetches = 0;  // Messages of prefetched blocks that it has yet to answer.
+    Nanos prefetch_wait_ns = 0;  // For which it held the last of those blocks.
     absl::btree_map<TenantId, Usage> usage;
     Nanos usage_sent = 0;
     ServerUse use = ServerUse::kNone;  // By the open regions.

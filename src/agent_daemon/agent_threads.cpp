@@ -48,6 +48,7 @@ AgentThreads::AgentThreads(const ClusterConfig& config, const AgentOptions& opti
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
   crew_.start(cpu, *host_, asking_thread(cpu));
+  summons_.start();
   host_->start(agent_);
 }
 

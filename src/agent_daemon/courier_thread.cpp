@@ -211,6 +211,8 @@ void CourierThread::on_bell(int fd) {
 
 bool CourierThread::poll(Nanos now) {
   if (!is_guest()) return false;
+  // A look may receive for as long as a new request takes to reach its server.
+  if (is_woken_.load(std::memory_order_relaxed) && is_woken_.exchange(false)) do_due_work();
   if (has_unread_ || courier_.has_flights()) {
     has_unread_ = look();
   } else {

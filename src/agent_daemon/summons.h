@@ -9,9 +9,11 @@ namespace ff {
 
 class Summons final : public WorkSource {
  public:
-  Summons(Host& host, Host::Thread thread) : host_(host), thread_(thread) {
-    host.add_source(thread, *this);
-  }
+  Summons(Host& host, Host::Thread thread) : host_(host), thread_(thread) {}
+
+  // Call it after the thread's other sources have been added, so that it answers them in their
+  // turn.
+  void start() { host_.add_source(thread_, *this); }
 
   // Thread-safe.
   void issue() {

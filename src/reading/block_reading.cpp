@@ -5,9 +5,8 @@ namespace {
 
 constexpr std::size_t kMostLegBlocks = 4 * kExtentBlocks;
 constexpr std::size_t kLegsAhead = 4;
-// A prefetch that is about due gets this long at least. A second copy would cost the agent more,
-// just when it is behind.
-constexpr Nanos kLeastWatchNs = 12 * kMicrosecond;
+// A prefetch's time is a mean over messages of all lengths, so it is often off by a whole miss.
+constexpr Nanos kMostMissesFromDue = 2;
 // A batch's late prefetches have become demand at their servers. It fetches them again only if none
 // has come for so many misses.
 constexpr Nanos kBatchPatienceMisses = 8;
@@ -49,11 +48,11 @@ void BlockReading::add(const CacheReader::Place& place, std::byte* out) {
 }
 
 // A prefetch that is far from its time, early or late, stands in some queue, which a miss passes.
+// Any other gets the time of one miss, so no read takes longer than two.
 Nanos BlockReading::patience_for(Nanos due_in_ns) const {
   const Nanos miss_ns = reader_->miss_time.ns();
   if (is_batch_) return kBatchPatienceMisses * miss_ns;
-  if (std::abs(due_in_ns) > miss_ns) return 0;
-  return std::max(std::min(due_in_ns + miss_ns / 2, miss_ns), kLeastWatchNs);
+  return std::abs(due_in_ns) > kMostMissesFromDue * miss_ns ? 0 : miss_ns;
 }
 
 void BlockReading::watch(Nanos now) {
