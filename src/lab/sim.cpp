@@ -58,6 +58,9 @@ void run_sim(SimArguments arguments) {
 
   const sim::Outcomes run = run_once(scenario, options, common.prefetch);
   std::vector<Table> tables{sim::cluster_table(run.cluster)};
+  // The baseline takes longer than the run itself.
+  fmt::print("{}\n{}", format_results(run.results), format_table(tables.front()));
+  std::fflush(stdout);
   std::vector<LatencyRatio> ratios;
   std::vector<Promise> promises;
   if (options.probes) {
@@ -66,8 +69,7 @@ void run_sim(SimArguments arguments) {
     tables.push_back(ratios_table(ratios));
     if (options.charges_work) tables.push_back(sim::slow_reads_table(run, ratios));
   }
-  fmt::print("{}", format_results(run.results));
-  for (const Table& table : tables) fmt::print("\n{}", format_table(table));
+  for (const Table& table : std::span(tables).subspan(1)) fmt::print("\n{}", format_table(table));
   if (!promises.empty()) fmt::print("\n{}", format_table(promises_table(promises)));
   if (!common.json.empty()) write_json(common.json, sim::to_json(run, ratios));
   if (!common.html.empty()) write_page(common.html, run, tables, promises);

@@ -12,17 +12,20 @@ TrafficClass traffic_for(Urgency urgency) {
 }
 
 // A transfer's task is its order's serial, and then its slice's index. Demand is charged for the
-// server's work where that is more than its bytes.
+// server's work where that is more than its bytes: as what this link would carry meanwhile.
 Transfer transfer_of(std::uint64_t serial, const ReadOrder& order, std::size_t index,
-                     Urgency urgency) {
+                     Urgency urgency, const LinkOptions& link) {
+  constexpr double kGbpsOfWorkBytes = 25;
   const ReadOrder::Slice& slice = order.slices[index];
   const bool is_prefetch = urgency == Urgency::kPrefetch;
+  const auto work_bytes =
+      static_cast<std::uint32_t>(slice.work_bytes * link.gbps / kGbpsOfWorkBytes);
   return {.link = order.asker.link,
           .kind = is_prefetch ? TransferKind::kPrefetchSlice : TransferKind::kDemandSlice,
           .tenant = order.head.tenant,
           .deadline = order.deadline(),
           .task = serial * kMostGatherPieces + index,
-          .bytes = std::max(slice.link_bytes, is_prefetch ? 0 : slice.work_bytes)};
+          .bytes = std::max(slice.link_bytes, is_prefetch ? 0 : work_bytes)};
 }
 
 class ReadChore final : public Chore {
@@ -168,7 +171,7 @@ void ReadQueue::push(const OrderPtr& order, Nanos now) {
 
 void ReadQueue::push_slice(std::uint64_t serial, const ReadOrder& order, std::size_t slice,
                            Urgency urgency, Nanos now) {
-  const Transfer transfer = transfer_of(serial, order, slice, urgency);
+  const Transfer transfer = transfer_of(serial, order, slice, urgency, access_.options.link);
   if (scheduler_.push(traffic_for(urgency), transfer, now)) return;
   if (urgency != Urgency::kPrefetch) return refuse(transfer, Reason::kRetry);
   counts_[transfer.tenant].dropped_queue_full_bytes += transfer.bytes;
@@ -187,7 +190,8 @@ void ReadQueue::on_expedite(LinkId link, const Expedite& expedite, Nanos now) {
     const std::uint64_t from = order->slices[slice].range.first_piece;
     const std::uint64_t to = from + order->slices[slice].range.pieces;
     if (expedite.cancels ? from < first || to > end : to <= first || from >= end) continue;
-    const Transfer transfer = transfer_of(serial, *order, slice, Urgency::kPrefetch);
+    const Transfer transfer =
+        transfer_of(serial, *order, slice, Urgency::kPrefetch, access_.options.link);
     if (!scheduler_.withdraw(transfer)) continue;
     if (expedite.cancels) {
       refuse(transfer, Reason::kDropped);
