@@ -1,0 +1,6 @@
+n=$(cat /tmp/n 2>/dev/null || echo 0); echo $((n + 1)) > /tmp/n; export GLIBC_TUNABLES=glibc.malloc.hugetlb=1
+s() { o=/tmp/$1; t=$2; shift 2; timeout $t build/release/bin/fairfetch-lab sim "$@" --promises --json $o.json >$o.out 2>$o.err; echo "rc $? at $SECONDS s"; grep auto $o.err | tail -1; tail -1 $o.err | cut -c1-200; }
+p() { sed -n '/^cluster (sim/,/^$/p' /tmp/$1.out | egrep 'used|use of|missing|bulk' | tr -s ' '; python3 -c "import json;j=json.load(open('/tmp/$1.json'));r=j['p99_ratios'];b=[x for x in r if x['on_us']>1.5*x['off_us']];print(len(b),'of',len(r),j['seconds'],j['errors'],j['wrong_reads'],j['lost_writes'],j.get('share_error'),r[len(r)//2]);import re,collections as c;g=c.defaultdict(list);[g[re.sub('-\d+','',x['name'])].append(x) for x in b];[print(k,len(v),round(v[0]['on_us']/v[0]['off_us'],2),sum(x['slow_reads_off'] for x in v),sum(x['slow_reads_on'] for x in v)) for k,v in g.items()]" 2>&1 | tail -12; }
+q() { sed -n '/^demand reads of/,$p' /tmp/$1.out | tr -s ' ' | head -c 1950; }
+case $n in 0) s a 330 scenarios/tarnwell.toml --crowd 1.25 --length 0.5; p a; echo $SECONDS > /tmp/t;; 1) q a;;
+2) cat scenarios/tarnwell{,-rack}.toml > /tmp/r.toml; t=$((500-$(cat /tmp/t))); s b $t /tmp/r.toml --length $([ $t -gt 260 ] && echo 0.5 || echo 0.25); p b;; 3) q b;; esac; true
