@@ -8,9 +8,10 @@ namespace {
 
 // An extent stays warm while its reads would take more than one part in this many of the link.
 constexpr Nanos kWarmParts = 16;
-// It is crowded once they are this far ahead of that pace, and come from about this many nodes.
+// It is crowded once they are this far ahead of that pace, and come from about 16 nodes. Those hash to
+// this many of 64 bits.
 constexpr Nanos kCrowdReads = 32;
-constexpr int kCrowdNodes = 16;
+constexpr int kCrowdBits = 14;
 // So many reads at random ask for 20 different blocks. Readers in step ask for a few, and do better
 // in the tree, which fetches ahead of them.
 constexpr int kScatteredBlocks = 15;
@@ -90,7 +91,7 @@ std::optional<std::uint64_t> CrowdWatch::group_for(const Reads& reads, Nanos now
   const bool has_begun = heat->sent_away != 0;
   const bool is_crowded =
       has_begun || (heat->quiet_at - now > kCrowdReads * kWarmParts * block_ns_ &&
-                    std::popcount(heat->askers) >= kCrowdNodes);
+                    std::popcount(heat->askers) >= kCrowdBits);
   if (!is_crowded) return std::nullopt;
   if (reads.are_single ? !is_line_long() : !has_begun && !is_link_full(now)) return std::nullopt;
   if (std::exchange(heat->last_sent_away, reads.asker) != reads.asker) ++heat->sent_away;
