@@ -42,6 +42,25 @@ bool continues(const RegionInfo& later, const RegionInfo& earlier) {
          std::ranges::mismatch(earlier.stretches, later.stretches).in1 == earlier.stretches.end();
 }
 
+// A tenant's regions stay together, and its first is often tiny. So each counts as of average size
+// at least, or all that arrive together would go to the same group. That evens out the number of
+// tenants too, and with it the load that their bytes don't show.
+std::vector<double> expected_growth(
+    const std::map<std::pair<TenantId, BandId>, std::int64_t>& tenants, const ClusterMap& map) {
+  std::map<TenantId, double> sizes;
+  double total = 0;
+  for (const auto& [key, blocks] : tenants) {
+    sizes[key.first] += static_cast<double>(blocks);
+    total += static_cast<double>(blocks);
+  }
+  std::vector<double> growth(map.group_count());
+  for (const auto& [key, blocks] : tenants) {
+    const double factor = total / static_cast<double>(sizes.size()) / sizes[key.first];
+    growth[map.home_of(key.second)] += std::max(factor - 1, 0.0) * static_cast<double>(blocks);
+  }
+  return growth;
+}
+
 }  // namespace
 
 void Sites::count(TenantId tenant, const RegionInfo& region, std::int64_t sign) {
@@ -136,7 +155,8 @@ std::vector<Slice> Sites::slice(TenantId tenant, std::uint64_t blocks, std::size
   SliceRequest request{.blocks = blocks,
                        .min_servers = min_servers,
                        .taken = blocks_by_band(map),
-                       .own = std::vector<std::int64_t>(survey(map).groups.size())};
+                       .own = std::vector<std::int64_t>(survey(map).groups.size()),
+                       .growth = [&] { return expected_growth(tenants_, map); }};
   for (auto each = tenants_.lower_bound({tenant, 0});
        each != tenants_.end() && each->first.first == tenant; ++each) {
     request.own[map.home_of(each->first.second)] += each->second;

@@ -63,10 +63,21 @@ class Slicer {
   }
 
   void rank_groups() {
+    const auto part = [&](std::size_t group) {
+      return std::max(std::min(blocks_, kMostOfAGroup * groups_[group].room_blocks), 1.0);
+    };
+    const auto is_roomy = [&](std::size_t group) { return fullness(group, part(group)) <= kRoomy; };
+    const auto is_home = [&](std::size_t group) {
+      return request_.own[group] > 0 && is_roomy(group);
+    };
+    const std::vector<double> growth = order_.size() == 1 || std::ranges::any_of(order_, is_home) ||
+                                               std::ranges::none_of(order_, is_roomy)
+                                           ? std::vector<double>(groups_.size())
+                                           : request_.growth();
     std::ranges::sort(order_, {}, [&](std::size_t group) {
-      const double part = std::min(blocks_, kMostOfAGroup * groups_[group].room_blocks);
-      const double after = fullness(group, std::max(part, 1.0));
-      return std::tuple(after <= kRoomy ? -request_.own[group] : 0, after, group);
+      const bool has_room = is_roomy(group);
+      return std::tuple(!has_room, has_room ? -request_.own[group] : 0,
+                        fullness(group, part(group) + (has_room ? growth[group] : 0)), group);
     });
   }
 

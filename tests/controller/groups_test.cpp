@@ -144,6 +144,17 @@ TEST_F(Groups, ATenantsRegionsLieTogetherAndOtherTenantsElsewhere) {
   EXPECT_EQ(all.size(), 5);
 }
 
+TEST_F(Groups, TenantsThatArriveTogetherWithTinyRegionsSpreadOut) {
+  found(40);
+  const std::uint64_t usual = room_blocks(map) / 50;
+  for (TenantId tenant = 0; tenant < 9; ++tenant) create(tenant, usual);
+  for (TenantId tenant = 9; tenant < 30; ++tenant) create(tenant, 1);
+  for (TenantId tenant = 9; tenant < 30; ++tenant) create(tenant, usual);
+  std::map<GroupId, std::uint64_t> blocks;
+  for (const RegionInfo& region : regions) blocks[*groups_of(region).begin()] += region.blocks();
+  for (const auto& [group, taken] : blocks) EXPECT_LE(taken / usual, 7) << group;
+}
+
 TEST_F(Groups, ARegionTakesMoreForItsSizeOrByRequest) {
   found(40);
   EXPECT_EQ(groups_of(create(1, 8000, 9)).size(), 2);
