@@ -38,7 +38,7 @@ FIXED += ["lock_free_reads", "disks", "appends", "file_appends", "announcements"
 FIXED += ["intents", "folder_moves", "receipts", "doubts"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
 FIXED += ["searches", "synced_names"]
-FIXED += ["late_writes", "owed_states", "absences", "bag_gradients"]
+FIXED += ["late_writes", "owed_states", "absences", "bag_gradients", "map_deltas"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {
     bounds(3, 3, 1, 2, "caching"): "BACKUP_LEASE BASES DOUBT EPOCH_CHECK FENCE WAITING_FOR_BACKUP "

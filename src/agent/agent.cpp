@@ -42,8 +42,13 @@ void Agent::on_message(LinkId link, Lane /*lane*/, const Message& message, Nanos
                    if (node_.servers.on_permit(permit, now)) retry_blocked(now);
                  },
                  [&](const CatalogNews& news) { on_news(news, now); },
-                 [&](const MapQuery& query) { node_.maps.answer(link, query); },
+                 [&](const MapQuery& query) { node_.maps.answer(link, query.map_epoch); },
+                 [&](const WholeMapQuery& /*query*/) { node_.maps.answer(link, 0); },
                  [&](const MapUpdate& update) { on_map(update.map, now); },
+                 [&](const MapDelta& delta) { on_map(node_.maps.expand(link, delta), now); },
+                 [&](const Ping& ping) {
+                   if (!ping.is_answer) node_.network.send(link, Lane::kDemand, Ping{true});
+                 },
                  [](const auto& /*not for an agent*/) {},
              },
              message);

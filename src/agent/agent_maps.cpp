@@ -47,6 +47,7 @@ void Agent::on_closed(LinkId link, Nanos now) {
 }
 
 void Agent::on_map(const MapPtr& map, Nanos now) {
+  if (!map) return;
   if (map->ousts(node_.options.id, node_.options.incarnation)) {
     is_ousted_ |= MapName::of(node_.map()).precedes(*map) || node_.maps.epoch() == 0;
     return;
@@ -121,7 +122,8 @@ void Agent::send_heartbeat(Nanos now) {
                                        .term = node_.map().term(),
                                        .sent_at = now,
                                        .heard = heard_,
-                                       .settled = node_.catalog->settled()});
+                                       .settled = node_.catalog->settled(),
+                                       .lessors = node_.servers.granting(now)});
 }
 
 }  // namespace ff

@@ -85,6 +85,8 @@ class ServerLinks {
   void tell_all(const Message& message);
   // Drops the shard's blocks from every cache.
   void begin_term(ShardId shard);
+  // Those whose leases it holds.
+  [[nodiscard]] std::vector<ServerId> granting(Nanos now) const;
   [[nodiscard]] const LeaseTable& leases() const { return leases_; }
 
   void note_usage(ServerId server, const Usage& usage, Nanos now);

@@ -8,6 +8,10 @@ constexpr Nanos kRestBetweenExaminations = 20;
 constexpr Nanos kRestBetweenLongOnes = 60;
 constexpr std::size_t kFirstLongPart = 64;
 constexpr int kMostUnclear = 3;
+// On a noisy network every server's heartbeats are late. They then take turns, so that checkups
+// don't grow with the cluster. The later ones have more places.
+constexpr std::size_t kMostForSlightLateness = 6;
+constexpr std::size_t kMostExaminations = 12;
 
 // A link at a hundredth of its rate needs 25 ms for this, beyond what a token bucket lets through
 // at once. A sound one is never held for more than a millisecond.
@@ -32,6 +36,12 @@ void Checkups::on_heartbeat(LinkId link, const Heartbeat& heartbeat, Nanos silen
   const Nanos lateness_ns = silence_ns - timing_.heartbeat_ns;
   const bool is_slightly_late = lateness_ns > late_ns() / 10 && now >= server.rests_until;
   if (!is_slightly_late && lateness_ns < timing_.heartbeat_ns && slow_.is_clear(heartbeat.server)) {
+    return;
+  }
+  const std::size_t most =
+      lateness_ns < timing_.heartbeat_ns ? kMostForSlightLateness : kMostExaminations;
+  if (examinations_.size() >= most && !examinations_.contains(heartbeat.server) &&
+      slow_.is_clear(heartbeat.server)) {
     return;
   }
   server.rests_until = now + kRestBetweenExaminations * timing_.heartbeat_ns;

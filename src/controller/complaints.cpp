@@ -21,6 +21,12 @@ void Complaints::vouched_for(ServerId server, Nanos now) {
   grace.until = now + (2 * timing_.lease_ns << grace.doublings);
 }
 
+std::size_t Complaints::count_against(ServerId server) const {
+  return std::ranges::count_if(standing_, [&](const auto& entry) {
+    return std::ranges::count(entry.second.complaint.unreachable, server) != 0;
+  });
+}
+
 // Either end of a broken path may be at fault, and the one that was asked a little more likely.
 std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates) const {
   constexpr std::size_t kAsked = 3;

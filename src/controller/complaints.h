@@ -23,6 +23,8 @@ class Complaints {
     graces_[server].until = std::max(graces_[server].until, now + timing_.lease_ns);
   }
 
+  [[nodiscard]] std::size_t count_against(ServerId server) const;
+
   // kNoServer if nobody should be kept out. `is_candidate` tells whether a server would be up, but
   // for complaints. It is `otherwise` if nobody has any.
   ServerId culprit(const ClusterMap& map, const std::function<bool(ServerId)>& is_candidate,

@@ -32,6 +32,14 @@ void FailureDetector::heard(ServerId server) {
   watches_[server] = {.since = awake_ns_, .unheard = false};
 }
 
+// A lease may be from before the silence began.
+void FailureDetector::heard_of(std::span<const ServerId> servers) {
+  for (const ServerId id : servers) {
+    if (id < watches_.size() && silence_ns(id) > timing_.lease_ns)
+      watches_[id].heard_of = awake_ns_;
+  }
+}
+
 Nanos FailureDetector::lapse_ns(ServerId server) const {
   return (lapses_end_at_[server] - awake_ns_) / kLapseFading;
 }
@@ -58,6 +66,22 @@ bool FailureDetector::is_heard(ServerId server) const {
   return !watch.unheard && watch.closed == kNever && !is_silent(watch, timing_.suspect_ns);
 }
 
+// Most servers are late. Had they died, no agent would hear them, and the rest would be on time.
+bool FailureDetector::misses_live_servers(const std::vector<ServerEntry>& servers) const {
+  const Nanos lately = std::max(doubt_since_, awake_ns_ - kDoubt * timing_.suspect_ns);
+  int heard_late = 0;  // Each of these is a lead over the other kind.
+  int late_but_alive = 0;
+  for (std::size_t id = 0; id < servers.size(); ++id) {
+    if (!servers[id].up) continue;
+    const Watch& watch = watches_[id];
+    const bool is_late = is_silent(watch, timing_.suspect_ns / 2);
+    if (watch.since > lately && !watch.unheard && watch.closed == kNever)
+      heard_late += is_late ? 1 : -1;
+    if (is_late) late_but_alive += watch.heard_of > awake_ns_ - 2 * timing_.lease_ns ? 1 : -1;
+  }
+  return heard_late > 0 || late_but_alive > 0;
+}
+
 // Most servers do not fail together: more likely the machine stalled, or this one is cut off.
 void FailureDetector::check_own_hearing(const std::vector<ServerEntry>& servers) {
   std::size_t up = 0;
@@ -70,6 +94,8 @@ void FailureDetector::check_own_hearing(const std::vector<ServerEntry>& servers)
   }
   if (!hears_any) last_deaf_ = awake_ns_;
   doubt_since_ = 2 * late > up ? std::min(doubt_since_, awake_ns_) : kNever;
+  is_hard_of_hearing_ = doubt_since_ != kNever && misses_live_servers(servers);
+  if (is_hard_of_hearing_) last_deaf_ = awake_ns_;
   if (doubt_since_ == kNever) return;
   // Links come back one by one, and the longer they were cut, the longer TCP takes to try again.
   const Nanos lasted_ns = awake_ns_ - doubt_since_ + timing_.suspect_ns / 2;
@@ -96,9 +122,9 @@ std::vector<ServerId> FailureDetector::suspects(const std::vector<ServerEntry>& 
   for (std::size_t id = 0; id < servers.size(); ++id) {
     const Watch& watch = watches_[id];
     const Nanos long_ns = (kDoubt << std::max(watch.overruled - 1, 0)) * timing_.suspect_ns;
-    const bool dead = awake_ns_ < doubt_until_ || watch.unheard
-                          ? awake_ns_ - std::max(watch.since, last_deaf_) >= long_ns
-                          : is_silent(watch, limit_ns);
+    const Nanos since = std::max({watch.since, last_deaf_, is_in_doubt() ? watch.heard_of : 0});
+    const bool dead =
+        is_in_doubt() || watch.unheard ? awake_ns_ - since >= long_ns : is_silent(watch, limit_ns);
     if (servers[id].up && dead) found.push_back(static_cast<ServerId>(id));
   }
   return found;

@@ -2,6 +2,7 @@
 // patience whenever the fault may be this controller's own.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "protocol/machine.h"
@@ -17,6 +18,8 @@ class FailureDetector {
   void tick(Nanos now);
 
   void heard(ServerId server);
+  // An agent holds these servers' leases.
+  void heard_of(std::span<const ServerId> servers);
   void link_closed(ServerId server);
   // The map has newly marked the server up.
   void vouched_for(ServerId server);
@@ -28,6 +31,8 @@ class FailureDetector {
   // A clock that stands still while this controller does not run.
   [[nodiscard]] Nanos awake_ns() const { return awake_ns_; }
   [[nodiscard]] bool is_heard(ServerId server) const;
+  // Most servers are late, and there are signs that the fault is not theirs.
+  [[nodiscard]] bool is_hard_of_hearing() const { return is_hard_of_hearing_; }
   // The servers that are up in the map, and should not be. Call it at least once a heartbeat.
   [[nodiscard]] std::vector<ServerId> suspects(const std::vector<ServerEntry>& servers);
 
@@ -40,12 +45,15 @@ class FailureDetector {
     Nanos closed = kNever;
     // Other controllers hear it, or may, and this one has not.
     bool unheard = true;
-    int overruled = 0;  // Times in a row that they have marked it up without this one hearing it.
+    int overruled = 0;   // Times in a row that they have marked it up without this one hearing it.
+    Nanos heard_of = 0;  // When an agent last showed that it lives in spite of this silence.
   };
 
   // How late its heartbeats have lately been, at worst.
   [[nodiscard]] Nanos lapse_ns(ServerId server) const;
   [[nodiscard]] Nanos patience_ns(const std::vector<ServerEntry>& servers) const;
+  [[nodiscard]] bool is_in_doubt() const { return awake_ns_ < doubt_until_; }
+  [[nodiscard]] bool misses_live_servers(const std::vector<ServerEntry>& servers) const;
   void check_own_hearing(const std::vector<ServerEntry>& servers);
   [[nodiscard]] bool is_silent(const Watch& watch, Nanos limit_ns) const;
 
@@ -55,9 +63,10 @@ class FailureDetector {
   Nanos last_tick_ = kNever;
   Nanos awake_ns_ = 0;   // The clock of every time above: it stands still during a pause.
   Nanos woke_ = 0;       // When the last pause ended.
-  Nanos last_deaf_ = 0;  // When it last heard no server at all.
+  Nanos last_deaf_ = 0;  // When it last heard no server at all, or was hard of hearing.
   Nanos doubt_since_ = kNever;
   Nanos doubt_until_ = 0;
+  bool is_hard_of_hearing_ = false;
 };
 
 }  // namespace ff

@@ -173,13 +173,34 @@ class ControllerDaemon {
     controller_->on_stored(std::move(map), guard.now());
   }
 
+  // It takes the place of any advice to forget the servers that seem silent.
+  std::string describe_hearing() {
+    const Host::Guard guard(*host_);
+    if (!controller_->is_hard_of_hearing()) return "";
+    return fmt::format(
+        "controller {} hears most servers late or not at all, though they seem to run: its host or "
+        "its link is overloaded, or it is partly cut off",
+        id_);
+  }
+
   void log_cut() {
     const MapPtr map = stored_map();
     const std::vector<ServerReport> heard = reports();
     std::string cut = describe_other_versions(running_unheard(heard));
     if (map && cut.empty()) cut = describe_cut(id_, *map, heard, ledger_.read_problem().empty());
+    if (cut.empty()) cut = describe_hearing();
     if (cut == std::exchange(logged_cut_, cut)) return;
     cut.empty() ? spdlog::info("no longer cut off") : spdlog::warn("{}", cut);
+  }
+
+  // Empty if only another controller knows.
+  std::string why_suspected(ServerId id) {
+    const Host::Guard guard(*host_);
+    const ServerReport report = controller_->report(id);
+    if (!report.heard) return ": it is silent";
+    if (report.is_slow) return ": it is slow";
+    if (report.complaints == 0) return "";
+    return fmt::format(": {} of its callers can't reach it", report.complaints);
   }
 
   void log_changes(const ClusterMap& map) {
@@ -191,7 +212,8 @@ class ControllerDaemon {
       } else if (now.incarnation != was.incarnation) {
         spdlog::info("map {}: server {} has joined", map.epoch, id);
       } else if (now.up != was.up) {
-        spdlog::info("map {}: server {} is {}", map.epoch, id, now.up ? "back" : "suspected");
+        spdlog::info("map {}: server {} is {}", map.epoch, id,
+                     now.up ? "back" : "suspected" + why_suspected(static_cast<ServerId>(id)));
         suspicions_ += now.up ? 0 : 1;
       }
     }
@@ -230,9 +252,11 @@ class ControllerDaemon {
     const auto advise = [&](const std::string& advice) {
       if (!advice.empty() && mismatch.empty()) problems.push_back(advice);
     };
+    const std::string hearing = describe_hearing();
     ledger_.peek([&](const Ledger::State& state) {
       if (!state.map) return;
-      const std::string cut = describe_cut(id_, *state.map, heard, reads_etcd);
+      std::string cut = describe_cut(id_, *state.map, heard, reads_etcd);
+      if (cut.empty()) cut = hearing;
       advise(cut);
       const Nanos lately = clock_now() - config_.timing.suspect_ns;
       for (const ServerId id : ledger_.provenance().strangers(*state.map, lately)) {
@@ -306,6 +330,8 @@ class ControllerDaemon {
     {
       const Host::Guard guard(*host_);
       stats["map_spread_ms"] = static_cast<double>(controller_->spread_ns()) / kMillisecond;
+      stats["map_bytes_total"] = controller_->sent_bytes().maps;
+      stats["catalog_bytes_total"] = controller_->sent_bytes().catalog;
     }
     stats["tenants"] = Json::array();
     for (Json& server : stats["servers"]) {

@@ -40,10 +40,6 @@ void EventLog::watch(LinkId link, const Message& message, bool is_sent, Nanos no
     given_leases_[link].is_waited_for = false;
   } else if (const auto* grant = std::get_if<Grant>(&message)) {
     on_grant(link, *grant, now);
-  } else if (const auto* update = std::get_if<MapUpdate>(&message)) {
-    if (!update->map || update->map->epoch <= epoch_) return;
-    epoch_ = update->map->epoch;
-    add({.change = Change::kMap, .map = update->map});
   }
 }
 

@@ -23,6 +23,7 @@ class EventLog {
   void on_received(LinkId link, const Message& message, Nanos now) {
     watch(link, message, false, now);
   }
+  void on_map(const MapPtr& map) { add({.change = Change::kMap, .map = map}); }
   void on_closed(LinkId link);
   // True once, when flush() has been given something to write.
   bool take_news() { return std::exchange(has_news_, false); }
@@ -73,7 +74,6 @@ class EventLog {
 
   absl::flat_hash_map<LinkId, Lease> leases_;
   absl::flat_hash_map<LinkId, GivenLease> given_leases_;
-  Epoch epoch_ = 0;
   bool has_news_ = false;
 
   std::mutex mutex_;  // For these two.

@@ -15,7 +15,7 @@ bool is_any_of(const Message& message) {
 // An idle cluster keeps sending these, so they are no reason to spin.
 bool is_upkeep(const Message& message) {
   return is_any_of<Renew, Grant, Heartbeat, MapQuery, Permit, MapUpdate, Usage, Ping, Complaint,
-                   Echo, Checkup>(message);
+                   Echo, Checkup, MapDelta>(message);
 }
 
 }  // namespace

@@ -119,6 +119,7 @@ class TcpHost final : public Host {
   void recall() override { board_.recall(); }
   [[nodiscard]] bool is_demand_waiting() const override { return board_.is_wanted(); }
   WireLoad wire(Nanos /*now*/) override { return wire_.load(); }
+  void note_map(const MapPtr& map) override { connector_.log().on_map(map); }
   Wire& own_wire() { return wire_; }
 
  private:

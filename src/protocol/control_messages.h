@@ -58,6 +58,7 @@ struct MapQuery {
   // Of the catalog: see LeaseBook::heard.
   Sequence heard = 0;
   Sequence settled = 0;
+  std::vector<ServerId> lessors;  // It holds their leases. A controller may not hear them itself.
 };
 
 // A controller's answer to an agent's heartbeat: under this map or a later one, the agent may serve
@@ -72,6 +73,30 @@ struct Permit {
 
 struct MapUpdate {
   MapPtr map;
+};
+
+// The new value of one of a map's fields, or for a list, its length and some of its elements.
+struct FieldDelta {
+  std::uint8_t field = 0;  // As ClusterMap lists them.
+  std::uint32_t size = 0;
+  std::vector<std::uint32_t> places;
+  std::string values;  // Packed.
+
+  FF_FIELDS(field, size, places, values)
+};
+
+// A newer map, as its changes since the one that the receiver is thought to have. See map_deltas.h.
+struct MapDelta {
+  Epoch epoch = 0;
+  std::uint64_t digest = 0;
+  std::vector<FieldDelta> changes;
+
+  FF_FIELDS(epoch, digest, changes)
+};
+
+// Answers a delta that did not fit.
+struct WholeMapQuery {
+  Epoch epoch = 0;  // The delta's.
 };
 
 struct ShardEpoch {
@@ -173,7 +198,8 @@ struct Heartbeat {
 
 // ---- Broken paths ----
 
-// From a server to a peer that owes it an answer, and back.
+// From a server to a peer that owes it an answer, or from a controller behind what it has sent.
+// It is sent back.
 struct Ping {
   bool is_answer = false;
 };

@@ -20,6 +20,8 @@ MapPtr MapFollower::adopt(const MapPtr& map, bool follows_a_restore) {
        (follows_a_restore || !map->disowns(epoch(), map_->term())));
   if (!same_cluster || map->epoch <= epoch()) return nullptr;
   MapPtr old = std::exchange(map_, map);
+  deltas_.on_map(map);
+  network_.note_map(map);
   if (old->shards.empty() || old->shards.size() == map->shards.size()) return old;
   // To those who compare the two, a new shard is one that had no servers and now has.
   auto padded = std::make_shared<ClusterMap>(*old);
@@ -34,9 +36,16 @@ void MapFollower::ask(LinkId link, Nanos now) {
   network_.send(link, Lane::kDemand, MapQuery{epoch()});
 }
 
-std::size_t MapFollower::answer(LinkId link, const MapQuery& query) {
-  if (query.map_epoch >= epoch()) return 0;
-  const Message update = MapUpdate{map_};
+MapPtr MapFollower::expand(LinkId link, const MapDelta& delta) {
+  if (delta.epoch <= epoch()) return nullptr;
+  MapPtr map = apply_delta(*map_, delta);
+  if (!map) network_.send(link, Lane::kDemand, WholeMapQuery{delta.epoch});
+  return map;
+}
+
+std::size_t MapFollower::answer(LinkId link, Epoch peers_epoch) {
+  if (peers_epoch >= epoch()) return 0;
+  const Message& update = deltas_.update_from(peers_epoch);
   network_.send(link, Lane::kDemand, update);
   return wire_bytes(update);
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/machine.h"
+#include "protocol/map_deltas.h"
 
 namespace ff {
 
@@ -27,8 +28,11 @@ class MapFollower {
   void notice(LinkId link, Epoch epoch, Nanos now) {
     if (epoch > map_->epoch) ask(link, now);
   }
-  // Returns the bytes that it sent.
-  std::size_t answer(LinkId link, const MapQuery& query);
+  // The newer map that the delta makes, which is yet to be adopted. Null if it is no newer, or if
+  // it doesn't fit, and the sender has been asked for the whole.
+  MapPtr expand(LinkId link, const MapDelta& delta);
+  // For a peer that has the map of this epoch, or with 0 needs the whole. Returns the bytes sent.
+  std::size_t answer(LinkId link, Epoch peers_epoch);
 
   // Reconnects where needed.
   void tell_controllers(const Message& heartbeat);
@@ -48,6 +52,7 @@ class MapFollower {
   Nanos retry_ns_;
   Nanos next_query_ = 0;
   MapPtr map_ = std::make_shared<ClusterMap>();
+  MapDeltas deltas_;
 };
 
 }  // namespace ff

@@ -112,7 +112,7 @@ class Server final : public Machine {
   void on_deletions(const Deletions& message, Nanos now);
   // True if this server has a part in a shard whose epoch changed.
   bool take_roles(const ClusterMap& old, Nanos now);
-  void on_map_query(LinkId link, const MapQuery& query, Nanos now);
+  void on_map_query(LinkId link, Epoch peers_epoch, Nanos now);
   void close_replaced_peers(const ClusterMap& old, Nanos now);
   void serve(const Transfer& transfer, Nanos now);
   void serve_demand(Nanos now);

@@ -17,7 +17,7 @@ bool may_be_of_another_history(const Deletions& message, const ClusterMap& own) 
 
 // The first server with a new map is asked for it by hundreds of peers, and their copies would hold
 // up its reads. Those that get none have the controller's in a moment, or ask again.
-void Server::on_map_query(LinkId link, const MapQuery& query, Nanos now) {
+void Server::on_map_query(LinkId link, Epoch peers_epoch, Nanos now) {
   constexpr double kLinkParts = 8;
   constexpr std::size_t kBurstBytes = std::size_t{32} << 10;
   const auto price_ns = [&](std::size_t bytes) {
@@ -25,7 +25,7 @@ void Server::on_map_query(LinkId link, const MapQuery& query, Nanos now) {
                               replica_.options.link.gbps);
   };
   if (maps_paid_at_ > now + price_ns(kBurstBytes)) return;
-  maps_paid_at_ = std::max(maps_paid_at_, now) + price_ns(replica_.maps.answer(link, query));
+  maps_paid_at_ = std::max(maps_paid_at_, now) + price_ns(replica_.maps.answer(link, peers_epoch));
 }
 
 void Server::on_deletions(const Deletions& message, Nanos now) {
@@ -55,7 +55,7 @@ void Server::on_deletions(const Deletions& message, Nanos now) {
 }
 
 void Server::on_map(const MapPtr& sent, Nanos now) {
-  if (sent->epoch <= replica_.maps.epoch()) return;
+  if (!sent || sent->epoch <= replica_.maps.epoch()) return;
   if (sent->deletions > replica_.map().deleted.size()) return;  // A controller sends those first.
   auto map = std::make_shared<ClusterMap>(*sent);
   map->deleted = replica_.map().deleted;

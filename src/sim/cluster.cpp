@@ -12,7 +12,7 @@ Cluster::Cluster(ClusterOptions cluster_options)
                .founding_servers = options.servers,
                .shards = options.shards,
                .group_size = options.group_size},
-              options.store_delay_ns) {
+              options.store_delay_ns, options.controller_gbps) {
   control.before_commit = [this](ClusterMap& next, Nanos now) {
     for (ShardConfig& shard : next.shards)
       shard.lost_below = std::min(shard.lost_below, next_region_);

@@ -27,6 +27,7 @@ struct ClusterOptions {
   std::size_t single_reads = AgentOptions().single_reads;
   Nanos reclaim_gap_ns = AgentOptions().reclaim_gap_ns;
   Nanos store_delay_ns = kMillisecond;
+  double controller_gbps = 0;      // 0: no limit.
   std::int64_t max_drift_ppm = 0;  // Clocks that drift also start far apart.
   // Their blocks are not shortened. If there are any, every other block must be loaded before it is
   // read or written.

@@ -104,10 +104,11 @@ class ControlPlane::Daemon final : public MapStore, public Occupant {
 };
 
 ControlPlane::ControlPlane(World& world, std::size_t controllers, const ControllerOptions& options,
-                           Nanos store_delay_ns)
+                           Nanos store_delay_ns, double gbps)
     : world_(world) {
   for (ControllerOptions own = options; own.rank < controllers; ++own.rank) {
-    Host& host = world.add_host({.address = fmt::format("controller-{}", own.rank)});
+    Host& host =
+        world.add_host({.address = fmt::format("controller-{}", own.rank), .sending_gbps = gbps});
     daemons_.push_back(std::make_unique<Daemon>(*this, host, own, store_delay_ns));
     start(own.rank);
   }

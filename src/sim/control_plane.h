@@ -12,9 +12,10 @@ namespace ff::sim {
 class ControlPlane {
  public:
   // More than one controller needs a world of one thread. The store takes up to `store_delay_ns` to
-  // act on a request, and as long again to answer.
+  // act on a request, and as long again to answer. Controllers send at `gbps`, or if that is 0 at
+  // any rate.
   ControlPlane(World& world, std::size_t controllers, const ControllerOptions& options,
-               Nanos store_delay_ns);
+               Nanos store_delay_ns, double gbps);
   ~ControlPlane();
 
   [[nodiscard]] std::vector<std::string> addresses() const;

@@ -61,6 +61,9 @@ class Host final : public Network {
   void close(LinkId link) override;
   void send(LinkId link, Lane lane, const Message& message) override;
   WireLoad wire(Nanos now) override;
+  void note_map(const MapPtr& map) override {
+    if (processors_) processors_->take_map(*map, now_);
+  }
 
   // `crews` is needed exactly if `has_crews`.
   void start(Machine& machine, Crews* crews = nullptr);

@@ -43,10 +43,10 @@ void Processors::receive(Crew crew, const Message& message, std::size_t bytes, b
     cost_ns += static_cast<Nanos>(pieces_in(read->pieces).size()) * costs_.piece_ns;
   }
   work(crew, cost_ns, now);
+}
 
-  const auto* update = std::get_if<MapUpdate>(&message);
-  if (update == nullptr) return;
-  const Nanos done = now + static_cast<Nanos>(update->map->shards.size()) * costs_.map_shard_ns;
+void Processors::take_map(const ClusterMap& map, Nanos now) {
+  const Nanos done = now + static_cast<Nanos>(map.shards.size()) * costs_.map_shard_ns;
   for (Crew main = 0; main < kFirstReadCrew; ++main) {
     for (Nanos& free_at : pools_[pool_of_[main]].threads) free_at = std::max(free_at, done);
   }

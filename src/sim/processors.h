@@ -47,6 +47,7 @@ class Processors {
   // These two take the message's size on the wire, and whether it needs a system call of its own.
   Nanos send(Crew crew, std::size_t bytes, bool needs_call, Nanos now);
   void receive(Crew crew, const Message& message, std::size_t bytes, bool needs_call, Nanos now);
+  void take_map(const ClusterMap& map, Nanos now);
   void predict(std::size_t accesses, Nanos now);
 
   // The time that one thread of the lane's busiest crew has worked, on average.

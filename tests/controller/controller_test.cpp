@@ -27,7 +27,8 @@ class ControllerTest : public testing::Test, Network, MapStore {
 
   void heartbeat(ServerId id, const ServerEntry& entry, Epoch epoch) {
     controller->on_message(id + 1, Lane::kDemand,
-                           Heartbeat{id, entry, 0, epoch == 0 ? 0U : 1U, epoch}, now);
+                           Heartbeat{id, entry, 0, epoch == 0 ? 0U : 1U, epoch, 0, filled[id]},
+                           now);
   }
 
   void say_that_it_goes_on(ServerId id) {
@@ -41,6 +42,8 @@ class ControllerTest : public testing::Test, Network, MapStore {
       for (ServerId id = 0; id < 3 && now % kTiming.heartbeat_ns == 0; ++id) {
         if (!silent.contains(id)) heartbeat(id, servers[id], sent[id + 1]);
       }
+      for (const LinkId link : std::exchange(pinged_, {}))
+        controller->on_message(link, Lane::kDemand, Ping{.is_answer = true}, now);
       if (now >= controller->next_due(Lane::kDemand)) controller->advance(Lane::kDemand, now);
       controller->on_stored(stored, now);
     }
@@ -50,6 +53,7 @@ class ControllerTest : public testing::Test, Network, MapStore {
   MapPtr stored;
   std::vector<ServerEntry> servers = entries(3);
   std::set<ServerId> silent;
+  std::map<ServerId, std::vector<ShardEpoch>> filled;
   std::map<LinkId, Epoch> sent;
   std::unique_ptr<Controller> controller;
 
@@ -58,12 +62,19 @@ class ControllerTest : public testing::Test, Network, MapStore {
     if (next->epoch == (stored ? stored->epoch : 0) + 1) stored = next;
   }
   void send(LinkId link, Lane /*lane*/, const Message& message) override {
-    if (std::holds_alternative<Checkup>(message)) return;
-    sent[link] = std::max(sent[link], std::get<MapUpdate>(message).map->epoch);
+    if (const auto* whole = std::get_if<MapUpdate>(&message)) {
+      sent[link] = std::max(sent[link], whole->map->epoch);
+    } else if (const auto* delta = std::get_if<MapDelta>(&message)) {
+      sent[link] = std::max(sent[link], delta->epoch);
+    } else if (std::holds_alternative<Ping>(message)) {
+      pinged_.insert(link);
+    }
   }
   LinkId connect(const std::string& /*address*/) override { return kNoLink; }
   void close(LinkId /*link*/) override {}
   WireLoad wire(Nanos /*now*/) override { return {}; }
+
+  std::set<LinkId> pinged_;
 };
 
 TEST_F(ControllerTest, ASilentServerIsSuspectedInTimeAndEveryoneIsTold) {
@@ -260,6 +271,57 @@ TEST_F(ControllerTest, ALaterRankWaitsItsTurnHoweverOftenRegionsAreDeleted) {
     run(20 * kMillisecond);
   }
   EXPECT_FALSE(stored->servers[1].up);
+}
+
+class LargeClustersRebuild : public ControllerTest {
+ protected:
+  void SetUp() override {
+    boot(0);
+    for (NodeId node = 0; node < 400; ++node)
+      controller->on_message(100 + node, Lane::kDemand, MapQuery{0, node}, now);
+    silent = {1};
+    controller->on_closed(2, now);
+    run(kTiming.heartbeat_ns);
+    for (ShardId id = 0; id < stored->shards.size(); ++id) {
+      if (stored->shards[id].filling) filling.push_back(id);
+    }
+  }
+  void finish(ShardId id) {
+    filled[stored->shards[id].backup].push_back({id, stored->shards[id].epoch});
+  }
+
+  std::vector<ShardId> filling;
+};
+
+TEST_F(LargeClustersRebuild, SharesMapsBetweenFillsAndEndsAtOnce) {
+  run(kTiming.absence_ns + kSecond);
+  const Epoch before = stored->epoch;
+  for (const ShardId id : filling) {
+    finish(id);
+    run(20 * kMillisecond);
+  }
+  run(kTiming.heartbeat_ns + kTiming.retry_ns);
+  EXPECT_EQ(std::ranges::count(stored->shards, true, &ShardConfig::filling), 0);
+  EXPECT_LE(stored->epoch - before, 7);
+}
+
+TEST_F(LargeClustersRebuild, LosesNoShardWhoseFillAwaitsAMap) {
+  run(kTiming.absence_ns + kSecond);
+  finish(filling[0]);
+  run(2 * kTiming.heartbeat_ns);
+  const ShardId id = filling[1];
+  const ShardConfig shard = stored->shards[id];
+  finish(id);
+  run(2 * kTiming.heartbeat_ns);
+  ASSERT_TRUE(stored->shards[id].filling);
+  silent.insert(shard.backup);
+  controller->on_closed(shard.backup + 1, now);
+  servers[shard.primary].incarnation = 555;
+  servers[1].incarnation = 556;
+  silent.erase(1);
+  run(4 * kTiming.heartbeat_ns);
+  EXPECT_EQ(stored->shards[id].primary, shard.backup);
+  EXPECT_EQ(stored->shards[id].reset_epoch, 0);
 }
 
 TEST_F(ControllerTest, AnEmptyOrOlderStoreIsNotBuiltOn) {

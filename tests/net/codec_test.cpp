@@ -52,6 +52,9 @@ std::vector<Message> samples() {
           Ping{.is_answer = true},
           Complaint{.from = 1, .unreachable = {2, 3}},
           Checkup{.id = 1, .padding = "  "},
+          MapQuery{.map_epoch = 1, .lessors = {2, 3}},
+          MapDelta{.epoch = 1, .digest = 2, .changes = {{3, 4, {1}, "values"}}},
+          WholeMapQuery{1},
           Echo{.id = 7, .is_answer = true},
           map_with_primary(0)};
 }

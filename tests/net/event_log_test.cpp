@@ -22,9 +22,7 @@ class EventLogTest : public testing::Test {
     log.flush(now);
     return std::exchange(out_, {}).str();
   }
-  void give(const ClusterMap& map) {
-    log.on_received(1, MapUpdate{std::make_shared<ClusterMap>(map)}, 0);
-  }
+  void give(const ClusterMap& map) { log.on_map(std::make_shared<ClusterMap>(map)); }
 
   EventLog log{"server 1"};
 
@@ -33,12 +31,11 @@ class EventLogTest : public testing::Test {
   const std::shared_ptr<spdlog::logger> usual_ = spdlog::default_logger();
 };
 
-TEST_F(EventLogTest, AMapIsLoggedOnceWithWhatItChanges) {
+TEST_F(EventLogTest, AMapIsLoggedWithWhatItChanges) {
   ClusterMap map{
       .epoch = 1,
       .servers = {{.incarnation = 1, .up = true}, {.incarnation = 2, .up = true}, {}},
       .shards = {{.primary = 0, .backup = 1}, {.primary = 0, .backup = 1, .filling = true}}};
-  give(map);
   give(map);
   EXPECT_EQ(
       written(),
