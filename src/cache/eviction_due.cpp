@@ -2,7 +2,9 @@
 // Each of those is sure to be read, so a cache that is kept full of them hits more often, and
 // fetches no more.
 #include "cache/eviction_learned.h"
+#include <cmath>
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -22,6 +24,7 @@ void LearnedEviction::follow_passes(Frame frame) {
   Group& group = groups_[history.group];
   if (history.state != kUsed)
     group.foreseen += ((history.state == kProbation ? 1.0F : 0.0F) - group.foreseen) / 64;
+  group.worth = KF("GW",0.6) * std::log((1 - group.foreseen + KF("GP",0.2)) / (1 + KF("GP",0.2)));
   if (is_seldom_used(history)) {
     if (group.passes.note_use(history, now_, capacity_)) unsearched_ = ghosts_.size();
     group.first_pass.note_use(arrivals_[frame].key, history.uses != 0,

@@ -2,6 +2,7 @@
 
 #include "base/expect.h"
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -38,13 +39,13 @@ constexpr float kSpentDiscount = 0.5F;
 
 LearnedEviction::LearnedEviction(std::size_t capacity)
     : capacity_(static_cast<std::uint32_t>(capacity)),
-      burst_(std::min(capacity_ / 8, kBurst)),
+      burst_(std::min(capacity_ / 8, (unsigned)KN("BU",16))),
       hot_gap_(ReuseModel::age_bucket(capacity_ * 3 / 4)),
       histories_(capacity),
       arrivals_(capacity),
       queues_(capacity),
       ghosts_(capacity * kGhostsPerFrame),
-      probation_least_(std::max({capacity_ / 64, std::min(capacity_ / 8, 64U), 1U})),
+      probation_least_(std::max({capacity_ / 64, std::min(capacity_ / 8, (unsigned)KN("PL",64)), 1U})),
       probation_most_(std::max({capacity_ / 8, std::min(capacity_ / 3, 1024U), 1U})),
       probation_limit_(std::clamp(kFirstProbation, probation_least_, probation_most_)),
       pushed_out_(std::max(probation_most_ / 8, 64U)),
@@ -65,7 +66,7 @@ void LearnedEviction::admit(Frame frame, BlockKey key, Origin origin) {
   arrivals_[frame] = {key, now_};
   if (waits) queues_.push(kWaiting, frame);
   if (origin != Origin::kDemand) return;
-  if (exchange_pushed_out(key, false)) adjust_probation(kProbationForLoss);
+  if (exchange_pushed_out(key, false)) adjust_probation(KN("PFL",32));
   use(frame);
 }
 
@@ -99,8 +100,12 @@ void LearnedEviction::count_use(Frame frame) {
   const std::uint32_t age = now_ - history.last_use;
   const std::uint64_t draw = random_();
   const BlockKey key = arrivals_[frame].key;
+  for (const Frame other : recent_) {
+    if (arrivals_[other].key.bits() + 1 == key.bits()) { links_[other].after = frame; links_[frame].before = other; }
+  }
+  recent_[recent_count_++ % KN("REC",8)] = frame;
   const bool is_in_run = key.bits() == std::exchange(last_used_, key).bits() + 1;
-  if (draw % std::max(is_in_run ? capacity_ / kLessonsOfRunsPerCache : 0, kUsesPerLesson) == 0) {
+  if (draw % std::max(is_in_run ? capacity_ / (unsigned)KN("LR",1000) : 0, (unsigned)KN("UL",2)) == 0) {
     if (age > burst_) model_.learn(history, now_, true);
     learn_from_idle_block();
   }
@@ -114,9 +119,9 @@ void LearnedEviction::count_use(Frame frame) {
     credit_ += kCreditForReturn;
   }
   credit_ = std::min(credit_, kCreditForSecondUse + capacity_ / 128 + 8);
-  reprieves_ = std::min(reprieves_ + 1, kMaxReprieves);
+  reprieves_ = std::min(reprieves_ + 1, (unsigned)KN("MR",64));
 
-  const float memory = kMemory * static_cast<float>(capacity_);
+  const float memory = KF("MEM",128) * static_cast<float>(capacity_);
   const float faded =
       static_cast<float>(history.uses) * memory / (memory + static_cast<float>(age));
   history.gap = history.uses == 0 ? 0 : std::max(ReuseModel::age_bucket(age), 1U);
@@ -187,7 +192,7 @@ void LearnedEviction::adjust_probation(int change) {
 bool LearnedEviction::probation_gives_way(Origin incoming) const {
   if (queues_.size(kWaiting) == 0) return false;
   return queues_.size(kWaiting) + (incoming == Origin::kPrefetch ? 1 : 0) > probation_limit_ ||
-         now_ - arrivals_[queues_.oldest(kWaiting)].time > 3 * probation_most_;
+         now_ - arrivals_[queues_.oldest(kWaiting)].time > KF("PT",3) * probation_most_;
 }
 
 // The oldest block on probation goes, unless the model has found such blocks worth the wait. Even
@@ -231,6 +236,11 @@ Frame LearnedEviction::choose_victim() {
     return other.score < due_score_ - kSpentDiscount ? other.frame : queues_.oldest(kSpent);
   }
   if (is_scanning() && queues_.size(kUsedOnce) != 0) return queues_.newest(kUsedOnce);
+  while (!doomed_.empty()) {
+    const Frame frame = doomed_.back();
+    doomed_.pop_back();
+    if (histories_[frame].state == kUsed && static_cast<std::int32_t>(histories_[frame].last_use - doomed_at_) < 0) return frame;
+  }
   Candidate victim = weakest();
   // A hot set that was loaded in order can fill whole samples.
   for (int left = kSecondLooks; left > 0 && victim.score >= kLeastHotScore; --left) {
@@ -241,7 +251,23 @@ Frame LearnedEviction::choose_victim() {
     if (queues_.size(kWaiting) != 0) return queues_.oldest(kWaiting);
     victim = weakest();
   }
+  doom_run(victim.frame);
   return victim.frame;
+}
+
+void LearnedEviction::doom_run(Frame victim) {
+  doomed_at_ = now_;
+  const float score = judge(victim).score;
+  for (int dir : {-1, 1}) {
+    Frame at = victim;
+    for (int n = 0; n < KN("RUN", 32); ++n) {
+      const Frame next = dir < 0 ? links_[at].before : links_[at].after;
+      if (arrivals_[next].key.bits() != arrivals_[at].key.bits() + dir || histories_[next].state != kUsed) break;
+      if (std::abs(static_cast<std::int32_t>(histories_[next].last_use - histories_[at].last_use)) > KN("RGAP",8)) break;
+      if (judge(next).score > score + KF("RSC",1)) break;
+      doomed_.push_back(at = next);
+    }
+  }
 }
 
 LearnedEviction::Candidate LearnedEviction::weakest() {
@@ -253,7 +279,7 @@ LearnedEviction::Candidate LearnedEviction::weakest() {
     second = candidate;
     if (second.score < first.score) std::swap(first, second);
   };
-  const float good_enough = std::min(usual_score_, kLeastHotScore - 1);
+  const float good_enough = std::min(usual_score_ - KF("US",0), kLeastHotScore - 1);
   for (Review& review : reviews_) {
     if (&review != reviews_.data() && first.score <= good_enough) break;
     if (const std::optional<Frame> frame = next_of(review)) consider(*frame);
@@ -284,11 +310,11 @@ inline LearnedEviction::Candidate LearnedEviction::judge(Frame frame) const {
   const std::uint32_t age = now_ - history.last_use;
   if (age < burst_ && history.state == kUsed) return {frame, kInUseScore - static_cast<float>(age)};
   if (has_spent_frames() && (is_due(history) || is_spent(history))) return {frame, kInUseScore};
-  const float score = model_.score(history, now_);
+  const float score = model_.score(history, now_) + groups_[history.group].worth;
   if (history.uses <= UseHistory::kOneUse) return {frame, score};
   const bool is_hot = history.uses > 2 * UseHistory::kOneUse && history.gap <= hot_gap_ &&
                       ReuseModel::age_bucket(age) <= history.gap + 1U;
-  return {frame, std::max(score, is_hot ? kLeastHotScore : kLeastProvenScore)};
+  return {frame, std::max(score, is_hot ? KF("LH",3) : KF("LP",-3))};
 }
 
 }  // namespace ff

@@ -11,6 +11,7 @@
 #include "cache/eviction_ghosts.h"
 #include "cache/eviction_passes.h"
 
+#include "base/knobs.h"
 namespace ff {
 
 // A prefetched block waits for its first use on probation, first in, first out. All others compete
@@ -65,9 +66,10 @@ class LearnedEviction final : public Eviction {
   struct Group {
     Passes passes;
     FirstPass first_pass;
+    float worth = 0;
     float foreseen = 0;  // The part of recent fetches that the predictor brought in time.
 
-    [[nodiscard]] bool is_hard_to_predict() const { return foreseen < 0.85F; }
+    [[nodiscard]] bool is_hard_to_predict() const { return foreseen < KF("HP",0.85); }
   };
 
   void use(Frame frame);
@@ -114,6 +116,13 @@ class LearnedEviction final : public Eviction {
   std::uint32_t filled_ = 0;           // Frames.
   ZeroedArray<UseHistory> histories_;  // By frame.
   ZeroedArray<Arrival> arrivals_;      // By frame.
+  struct Links { Frame before, after; };
+  std::vector<Links> links_ = std::vector<Links>(capacity_);
+  std::array<Frame, 8> recent_{};
+  std::uint32_t recent_count_ = 0;
+  std::vector<Frame> doomed_;
+  std::uint32_t doomed_at_ = 0;
+  void doom_run(Frame victim);
   IndexQueues<kQueueCount> queues_;
   GhostTable ghosts_;
   GhostTable::Ghost unfiled_;  // The latest waits here while its set is loaded from memory.

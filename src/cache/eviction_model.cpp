@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -26,8 +27,8 @@ void ReuseModel::learn(UseHistory history, std::uint32_t now, bool reused) {
       features(history, static_cast<std::uint32_t>(static_cast<std::uint64_t>(age)));
   const float error = (reused ? 1.0F : 0.0F) - 1 / (1 + std::exp(-sum(seen)));
   for (const std::uint32_t feature : seen) {
-    evidence_[feature] = std::min(evidence_[feature] + error * error, kMaxEvidence);
-    weights_[feature] += kFirstStep * error / std::sqrt(evidence_[feature] + 1);
+    evidence_[feature] = std::min(evidence_[feature] + error * error, KF("ME",400));
+    weights_[feature] += KF("FST",0.13) * error / std::sqrt(evidence_[feature] + 1);
   }
 }
 

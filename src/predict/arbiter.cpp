@@ -1,5 +1,6 @@
 #include "predict/arbiter.h"
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -40,11 +41,11 @@ Arbiter::Arbiter(const AddressSpace& space, std::size_t cache_blocks, std::size_
                  Gate gate)
     : space_(&space),
       gate_(gate),
-      max_depth_(static_cast<float>(std::clamp<std::size_t>(cache_blocks / 5, 2, kMaxDepth))),
+      max_depth_(static_cast<float>(std::clamp<std::size_t>(cache_blocks / KN("MD",5), 2, kMaxDepth))),
       depth_limit_(max_depth_),
       scan_depths_(std::clamp(static_cast<float>(cache_blocks) / 8 / max_depth_, 1.0F,
                               float{kMaxScanDepth} / kMaxDepth)),
-      horizon_(std::clamp<std::size_t>(cache_blocks / 16, 2 * static_cast<std::size_t>(max_depth_),
+      horizon_(std::clamp<std::size_t>(cache_blocks / KN("HZ",16), KN("HM",2) * static_cast<std::size_t>(max_depth_),
                                        2048)),
       rates_(max_bytes * 3 / 8),
       fates_(max_bytes * 3 / 8) {
@@ -58,14 +59,14 @@ void Arbiter::begin(const Event& event, const Conditions& conditions, const Resi
   proposals_ = &proposals;
   // A job that fills its own link feels some pressure, and should not be held back by that.
   pressure_ = conditions.pressure * conditions.pressure;
-  price_ = (kBasePrice + kWaitingPrice * waiting_) * (1 + kPressureFactor * pressure_);
+  price_ = (KF("PB",0.15) + KF("PW",0.33) * waiting_) * (1 + kPressureFactor * pressure_);
   // Time in a long queue is no reason to go deeper, which would only make the queue longer.
   const float unqueued =
       static_cast<float>(conditions.round_trip_ns) * (1 - 0.8F * conditions.pressure);
   round_trip_ns_ = std::max(static_cast<Nanos>(unqueued), kLeastRoundTripNs);
   // The longer the round trip, the more it costs to wait and see.
   depth_price_ = std::clamp(
-      static_cast<float>(kLeastRoundTripNs) / static_cast<float>(round_trip_ns_), 0.2F, 0.5F);
+      static_cast<float>(kLeastRoundTripNs) / static_cast<float>(round_trip_ns_), 0.2F, 0.5F) * KF("DP",1);
   now_.micros = static_cast<std::uint16_t>(event.time / kMicrosecond);
   if (!event.needed_fetch()) return;
 
@@ -82,13 +83,13 @@ void Arbiter::begin(const Event& event, const Conditions& conditions, const Resi
 
 void Arbiter::note_need(const Event& event) {
   ++now_.fetches;
-  waiting_ += ((event.outcome == Outcome::kMiss ? 1.0F : 0.0F) - waiting_) / 256;
+  waiting_ += ((event.outcome == Outcome::kMiss ? 1.0F : event.outcome == Outcome::kPrefetchLate ? KF("WL",0) : 0.0F) - waiting_) / KF("WT",256);
   Fate& fate = fates_[hash_of(event.address)];
   limit_depth(event, fate);
   Fate::Kind kind = Fate::Kind::kWaitedFor;
   if (event.outcome == Outcome::kPrefetchHit) kind = Fate::Kind::kInTime;
   if (fate.address == event.address && fate.kind == Fate::Kind::kSeconded &&
-      static_cast<std::uint16_t>(now_.micros - fate.stamp.micros) > kGoodNoticeUs) {
+      static_cast<std::uint16_t>(now_.micros - fate.stamp.micros) > KN("GN",24)) {
     kind = Fate::Kind::kInTimeAnyway;
   }
   fate = {event.address, now_, kind};
@@ -139,19 +140,19 @@ std::optional<BlockKey> Arbiter::absent(Address address, const Fate& fate) const
 void Arbiter::score(Address address, Context context, std::uint32_t depth, bool sent) {
   // Settling one early to make room would count against guesses that look far ahead.
   if (fresh_.full()) return;
-  const auto due = static_cast<std::uint16_t>(std::min(kLeastDue + 2 * depth, horizon_));
+  const auto due = static_cast<std::uint16_t>(std::min((unsigned)KN("LD",32) + 2 * depth, horizon_));
   fresh_.push({context, address, now_, due, sent});
 }
 
 std::uint32_t Arbiter::depth(Nanos step_ns) const {
   // Leaves room for slow answers and for refilling in chunks.
   // No link delivers blocks faster than about one a microsecond.
-  const Nanos steps = round_trip_ns_ * 5 / 2 / std::max(step_ns, kMicrosecond) + 2;
+  const Nanos steps = round_trip_ns_ * KN("DM",5) / 2 / std::max(step_ns, kMicrosecond) + 2;
   return static_cast<std::uint32_t>(std::min(steps, static_cast<Nanos>(depth_limit_)));
 }
 
 std::uint32_t Arbiter::scan_depth(Nanos step_ns) const {
-  const Nanos steps = round_trip_ns_ * 5 / 2 / std::max(step_ns, kLeastCopyNs) + 2;
+  const Nanos steps = round_trip_ns_ * KN("SM",5) / 2 / std::max(step_ns, kLeastCopyNs) + 2;
   return static_cast<std::uint32_t>(
       std::min(steps, static_cast<Nanos>(depth_limit_ * scan_depths_)));
 }
@@ -172,7 +173,7 @@ Arbiter::Verdict Arbiter::judge(const Pending& pending) {
     return Verdict::kUnused;
   }
   const auto notice_us = static_cast<std::uint16_t>(fate.stamp.micros - pending.stamp.micros);
-  if (notice_us < kLeastNoticeUs || fate.kind == Fate::Kind::kInTimeAnyway)
+  if (notice_us < KN("LN",12) || fate.kind == Fate::Kind::kInTimeAnyway)
     return Verdict::kRedundant;
   return pending.sent || fate.kind == Fate::Kind::kWaitedFor ? Verdict::kUseful
                                                              : Verdict::kRedundant;

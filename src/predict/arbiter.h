@@ -4,6 +4,7 @@
 #include "predict/rates.h"
 #include "predict/source.h"
 
+#include "base/knobs.h"
 namespace ff {
 
 enum class Gate : std::uint8_t {
@@ -35,7 +36,7 @@ class Arbiter {
 
   [[nodiscard]] float chance(Guess guess) {
     return gate_ == Gate::kFixed ? guess.prior
-                                 : rates_.estimate(guess.context, guess.prior, kPriorWeight);
+                                 : rates_.estimate(guess.context, guess.prior, KF("PRW",5));
   }
 
   // Fetches the block if its context clears the bar, and says whether it did clear it. Either way
@@ -59,7 +60,7 @@ class Arbiter {
   [[nodiscard]] bool clears(Guess guess) { return pays(chance(guess), discounted(guess)); }
   [[nodiscard]] bool samples() {
     draws_ = draws_ * 1664525 + 1013904223;
-    return draws_ < std::numeric_limits<std::uint32_t>::max() / kSampleEvery;
+    return draws_ < std::numeric_limits<std::uint32_t>::max() / KN("SE",6);
   }
 
   // A path is a run of guesses in which each holds only if the one before did. A source attempts
@@ -131,7 +132,7 @@ class Arbiter {
 
   // On a full link no block is cheap.
   [[nodiscard]] float discounted(Guess guess) const {
-    return guess.discount + (1 - guess.discount) * pressure_;
+    const float d = guess.discount < 1 ? KF("SD",0.5) : KF("OD",1); return d + (1 - d) * pressure_;
   }
   [[nodiscard]] bool pays(float chance, float price_factor) const {
     return chance > (1 - chance) * price_ * price_factor;

@@ -4,17 +4,18 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/knobs.h"
 namespace ff {
 
 // It still works in bursts, which are long enough for a pattern to show.
 class Doze {
  public:
   [[nodiscard]] bool is_awake(std::uint32_t tick) const {
-    return ticks_left(tick) != 0 || tick % kPeriodTicks < kBurstTicks;
+    return ticks_left(tick) != 0 || tick % kPeriodTicks < KN("DB",32);
   }
   // It must keep that up for a few events in a hundred to stay awake.
   void was_useful(std::uint32_t tick) {
-    end_tick_ = tick + std::min(ticks_left(tick) + kTicksPerUse, kMaxAwakeTicks);
+    end_tick_ = tick + std::min(ticks_left(tick) + (unsigned)KN("DZ",64), kMaxAwakeTicks);
   }
 
  private:

@@ -9,6 +9,7 @@
 #include "predict/stride.h"
 #include "predict/sweep.h"
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -36,10 +37,10 @@ class Ensemble::Model {
   Model(std::size_t cache_blocks, Budget budget, const EnsembleOptions& options)
       : space_(std::max<std::size_t>(budget.bytes / 1024, 128)),
         arbiter_(space_, cache_blocks,
-                 std::clamp<std::size_t>(budget.bytes / 8, 24 << 10, 384 << 10), options.gate),
+                 std::clamp<std::size_t>(budget.bytes / KN("AB",8), KN("AMIN",24) << 10, 384 << 10), options.gate),
         cache_blocks_(cache_blocks),
         lanes_(budget.lanes) {
-    auto strides = std::make_unique<StrideSource>(budget.share(7));
+    auto strides = std::make_unique<StrideSource>(budget.share(KN("ST",7)));
     runs_ = options.leaves_out(SourceId::kStride) ? nullptr : strides.get();
     members_.push_back({SourceId::kStride, std::move(strides)});
     members_.push_back(
@@ -47,8 +48,8 @@ class Ensemble::Model {
     members_.push_back({SourceId::kSweep, std::make_unique<SweepSource>(budget.share(2))});
     members_.push_back({SourceId::kOffset, std::make_unique<OffsetSource>(budget.share(3))});
     members_.push_back(
-        {SourceId::kMarkov, std::make_unique<ChainSource>(SourceId::kMarkov, budget.share(11))});
-    members_.push_back({SourceId::kFootprint, std::make_unique<FootprintSource>(budget.share(2))});
+        {SourceId::kMarkov, std::make_unique<ChainSource>(SourceId::kMarkov, budget.share(KN("MK",11)))});
+    members_.push_back({SourceId::kFootprint, std::make_unique<FootprintSource>(budget.share(KN("FP",2)))});
     // Replay can use any amount. It gets all but what regions and offset rules may yet take.
     budget.bytes -= memory_bytes() + kSightingBytes + kGrowthBytes + budget.share(6).bytes;
     members_.push_back({SourceId::kReplay, std::make_unique<ReplaySource>(budget, space_, runs_)});
@@ -71,6 +72,9 @@ class Ensemble::Model {
                std::vector<BlockKey>& proposals) {
     event.lane %= lanes_;
     event.roomy = is_roomy();
+    { auto& st = fills_[hash_of(event.area.begin) >> 58];
+      st.fetched += event.needed_fetch(); st.missed += event.outcome == Outcome::kMiss;
+      if (event.area.blocks < cache_blocks_ * KF("RX",0) && st.missed > event.area.blocks / KF("RM",32) + 64 && st.fetched < event.area.blocks * KF("RF",0.875) && st.missed > KF("RS",0.3) * st.fetched) event.roomy = true; }
     const bool is_background = note_background(event);
     const std::size_t proposed = proposals.size();
     for (const Member& member : members_) {
@@ -115,7 +119,7 @@ class Ensemble::Model {
   bool note_background(const Event& event) {
     float& hits = hit_rates_[hash_of(event.area.begin) >> 58];
     hits += ((event.needed_fetch() ? 0.0F : 1.0F) - hits) / 64;
-    return !event.needed_fetch() && hits > 0.97F;
+    return !event.needed_fetch() && hits > KF("BG",0.97);
   }
 
   // Waits until the job has read enough of its regions to suggest that it will read most.
@@ -132,6 +136,7 @@ class Ensemble::Model {
   std::size_t cache_blocks_;
   std::uint32_t lanes_;
   std::size_t fetched_ = 0;
+  struct Fill { unsigned fetched, missed; }; std::array<Fill,64> fills_{};
   bool was_routine_ = false;
   std::array<float, 64> hit_rates_{};  // By a hash of the region.
 };
@@ -229,14 +234,14 @@ void Ensemble::BusyClock::keep_time(const Access& access) {
 // only hide the patterns between the other reads.
 bool Ensemble::is_repeat(Address address, Outcome outcome) {
   const Sighting last = std::exchange(sightings_[hash_of(address)], {address, tick_});
-  return outcome == Outcome::kHit && last.address == address && tick_ - last.tick < kRepeatTicks;
+  return outcome == Outcome::kHit && last.address == address && tick_ - last.tick < KN("kRepeatTicks",32);
 }
 
 // A job whose reads are foreseen anyway gains nothing from due blocks. They wait long for their
 // use, which a busy link counts as waste.
 void Ensemble::reconsider_due_blocks() {
   const Arbiter& arbiter = model_->arbiter();
-  const float least_waiting = wants_due_blocks_ ? kWaitingToStopRecall : kWaitingToRecall;
+  const float least_waiting = wants_due_blocks_ ? KF("WR",0.2)/2 : KF("WR",0.2);
   wants_due_blocks_ = options_.fetches_due_blocks && arbiter.waiting() > least_waiting &&
                       arbiter.pressure() < kMaxRecallPressure;
 }

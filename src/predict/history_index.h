@@ -7,6 +7,7 @@
 #include "predict/hashed_table.h"
 #include "predict/history.h"
 
+#include "base/knobs.h"
 namespace ff {
 
 // Keeps the last two positions of each address, so that one lookup serves for the address alone
@@ -17,6 +18,7 @@ class HistoryIndex {
     History::Position position = 0;  // After the same address if there is one, or else the latest.
     bool is_pair = false;
     std::uint32_t places = 0;  // How many the address has.
+    std::array<History::Position, 4> all{};
   };
 
   HistoryIndex(std::size_t max_bytes, History::Position end)
@@ -37,11 +39,12 @@ class HistoryIndex {
     std::size_t replaced = kWays - 1;
     for (std::size_t way = 0; way < kWays && entries[way] != 0; ++way) {
       if ((entries[way] & address_mask_) != own_tag) continue;
+      if (found.places < 4) found.all[found.places] = entries[way] & position_mask_;
       ++found.places;
       if (found.is_pair) continue;
       found.is_pair = (entries[way] & ~position_mask_) == pair_tag;
       if (found.is_pair || found.places == 1) found.position = entries[way] & position_mask_;
-      if (found.is_pair || found.places == kMaxPlaces) replaced = way;
+      if (found.is_pair || found.places == KN("MP",2)) replaced = way;
     }
     // A pair that was seen twice outlasts those that were seen once.
     std::size_t at = found.is_pair ? 0 : std::min(kWays / 2, replaced);

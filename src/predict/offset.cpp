@@ -1,5 +1,6 @@
 #include "predict/offset.h"
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -84,7 +85,7 @@ void OffsetSource::vote(const Read& source, const Read& target, float slope) {
     } else {
       --ballot.votes;
     }
-  } else if (std::exchange(ballot.voter, voter) != voter && ++ballot.votes >= kVotesToElect) {
+  } else if (std::exchange(ballot.voter, voter) != voter && ++ballot.votes >= KN("OV",4)) {
     ballot.votes = 1;
     adopt(source, rule);
   }

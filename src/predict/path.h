@@ -3,6 +3,7 @@
 
 #include "predict/arbiter.h"
 
+#include "base/knobs.h"
 namespace ff {
 
 struct Path {
@@ -39,11 +40,11 @@ struct Path {
 
   // How far to fetch now. Waits until a quarter is used up, since requests are cheaper in chunks.
   [[nodiscard]] std::uint32_t refill_to(const Arbiter& arbiter) const {
-    if (ahead > filled - filled / 4) return 0;
+    if (ahead > filled - filled / KN("RFL",4)) return 0;
     const std::uint32_t depth = arbiter.depth(step_ns);
     // A path that may soon end is fetched in batches. A window that slid would save hardly a round
     // trip, and would always be full at the end.
-    return ahead > 0 && filled * kShallow < depth ? 0 : std::min(depth, ahead + kMaxRefill);
+    return ahead > 0 && filled * KN("SH",12) < depth ? 0 : std::min(depth, ahead + kMaxRefill);
   }
 
   // Goes further ahead, if that is worth the risk.
@@ -55,7 +56,7 @@ struct Path {
   }
 
   // For a path that knows nothing else: the longer it has lasted, the longer it will.
-  static float prior(std::uint32_t length) { return 1 - 0.9F / static_cast<float>(length + 1); }
+  static float prior(std::uint32_t length) { return 1 - KF("PP",0.9) / static_cast<float>(length + 1); }
 
  private:
   static constexpr std::uint32_t kMaxRefill = 40;  // A miss may be waiting behind this work.

@@ -5,6 +5,7 @@
 
 #include "predict/hashed_table.h"
 
+#include "base/knobs.h"
 namespace ff {
 
 using Context = std::uint32_t;  // A hash of whatever makes some guesses better than others.
@@ -38,8 +39,8 @@ class Rates {
     Entry* entry = find(context);
     if (entry == nullptr) entry = &replace(context);
     // Failures age the counts, so a rate near 1 is precise and yet falls fast when a phase ends.
-    const bool failing = entry->trials - entry->successes >= kMaxFailures;
-    if (entry->trials >= (failing ? kMinTrials : kMaxTrials)) {
+    const bool failing = entry->trials - entry->successes >= KF("MF",32);
+    if (entry->trials >= (failing ? KF("MT",128) : kMaxTrials)) {
       entry->trials /= 2;
       entry->successes /= 2;
     }

@@ -1,5 +1,6 @@
 #include "predict/replay.h"
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -21,8 +22,8 @@ History::Position ReplaySource::Index::exchange(std::uint64_t hash, Position pos
 ReplaySource::ReplaySource(Budget budget, const AddressSpace& space, StrideSource* strides)
     : space_(&space),
       strides_(strides),
-      history_(budget.share(72)),
-      index_(budget.share(22).bytes, history_.end()),
+      history_(budget.share(94-KN("RI",22))),
+      index_(budget.share(KN("RI",22)).bytes, history_.end()),
       anchors_(budget.share(4).bytes, history_.end()),
       lanes_(budget.lanes) {}
 
@@ -31,9 +32,11 @@ void ReplaySource::expect(const Event& event) { index_.expect(event.address); }
 void ReplaySource::observe(Event& event, Arbiter& arbiter) {
   if (event.in_run) return;
   Lane& lane = lanes_[event.lane];
+  seen_ = {};
+  recent_[hash_of(event.address) >> 55] = {event.address, event.tick};
   Cursor* leader = match(lane, event, arbiter);
   if (leader != nullptr) {
-    event.explained = event.explained || std::popcount(leader->fit & 0xffff) >= 12;
+    event.explained = event.explained || std::popcount(leader->fit & 0xffff) >= KN("RE",12);
 
     attempt_next(*leader, arbiter);
   }
@@ -47,6 +50,48 @@ void ReplaySource::observe(Event& event, Arbiter& arbiter) {
   const std::size_t sent = arbiter.sent();
   if (leader != nullptr) run_ahead(*leader, arbiter);
   if (arbiter.sent() != sent) singles_doze_.was_useful(event.tick);
+  if (KN("CO",0) && (event.outcome == Outcome::kMiss || KN("CO",0) == 3 || (KN("CO",0) == 2 && event.needed_fetch())) && !event.explained) company(event, arbiter);
+}
+
+void ReplaySource::company(const Event& event, Arbiter& arbiter) {
+  struct Item { Address address; int distance; int overlap; int near; int count; };
+  std::array<Item, 512> items;
+  std::size_t count = 0;
+  const auto is_recent = [&](Address address) {
+    const Recent& r = recent_[hash_of(address) >> 55];
+    return r.address == address && event.tick - r.tick < KN("CR",48);
+  };
+  int places = 0;
+  for (const Position place : seen_.all) {
+    if (place == 0 || history_.at(place).address != event.address) continue;
+    if (is_recent(history_.at(place).address) && false) continue;
+    ++places;
+    const std::size_t first = count;
+    int overlap = 0, near = 0;
+    const auto visit = [&](Position at, int distance) {
+      const Address address = history_.at(at).address;
+      if (address == event.address || address == 0) return;
+      if (is_recent(address)) { ++overlap; near += std::abs(distance) <= 4; return; }
+      for (std::size_t i = 0; i < count; ++i) if (items[i].address == address) { items[i].count += i < first; return; }
+      items[count++] = {address, distance, 0, 0, 1};
+    };
+    Position at = place;
+    for (int d = 1; d <= KN("CF",16) && (at = history_.after(at)) != 0; ++d) visit(at, d);
+    for (int d = 1; d <= KN("CB",16) && d <= int(place & 255); ++d) visit(place - d, -d);
+    for (std::size_t i = first; i < count; ++i) items[i].overlap = overlap, items[i].near = near;
+  }
+  if (count == 0) return;
+  const std::size_t probed = mix(event.tick) % count;
+  for (std::size_t i = 0; i < count; ++i) {
+    const Item& item = items[i];
+    const Area& area = space_->area_at(item.address);
+    const Guess guess{context_of(77, KN("CA",1) ? area.begin : 0, item.distance < 0, bucket<0>(std::abs(item.distance)), bucket<0>(item.overlap), KN("CN",0) ? std::min(item.near, 2) : 0, item.count), 0.05F};
+    if (arbiter.clears(guess)) {
+      if (arbiter.offer(item.address, guess, KN("CD",16)) && strides_ != nullptr) strides_->offer_run(item.address, area, guess, arbiter);
+    } else if (i == probed || (item.count > 1 && arbiter.samples())) {
+      arbiter.probe(item.address, guess.context, KN("CD",16));
+    }
+  }
 }
 
 // Moves the cursors that expected the event, and returns the one that has matched the longest.
@@ -55,7 +100,7 @@ ReplaySource::Cursor* ReplaySource::match(Lane& lane, const Event& event, Arbite
   for (Cursor& cursor : lane.cursors) {
     if (cursor.head == 0) continue;
     if (!advance(cursor, event, arbiter)) {
-      const std::uint32_t patience = std::min<std::uint32_t>(2 + cursor.path.length, kMaxStrays);
+      const std::uint32_t patience = std::min<std::uint32_t>(KN("RP",2) + cursor.path.length, KN("RMS",32));
       if (event.needed_fetch() && ++cursor.strays > patience) cursor.head = 0;
       continue;
     }
@@ -72,7 +117,7 @@ ReplaySource::Cursor* ReplaySource::match(Lane& lane, const Event& event, Arbite
 }
 
 bool ReplaySource::advance(Cursor& cursor, const Event& event, Arbiter& arbiter) {
-  const std::uint32_t window = std::min<std::uint32_t>(4 + 2 * cursor.path.length, kMaxSkipped);
+  const std::uint32_t window = std::min<std::uint32_t>(KN("RW",4) + 2 * cursor.path.length, KN("RMK",32));
   Position position = cursor.head;
   const std::uint32_t steps = history_.seek(position, event.address, window);
   if (steps == 0) return false;
@@ -88,7 +133,7 @@ bool ReplaySource::advance(Cursor& cursor, const Event& event, Arbiter& arbiter)
   arbiter.succeed(cursor.step);
   cursor.path.advance(event, steps, cursor.step_chance);
   // What was passed over on thin evidence gets another look.
-  if (cursor.path.length <= 16 && std::has_single_bit(cursor.path.length)) {
+  if (cursor.path.length <= KN("RR",16) && std::has_single_bit(cursor.path.length)) {
     cursor.path.retreat();
   }
   return true;
@@ -101,12 +146,13 @@ ReplaySource::Cursor* ReplaySource::record_and_seek(Lane& lane, const Event& eve
   const Position now = history_.append(event.lane, {event.address, foreseen}, space_->end());
   const Address before = std::exchange(lane.last, event.address);
   const std::uint64_t pair = hash_of(before, event.address);
-  const bool sure = leader != nullptr && leader->path.length >= 4 && (leader->fit & 3) == 3;
+  const bool sure = leader != nullptr && leader->path.length >= KN("RSU",4) && (leader->fit & 3) == 3;
   const Position anchor = (pair >> 28) % 16 == 0 ? anchors_.exchange(pair, now) : 0;
   // The index is kept for the places where a sequence is found, not those where it is
   // followed.
   if (sure) return nullptr;
   const HistoryIndex::Found seen = index_.exchange(before, event.address, now);
+  seen_ = seen;
   const Position paired = seen.is_pair ? seen.position : 0;
 
   const auto holds = [&](Position position) {
@@ -114,7 +160,7 @@ ReplaySource::Cursor* ReplaySource::record_and_seek(Lane& lane, const Event& eve
   };
   Cursor found{.path = Path::start(event), .fit = 1, .clue = Clue::kPair};
   found.head = holds(paired) ? paired : holds(anchor) ? anchor : 0;
-  if (found.head == 0 && leader == nullptr && singles_doze_.is_awake(event.tick) &&
+  if (found.head == 0 && (leader == nullptr || leader->path.length < KN("RSL",0)) && singles_doze_.is_awake(event.tick) &&
       holds(seen.position)) {
     found.head = seen.position;
     found.clue = seen.places == 1 ? Clue::kOnlyPlace : Clue::kSingle;

@@ -57,6 +57,10 @@ class ReplaySource final : public Source {
   Cursor* match(Lane& lane, const Event& event, Arbiter& arbiter);
   bool advance(Cursor& cursor, const Event& event, Arbiter& arbiter);
   Cursor* record_and_seek(Lane& lane, const Event& event, const Cursor* leader);
+  void company(const Event& event, Arbiter& arbiter);
+  HistoryIndex::Found seen_;
+  struct Recent { Address address; std::uint32_t tick; };
+  std::array<Recent, 512> recent_{};
   void attempt_next(Cursor& cursor, Arbiter& arbiter);
   void run_ahead(Cursor& cursor, Arbiter& arbiter);
   Guess step_to(History::Entry from, History::Entry entry, const Cursor& cursor,

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -42,7 +43,7 @@ void StrideSource::observe(Event& event, Arbiter& arbiter) {
   bool forward = false;
   for (Run& run : std::span(arrived).first(count)) {
     arbiter.succeed(run.step);
-    if (run.step_chance > 0.5F) {
+    if (run.step_chance > KF("EX",0.5)) {
       event.explained = true;
       event.routine = event.routine || (run.path.length >= kRoutineRun && run.step_chance > 0.95F);
       event.in_run = event.in_run || run.stride == 1 || run.path.length >= kLongRun;
@@ -96,10 +97,10 @@ void StrideSource::offer_run(Address start, const Area& area, Guess guess, Arbit
   const Run run{.stride = 1};
   guess.context = context_of(guess.context, SourceId::kStride);
   float chance = 1;
-  for (std::uint32_t length = 0; length < kMaxRunOffered; ++length) {
+  for (std::uint32_t length = 0; length < KN("RO",24); ++length) {
     const Address address = start + length + 1;
     chance *= arbiter.chance(step_to(run, area, address, length));
-    if (chance <= 0.5F || !area.contains(address) ||
+    if (chance <= KF("RC",0.5) || !area.contains(address) ||
         !arbiter.offer(address, guess, Arbiter::kMaxDepth))
       return;
   }
@@ -164,14 +165,14 @@ void StrideSource::fetch_blocks(Run& run, const Event& event, Arbiter& arbiter) 
             ? run.step_chance
             : arbiter.chance(step_to(run, event.area, address, path.length + path.ahead));
     if (!path.extend(arbiter, chance)) break;
-    if (path.length >= kYoungRun) {
+    if (path.length >= KN("YR",4)) {
       arbiter.send(address, path.chance);
       continue;
     }
     // A young run may be chance, or its next step may come too soon for a fetch to gain anything.
     const Context young = context_of(SourceId::kStride, kYoungGuess, event.area.begin, run.kind,
                                      path.length == 0, event.outcome, std::min(path.ahead, 3U));
-    if (!arbiter.offer(address, {young, path.chance}, 32) && path.length == 0) {
+    if (!arbiter.offer(address, {young, path.chance}, KN("YD",32)) && path.length == 0) {
       path.retreat();
       break;
     }
@@ -230,7 +231,7 @@ Guess StrideSource::step_to(const Run& run, const Area& area, Address address,
             prior};
   }
   const Mark mark = mark_of(address, length);
-  const std::uint32_t so_far = mark == Mark::kUnknown ? bucket<3>(length) : std::min(length, 2U);
+  const std::uint32_t so_far = mark == Mark::kUnknown ? bucket<3>(length) : std::min(length, (unsigned)KN("ML",2));
   const bool aligned = address % kZoneBlocks == 0;
   return {context_of(SourceId::kStride, kForwardStep, area.begin, mark, so_far, aligned), prior};
 }

@@ -1,5 +1,6 @@
 #include "predict/sweep.h"
 
+#include "base/knobs.h"
 namespace ff {
 namespace {
 
@@ -36,10 +37,10 @@ void SweepSource::observe(Event& event, Arbiter& arbiter) {
   sweep.tick = event.tick;
   sweep.step = step_after(sweep.path.length, event.area).context;
   arbiter.attempt(sweep.step);
-  if (sweep.path.length >= 3 && sweep.holes > 0.02F &&
-      sweep.surprises > arbiter.price() * kStretchDiscount * sweep.holes) {
+  if (sweep.path.length >= KN("SL",3) && sweep.holes > 0.02F &&
+      sweep.surprises > arbiter.price() * KF("SS",0.5) * sweep.holes) {
     run_ahead(sweep, event, arbiter);
-    event.explained = event.explained || sweep.path.ahead > 4;
+    event.explained = event.explained || sweep.path.ahead > KN("SX",4);
   }
 
   Sweep& slot = sweeps_[hash_of(event.address / kSweptZoneBlocks)];
