@@ -38,10 +38,11 @@ class Caller {
     });
   }
 
-  void call(const Message& message, const std::function<bool()>& is_done) {
+  void call(const Message& message, const std::function<bool()>& is_done,
+            Lane lane = Lane::kDemand) {
     peer_.locked([&] {
       peer_.received.clear();
-      send(message);
+      peer_.host->send(link_, lane, message);
     });
     std::unique_lock lock(mutex_);
     ASSERT_TRUE(heard_.wait_for(lock, std::chrono::seconds(60), is_done));
@@ -210,6 +211,53 @@ TEST_F(ServerThreads, ReadersSeeOnlyWholeCurrentRowsAndAreInvalidated) {
     change_map();
   }
   EXPECT_GT(invalidations_, 0);
+}
+
+// Each adds to all the rows, so writes that are prepared side by side build on the same versions.
+TEST_F(ServerThreads, LongWritesOfManyAgentsAllCount) {
+  constexpr std::uint64_t kAgents = 4;
+  constexpr std::uint64_t kAdds = 500;
+  std::array<std::uint64_t, kRowBytes / sizeof(std::uint64_t)> words{};
+  words.fill(1);
+  const Bytes ones = std::as_bytes(std::span(words));
+  std::vector<std::byte> patches;
+  std::vector<BlockHead> heads;
+  for (std::uint32_t block = 0; block < kThreadBlocks * kBlockStride; block += kBlockStride) {
+    append_patch(patches, block, 0, ones, patch_checksum({1, block}, PatchOp::kAddInt64, 0, ones));
+    heads.push_back({block, 1, shard_of(block), sizeof(PatchHead) + kRowBytes});
+  }
+  const auto add_all = [&](NodeId node) {
+    Caller agent(address_, std::nullopt);
+    bool has_session = false;
+    std::uint64_t acknowledged = 0;
+    agent.on_message = [&](const Message& message) {
+      has_session = has_session || std::holds_alternative<Grant>(message);
+      const auto* written = std::get_if<Written>(&message);
+      if (written != nullptr && written->refusals.empty()) ++acknowledged;
+    };
+    agent.call(Renew{.id = 1, .map_epoch = 1, .node = node}, [&] { return has_session; });
+    for (std::uint32_t id = 1; id <= kAdds; ++id) {
+      const Write add{.write = {id, id, node},
+                      .region = 1,
+                      .shape = {kRegionBlocks * kBlockBytes},
+                      .term = {kNever, kNever},
+                      .op = PatchOp::kAddInt64,
+                      .heads = heads,
+                      .patches = {patches}};
+      agent.call(
+          add, [&] { return id % 20 != 0 || acknowledged == id; }, Lane::kBulk);
+    }
+  };
+  {
+    std::vector<std::jthread> agents;
+    for (NodeId node = 1; node <= kAgents; ++node) agents.emplace_back(add_all, node);
+  }
+  const Host::Guard guard(hosts_.main());
+  for (const BlockHead& head : heads) {
+    const BlockCopy copy = server_.store().next(head.shard, {1, head.block}).value();
+    EXPECT_EQ(read_head<std::uint64_t>(copy.data), kAgents * kAdds);
+    EXPECT_EQ(copy.crc, checksum(copy.key, copy.data));
+  }
 }
 
 // As when a thread that serves prefetches loses its core at the worst moment.
