@@ -31,6 +31,8 @@ def write_threads_ns(pids: list[int]) -> int:
 
 
 def write(table: fairfetch.Table, options: Any, seed: int, barrier: Any, counts: Any) -> None:
+    if node := seed % options.nodes:
+        table = fairfetch.Job(local_bytes=64 << 20, node=node).table("step-costs")
     rng = np.random.default_rng(seed)
     batches = [np.unique(rng.integers(len(table), size=options.batch)) for _ in range(16)]
     data = np.ones((options.batch, table.shape[1]), np.float32)
@@ -92,6 +94,7 @@ def main() -> None:
     parser.add_argument("write", choices=["SET", "ADD", *Method.__members__])
     parser.add_argument("--apart", action="store_true", help="store it without its optimizer")
     parser.add_argument("--no-reads", dest="reads", action="store_false")
+    parser.add_argument("--nodes", type=int, default=1, help="divide the processes among them")
     parser.add_argument("--rows", type=int, default=4_000_000)
     parser.add_argument("--columns", type=int, default=64)
     parser.add_argument("--dtype", default="float32")

@@ -24,6 +24,10 @@ constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
 constexpr Nanos kTasksNs = 200 * kMicrosecond;
 // A thread whose backlog has its next turn this soon leaves new prefetches in their sockets.
 constexpr Nanos kLongestPacedDozeNs = 200 * kMicrosecond;
+// And it reads a socket so many times in a row, or the other threads would run out of tasks.
+constexpr int kReadsForTasks = 4;
+// Outlasts a long write's hold of the lock.
+constexpr Nanos kTaskSpinNs = 60 * kMicrosecond;
 constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
@@ -150,6 +154,7 @@ void Worker::run() {
     polling_->begin_turn(now);
     take_flushes();
     spin_limit_ns = polling_->has_core_to_itself(now) ? kOwnCoreSpinNs : kSharedCoreSpinNs;
+    if (options_.takes_tasks) spin_limit_ns = std::max(spin_limit_ns, kTaskSpinNs);
     poll_sources(now);
     release_held(now);
     send_due(now);
@@ -236,6 +241,11 @@ void Worker::handle(std::span<const epoll_event> events) {
       errands_.flushes.push_back(connection->shared_from_this());
     }
     if (event.events != EPOLLOUT) receive(*connection, &event != &events.back());
+    for (int reads = 1; options_.takes_tasks && reads < kReadsForTasks; ++reads) {
+      if (!std::exchange(has_filled_inbox_, false) || connection->has_ended) break;
+      if (board_.tasks_due() <= clock_now()) options_.call_for_help();
+      receive(*connection, /*more_follow=*/true);
+    }
     take_flushes();
   }
   if (taking_since_ != kNever) send_due(clock_now());
@@ -257,7 +267,8 @@ void Worker::receive(Connection& connection, bool more_follow) {
     if (bytes < 0 && errno == EAGAIN) return inbox.trim();
     if (bytes <= 0) return end(connection);
     inbox.received(bytes);
-    if (static_cast<std::size_t>(bytes) == room.size()) drained_at_ = 0;
+    has_filled_inbox_ = static_cast<std::size_t>(bytes) == room.size();
+    if (has_filled_inbox_) drained_at_ = 0;
     const Nanos now = clock_now();
     while (const auto header = inbox.scan()) {
       if (header->type == Message(Echo{}).index()) {
@@ -268,7 +279,7 @@ void Worker::receive(Connection& connection, bool more_follow) {
   } catch (const std::exception& error) {
     return end(connection, error);
   }
-  deliver(connection, ready, more_follow);
+  deliver(connection, ready, more_follow || (options_.takes_tasks && has_filled_inbox_));
 }
 
 void Worker::release_held(Nanos now) {
@@ -310,7 +321,8 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
         enter();
       }
     }
-    if (options_.takes_in_first && (more_follow || frames > 0) && now - taking_since_ < kTakingNs) {
+    const bool may_take_more = options_.takes_tasks || now - taking_since_ < kTakingNs;
+    if (options_.takes_in_first && (more_follow || frames > 0) && may_take_more) {
       board_.unlock(errands_);
     } else {
       advance_and_leave();

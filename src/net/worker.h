@@ -87,10 +87,11 @@ class Worker {
   Switchboard& board_;
   Wire& wire_;
   const std::function<void(Errands&)> wake_others_;
-  bool may_doze_;         // Whether it may leave its sockets alone: see DelayLine.
-  Nanos drained_at_ = 0;  // When they were last known to hold nothing more.
-  Nanos looked_at_ = 0;   // When it last polled them or its doorbells.
-  LastLook last_look_;    // The same, once it has handled what it found.
+  bool may_doze_;                  // Whether it may leave its sockets alone: see DelayLine.
+  Nanos drained_at_ = 0;           // When they were last known to hold nothing more.
+  bool has_filled_inbox_ = false;  // With its last read, so that socket may hold more.
+  Nanos looked_at_ = 0;            // When it last polled them or its doorbells.
+  LastLook last_look_;             // The same, once it has handled what it found.
   Nanos idle_flushed_at_ = 0;
   Nanos taking_since_ = kNever;  // Since when it has taken messages in and sent nothing.
   Poller poller_;

@@ -35,22 +35,23 @@ std::size_t charge_for(const Write& write, Lane lane, const BagVectors::Use& use
   return std::max(use.vectors ? use.forwarded_bytes : use.row_bytes, outcome_bytes / 4);
 }
 
+void begin_late_writes(LateWrites& late, LateWrites::Writer& writer,
+                       std::span<const PreparedWrite::Item> items) {
+  late.begin(writer);
+  for (const PreparedWrite::Item& item : items) late.expect(writer, item.given.head.block);
+}
+
 // Remembers some of the shards that a write's blocks have been found to be welcome in.
 class OpenShards {
  public:
-  [[nodiscard]] bool has(const BlockHead& head) const {
-    return names_[head.shard % names_.size()] == name_of(head);
-  }
-  bool add(const BlockHead& head) {
-    names_[head.shard % names_.size()] = name_of(head);
-    return true;
+  bool admits(const BlockHead& head, const auto& is_open) {
+    const std::uint64_t name = (std::uint64_t{head.shard} + 1) << 32 | head.epoch;
+    std::uint64_t& known = names_[head.shard % names_.size()];
+    if (known != name && is_open()) known = name;
+    return known == name;
   }
 
  private:
-  static std::uint64_t name_of(const BlockHead& head) {
-    return (std::uint64_t{head.shard} + 1) << 32 | head.epoch;
-  }
-
   std::array<std::uint64_t, 128> names_{};
 };
 
@@ -304,33 +305,30 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, PreparedWri
   std::pair<BlockKey, Block*> awaited{};
   const auto purpose = prepared.row_bytes() < 2 * kBlockBytes ? Commits::SeedFor::kSmallWrite
                                                               : Commits::SeedFor::kBatch;
-  if (staged.writer) {
-    late_.begin(*staged.writer);
-    for (const auto& item : items) late_.expect(*staged.writer, item.given.head.block);
-  }
+  if (staged.writer) begin_late_writes(late_, *staged.writer, items);
   OpenShards open;
   const std::size_t noted = record.blocks.size();
   for (PreparedWrite::Item& item : items) {
     const BlockHead& head = item.given.head;
     const BlockKey key{write.region, head.block};
-    const bool is_led =
-        open.has(head) || (can_commit(head.shard, head.epoch, now) && open.add(head));
+    const bool is_led = open.admits(head, [&] { return can_commit(head.shard, head.epoch, now); });
     Block* const block = is_led ? &replica_.store.at(head.shard, key) : nullptr;
     // Writes would pile up behind one that the backup has turned down.
     if (block == nullptr || block->is_refused) {
       end_block(staged, head.block, Reason::kRetry);
-    } else if (block->epoch != head.epoch && commits_.needs_seed(head.shard, key, *block)) {
+      continue;
+    }
+    if (block->epoch != head.epoch && commits_.needs_seed(head.shard, key, *block)) {
       commits_.seed(head.shard, key, purpose, now);
       if (deferred.empty() || awaited.second != nullptr) awaited = {key, block};
-      item.given.append_to(deferred);
-    } else if (defer(task, staged, *block, item.given, deferred.empty())) {
-      item.given.append_to(deferred);
-    } else if (const auto refusal = apply_block(staged, record, *block, prepared, item);
-               refusal && awaits_state(task, write, deferred.empty())) {
-      item.given.append_to(deferred);
-    } else {
-      end_block(staged, head.block, refusal);
+    } else if (!defer(task, staged, *block, item.given, deferred.empty())) {
+      const auto refusal = apply_block(staged, record, *block, prepared, item);
+      if (!refusal || !awaits_state(task, write, deferred.empty())) {
+        end_block(staged, head.block, refusal);
+        continue;
+      }
     }
+    item.given.append_to(deferred);
   }
   if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
   if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.

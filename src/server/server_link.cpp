@@ -76,6 +76,7 @@ Task* Server::take_task(Nanos now) {
     reads_.flush();
   }
   Task* const task = tasks.take();
+  if (task != nullptr) sums_ahead_.give_way(now);
   scheduler.hold_batches(tasks.has_primaries());
   return task;
 }

@@ -15,6 +15,8 @@ class SumsAhead {
   void look_for_work();
   // The region has got blocks without sums, so its next reader is to start another pass.
   void forget(RegionId region) { begun_.erase(region); }
+  // Writes need the lock, and end the sums of a backup's blocks anyway.
+  void give_way(Nanos now) { next_step_ = now + kMillisecond; }
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const {
     return cursors_.empty() || replica_.awaits_pages ? kNever : next_step_;
