@@ -417,7 +417,7 @@ const Commits::Commit* Commits::take_ended() {
     Commit& old = commits_[taken_];
     old.serial = 0;
     old.entries.clear();
-    old.patches = std::vector<std::byte>();
+    replica_.buffers.give(std::exchange(old.patches, {}));
     free_.push_back(std::exchange(taken_, kNoCommit));
   }
   if (ended_.empty()) return nullptr;

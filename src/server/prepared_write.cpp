@@ -11,7 +11,8 @@ namespace {
 
 // Blocks whose pages are looked up together, and by how many the lines are loaded ahead.
 constexpr std::size_t kPagesTogether = 32;
-constexpr std::size_t kLinesAhead = 4;
+constexpr std::size_t kLinesAhead = 6;
+constexpr std::size_t kHeadsAhead = 8;
 // Of one block. From there on the processor's own prefetcher has caught on.
 constexpr int kExpectedSectors = 24;
 
@@ -67,6 +68,8 @@ void PreparedWrite::list_items() {
   while (items_.size() < most_blocks_) {
     const auto patches = reader.next();
     if (!patches) break;
+    // The heads may be in another core's cache, and are as a rule evenly spaced.
+    expect_read(reader.rest().data() + kHeadsAhead * (sizeof(BlockHead) + patches->head.bytes));
     const bool is_forwarded = !forms_.empty() && forms_[items_.size()] != std::byte{};
     Item& item = items_.emplace_back(*patches);
     item.is_step = is_forwarded || terms_.op == PatchOp::kStep;

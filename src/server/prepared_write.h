@@ -57,6 +57,8 @@ class PreparedWrite {
   // Takes up to `most_blocks` of the patches, which must last while their items are used.
   // With `forms` they are steps at a backup, as in forwarded_steps.h.
   void assign(Terms terms, Bytes patches, std::size_t most_blocks = SIZE_MAX, Bytes forms = {});
+  // For what steps will make, in place of the one that `take_made` took.
+  void set_buffer(std::vector<std::byte> buffer) { made_ = std::move(buffer); }
   // It needs the machine's lock, or else a Grace::Visit that lasts while the items are used.
   void prepare();
 

@@ -68,7 +68,8 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   };
   if (write.patches.size() > kMaxWriteBytes) return turn_away(Reason::kCorrupt);
   if (!has_sound_stepping(write, replica_.options)) return turn_away(Reason::kInvalid);
-  std::vector patches(write.patches.begin(), write.patches.end());
+  std::vector<std::byte> patches = replica_.buffers.take(write.patches.size());
+  patches.assign(write.patches.begin(), write.patches.end());
   const std::size_t blocks = put_heads(patches, write.heads);
   if (blocks == 0 || (blocks > 1 && write.wants_receipts)) return turn_away(Reason::kCorrupt);
   if (staged_bytes_[write.tenant] >= kStagedBytes) return turn_away(Reason::kRetry);
@@ -90,6 +91,7 @@ void PrimaryWrites::on_write(LinkId link, Lane lane, const Write& write, Nanos n
   Staged& staged = staged_[transfer.task] = {.link = link, .lane = lane, .write = write};
   if (link != kOwnLink) staged.writer = LateWrites::writer_of(transfer.task, link, write, now);
   staged.vectors = std::move(use.vectors);
+  staged.row_bytes = use.row_bytes;
   staged.write.patches = {};
   staged.write.heads = {};
   set_left(staged, std::move(patches));
@@ -166,6 +168,9 @@ void PrimaryWrites::take_up(std::uint64_t task, Nanos now) {
   WriteTask& aside = replica_.tasks.add(task);
   aside.patches = set_left(staged, {});
   assign(aside.prepared, staged, aside.patches);
+  if (staged.write.op == PatchOp::kStep) {
+    aside.prepared.set_buffer(replica_.buffers.take(staged.row_bytes));
+  }
 }
 
 void PrimaryWrites::finish_task(WriteTask& task, Nanos now) {
@@ -213,7 +218,8 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now, PreparedWrite* prepared
     left.insert(left.end(), rest.begin(), rest.end());
     set_left(staged, std::move(left));
   }
-  launch(staged, is_step ? prepared->take_made() : std::move(patches), now);
+  if (is_step) replica_.buffers.give(std::exchange(patches, prepared->take_made()));
+  launch(staged, std::move(patches), now);
   prepared->assign({}, {});
 }
 

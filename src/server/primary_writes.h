@@ -97,6 +97,7 @@ class PrimaryWrites {
     std::vector<std::byte> left;  // Those that have been neither applied nor refused.
     std::uint32_t commits = 0;    // And payments and tasks, that have not ended.
     BagVectors::Shared vectors;   // If its patches list any.
+    std::size_t row_bytes = 0;    // As in BagVectors::Use, when it came.
     Written answer;
     std::unique_ptr<Payment> payment;          // If it is one.
     std::optional<LateWrites::Writer> writer;  // If it is a program's.

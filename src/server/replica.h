@@ -10,6 +10,7 @@
 #include "server/counters.h"
 #include "server/demand_reads.h"
 #include "server/lines.h"
+#include "server/spare_buffers.h"
 #include "server/write_tasks.h"
 
 namespace ff {
@@ -74,6 +75,7 @@ class Replica {
   ReadAccess reads{options, store, sessions};
   Heat& heat = reads.heat;
   WriteTasks tasks{reads};
+  SpareBuffers buffers;
   SharedWire wire;
   Lines lines;
   std::unique_ptr<LinkScheduler> scheduler;

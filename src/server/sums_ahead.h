@@ -16,7 +16,7 @@ class SumsAhead {
   // The region has got blocks without sums, so its next reader is to start another pass.
   void forget(RegionId region) { begun_.erase(region); }
   // Writes need the lock, and end the sums of a backup's blocks anyway.
-  void give_way(Nanos now) { next_step_ = now + kMillisecond; }
+  void give_way(Nanos now) { next_step_ = now + 200 * kMicrosecond; }
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const {
     return cursors_.empty() || replica_.awaits_pages ? kNever : next_step_;

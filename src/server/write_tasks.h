@@ -54,7 +54,6 @@ class WriteTasks {
   void release(WriteTask& task) {
     task.visit.reset();
     task.prepared.assign({}, {});
-    task.patches = std::vector<std::byte>();
     spare_.push_back(&task);
   }
 
