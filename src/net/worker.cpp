@@ -154,7 +154,9 @@ void Worker::run() {
     polling_->begin_turn(now);
     take_flushes();
     spin_limit_ns = polling_->has_core_to_itself(now) ? kOwnCoreSpinNs : kSharedCoreSpinNs;
-    if (options_.takes_tasks) spin_limit_ns = std::max(spin_limit_ns, kTaskSpinNs);
+    if (options_.takes_tasks && !polling_->is_crowded(now)) {
+      spin_limit_ns = std::max(spin_limit_ns, kTaskSpinNs);
+    }
     poll_sources(now);
     release_held(now);
     send_due(now);

@@ -159,8 +159,9 @@ void PrimaryWrites::take_up(std::uint64_t task, Nanos now) {
   const auto found = staged_.find(task);
   if (found == staged_.end()) return;
   Staged& staged = found->second;
-  if (!replica_.tasks.are_taken || staged.lane != Lane::kBulk || staged.left.empty() ||
-      !staged.writer || staged.writer->holds != 0) {
+  const bool is_long = staged.lane == Lane::kBulk || replica_.tasks.include_short;
+  if (!replica_.tasks.are_taken || !is_long || staged.left.empty() || !staged.writer ||
+      staged.writer->holds != 0) {
     apply(task, now);
     return conclude(now);
   }

@@ -26,7 +26,8 @@ class Server final : public Machine, public TaskSource {
   [[nodiscard]] bool is_paced() const override { return replica_.scheduler->is_paced(); }
 
   // Before any message. The caller then takes tasks, which are the writes of the bulk lane.
-  TaskSource& set_writes_apart() {
+  TaskSource& set_writes_apart(bool short_ones_too = false) {
+    replica_.tasks.include_short = short_ones_too;
     replica_.tasks.are_taken = true;
     return *this;
   }

@@ -32,6 +32,9 @@ class WriteTasks {
 
   // Otherwise nobody takes any, and writes are prepared under the lock.
   bool are_taken = false;
+  // A primary's writes from the demand lane too. Only the fault simulator has that, whose writes
+  // are short.
+  bool include_short = false;
 
   // The caller fills it in. A backup's go first, since their primaries have done their part.
   WriteTask& add(std::uint64_t staged) {

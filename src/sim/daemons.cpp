@@ -23,7 +23,8 @@ void ServerHost::start(const SavedData* saved) {
     }
     for (const Omission& omission : saved->omissions) server_->archive().add(omission);
   }
-  TaskSource* const tasks = &server_->set_writes_apart();
+  const bool has_slow_tasks = host_->options().longest_task_ns > HostOptions{}.longest_task_ns;
+  TaskSource* const tasks = &server_->set_writes_apart(/*short_ones_too=*/has_slow_tasks);
   if (!host_->has_crews()) return host_->start(*server_, nullptr, tasks);
   crews_ = std::make_unique<ServerCrews>(*host_, *server_);
   host_->start(*crews_, crews_.get(), tasks);
