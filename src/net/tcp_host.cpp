@@ -131,7 +131,7 @@ class TcpHost final : public Host {
     Worker::Options options = carrier_;
     options.name = "ff-write";
     options.takes_tasks = true;
-    options.duty = Duty::kPrefetches;  // They may fill all cores, and reads must get one at once.
+    options.duty = getenv("X_SLICE") ? Duty::kDemand : Duty::kPrefetches;  // They may fill all cores, and reads must get one at once.
     options.call_for_help = [this] {
       const auto helper = std::ranges::find_if(task_threads_, &Worker::is_asleep);
       if (helper != task_threads_.end()) (*helper)->wake();

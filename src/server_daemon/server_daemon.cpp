@@ -43,6 +43,7 @@ ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint
 
 // On one core they would only take turns with the bulk thread, and wait for it with the lock.
 int write_threads(const ClusterConfig& config, ServerId id) {
+  if (getenv("X_THREADS") && atoi(getenv("X_THREADS")) < 2) return atoi(getenv("X_THREADS"));
   constexpr int kMostThreads = 4;  // More would wait for the lock.
   const auto beside =
       std::ranges::count(config.servers, config.servers[id].host, &ServerConfig::host);
