@@ -41,14 +41,14 @@ ServerOptions server_options(const ClusterConfig& config, ServerId id, std::uint
           .storage = &storage};
 }
 
-// On one core they would only take turns with the bulk thread, and wait for it with the lock.
+// They leave one core to reads and prefetches. See journal/prepared-writes.md.
 int write_threads(const ClusterConfig& config, ServerId id) {
   if (getenv("X_THREADS") && atoi(getenv("X_THREADS")) < 2) return atoi(getenv("X_THREADS"));
   constexpr int kMostThreads = 4;  // More would wait for the lock.
   const auto beside =
       std::ranges::count(config.servers, config.servers[id].host, &ServerConfig::host);
   const auto cores = static_cast<int>(usable_cores() / beside);
-  return cores < 2 || config.server_cpu.bulk_threads == 0 ? 0 : std::min(cores, kMostThreads);
+  return config.server_cpu.bulk_threads == 0 ? 0 : std::clamp(cores - 1, 0, kMostThreads);
 }
 
 HostOptions host_options(const ClusterConfig& config, ServerId id, std::uint64_t incarnation) {
