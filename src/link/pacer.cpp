@@ -78,7 +78,18 @@ void Pacer::set_depth(bool is_limited) {
   const double depth = std::max(static_cast<double>(depth_ns) * control_.bytes_per_ns(), kBlock);
   path_batch_ = std::min<double>(whole_blocks(depth / (is_limited ? 2 : 1)), kBatchBytes);
   path_depth_ = std::min(depth, 2 * kBulkDepth) + path_batch_;
+  if (is_limited || leeway_bytes_ == 0) return;
+  // Half of the room goes in one send, and the rest keeps the wire busy while the sender wakes.
+  path_batch_ = whole_blocks(bulk_depth() / 2);
+  path_depth_ = std::max(path_depth_, bulk_depth());
 }
+
+void Pacer::set_leeway(double bytes) {
+  if (control_.limit() > 0) bytes = 0;
+  if (std::exchange(leeway_bytes_, bytes) != bytes) set_depth(control_.limit() > 0);
+}
+
+double Pacer::bulk_depth() const { return kBulkDepth + leeway_bytes_; }
 
 void Pacer::spend(Lane lane, double bytes) {
   wire_level_ += bytes;
@@ -93,7 +104,7 @@ void Pacer::spend(Lane lane, double bytes) {
 
 std::uint32_t Pacer::bulk_room() const {
   if (bulk_due() > now_) return 0;
-  const double wire_room = kBulkDepth + (wire_level_ > 0 ? -wire_level_ : kCatchUpNs * ceiling_);
+  const double wire_room = bulk_depth() + (wire_level_ > 0 ? -wire_level_ : kCatchUpNs * ceiling_);
   return whole_blocks(std::min({wire_room, path_depth_ - path_level_, window_bytes_}));
 }
 
@@ -101,7 +112,7 @@ Nanos Pacer::bulk_due() const {
   return std::max({wire_due(), std::min(path_due(), crawl_at_), control_.paused_until()});
 }
 
-Nanos Pacer::wire_due() const { return wire_drained_to(kBulkDepth - path_batch_); }
+Nanos Pacer::wire_due() const { return wire_drained_to(bulk_depth() - path_batch_); }
 
 // The rest of the depth lets a timer come late without idling the path.
 Nanos Pacer::path_due() const {
@@ -129,7 +140,9 @@ std::uint32_t Pacer::longest_turn_bytes() const {
 
 double Pacer::credit_bytes() const { return kCreditNs * control_.bytes_per_ns(); }
 
-double Pacer::demand_limit() const { return kWireBurstBytes + kDemandQueueNs * ceiling_; }
+double Pacer::demand_limit() const {
+  return kWireBurstBytes + leeway_bytes_ + kDemandQueueNs * ceiling_;
+}
 
 Nanos Pacer::wire_drained_to(double level) const {
   return now_ + time_to_drain(wire_level_ - level, ceiling_);

@@ -36,6 +36,9 @@ class Pacer {
   }
   // How late the threads at the path's ends often come. A burst as short as that is lost in it.
   void set_unevenness(Nanos unevenness_ns) { unevenness_ns_ = unevenness_ns; }
+  // The wire may hold this much more than its burst, unless the path has been found slower.
+  void set_leeway(double bytes);
+  [[nodiscard]] double leeway_bytes() const { return leeway_bytes_; }
   [[nodiscard]] bool is_window_full() const { return window_bytes_ <= 0; }
 
   // In bytes, which the last item may overdraw. Bulk room is 0 until it is enough for a batch.
@@ -67,6 +70,7 @@ class Pacer {
 
  private:
   void set_depth(bool is_limited);
+  [[nodiscard]] double bulk_depth() const;
   [[nodiscard]] double demand_limit() const;
   [[nodiscard]] Nanos wire_drained_to(double level) const;
   [[nodiscard]] Nanos path_due() const;
@@ -78,6 +82,7 @@ class Pacer {
   double path_level_ = 0;
   double path_depth_ = 0;
   double path_batch_ = 0;
+  double leeway_bytes_ = 0;
   Nanos unevenness_ns_ = 0;
   double window_bytes_ = std::numeric_limits<double>::infinity();
   Nanos crawl_at_ = 0;    // From then on, one item may go whatever the path's bucket holds.

@@ -68,7 +68,7 @@ class SocketOutlet final : public Outlet {
     has_copies_ = false;
   }
 
-  alignas(64) std::array<std::byte, kMostFragmentBytes> buffer_;
+  alignas(64) std::array<std::byte, 2 * kMostFragmentBytes> buffer_;  // The longest turn.
   std::array<char, Splicer::kMaxKeptBytes> heads_;
   std::array<iovec, Splicer::kMaxPieces> parts_;
   std::string head_;

@@ -42,6 +42,9 @@ void Switchboard::unlock(Errands& errands) {
     if (after != before) due_[static_cast<std::size_t>(lane)] = after;
     errands.wake_workers |= after < before;
   }
+  if (const bool is_paced = machine_ != nullptr && machine_->is_paced(); is_paced != is_paced_) {
+    is_paced_ = is_paced;
+  }
   std::ranges::move(errands_.chores, std::back_inserter(errands.chores));
   errands_.chores.clear();
   std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));

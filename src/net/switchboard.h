@@ -20,7 +20,7 @@ struct Errands {
 };
 
 // Makes no system call unless memory is short. Every call but those that take the lock,
-// do_chores() and due() needs it.
+// do_chores(), due() and is_paced() needs it.
 class Switchboard {
  public:
   using Lanes = std::array<ConnectionPtr, 2>;
@@ -40,6 +40,7 @@ class Switchboard {
   }
   // The machine's next_due as of the last unlock.
   [[nodiscard]] Nanos due(Lane lane) const { return due_[static_cast<std::size_t>(lane)]; }
+  [[nodiscard]] bool is_paced() const { return is_paced_; }  // Likewise.
 
   void set_machine(Machine* machine) { machine_ = machine; }
   [[nodiscard]] bool has_machine() const { return machine_ != nullptr; }
@@ -73,6 +74,7 @@ class Switchboard {
   Connector& connector_;
   // Idle threads poll these, so they share a cache line with nothing that changes more often.
   alignas(64) std::array<std::atomic<Nanos>, 2> due_{kNever, kNever};
+  std::atomic<bool> is_paced_ = false;
   PriorityLock lock_;
 
   Machine* machine_ = nullptr;

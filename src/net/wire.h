@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/idle_cores.h"
 #include "link/emulator/jitter.h"
 #include "link/emulator/wire_emulator.h"
 #include "net/connection.h"
@@ -32,7 +33,8 @@ class Wire {
   void throttle(double gbps, Nanos now);
   [[nodiscard]] WireLoad load() const {
     return {shared_->offered_bytes.load(std::memory_order_relaxed),
-            shared_->payload_part.load(std::memory_order_relaxed)};
+            shared_->payload_part.load(std::memory_order_relaxed),
+            IdleCores::of_this_process().are_scarce()};
   }
   // A connection to another host has been made, whose packets each carry this much.
   void note_segment_bytes(std::size_t bytes);

@@ -20,6 +20,8 @@ constexpr Nanos kBellGapNs = 5 * kMicrosecond;
 // A bulk thread takes in what is at hand for up to this long before it sends again.
 constexpr Nanos kTakingNs = 15 * kMicrosecond;
 constexpr Nanos kLongestIdleFlushNs = 100 * kMicrosecond;
+// A thread whose backlog has its next turn this soon leaves new prefetches in their sockets.
+constexpr Nanos kLongestPacedDozeNs = 200 * kMicrosecond;
 constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
@@ -45,7 +47,7 @@ Worker::Worker(Options options, Switchboard& board, Wire& wire,
       wire_(wire),
       wake_others_(std::move(wake_others)),
       may_doze_(!options_.spin && options_.delay_ns >= kLongDelayNs),
-      poller_(may_doze_),
+      poller_(may_doze_ || options_.duty == Duty::kPrefetches),
       delay_line_(wire, options_.delay_ns, may_doze_) {}
 
 Worker* Worker::current(const Switchboard& board) {
@@ -397,8 +399,13 @@ Nanos Worker::machine_due() const {
 
 bool Worker::should_poll(Nanos now) {
   const bool expects_answer = std::ranges::any_of(sources_, &WorkSource::expects_answer);
-  return (polling_->should_poll(now, delay_line_.next_due(), expects_answer) && !may_doze_) ||
+  return (polling_->should_poll(now, delay_line_.next_due(), expects_answer) && !may_doze_ &&
+          !waits_for_link()) ||
          !errands_.flushes.empty();
+}
+
+bool Worker::waits_for_link() const {
+  return board_.is_paced() && options_.lanes.size() == 1 && options_.lanes[0] == Lane::kBulk;
 }
 
 std::span<const epoll_event> Worker::sleep(Nanos now) {
@@ -417,7 +424,10 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   asleep_until_ = until;
   const Nanos timeout_ns = until == kNever ? kNever : until - now;
   last_look_.before_sleep();
-  const auto events = dozes ? poller_.doze(timeout_ns) : poller_.wait(timeout_ns);
+  // They would only join the backlog, and each would cost a wake-up.
+  const bool has_enough =
+      options_.duty == Duty::kPrefetches && waits_for_link() && timeout_ns <= kLongestPacedDozeNs;
+  const auto events = dozes || has_enough ? poller_.doze(timeout_ns) : poller_.wait(timeout_ns);
   last_look_.after_sleep();
   if (may_doze_ && events.size() < Poller::kMostEvents) drained_at_ = clock_now();
   asleep_until_ = kAwake;

@@ -75,6 +75,7 @@ class Worker {
 
   [[nodiscard]] Nanos machine_due() const;
   [[nodiscard]] bool should_poll(Nanos now);
+  [[nodiscard]] bool waits_for_link() const;
   std::span<const epoll_event> sleep(Nanos now);
 
   const Options options_;

@@ -23,6 +23,7 @@ class DemandReads final : public Machine {
   void on_closed(LinkId link, Nanos now) override;
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
+  [[nodiscard]] bool is_paced() const override { return scheduler_->is_paced(); }
 
   // These need no lock. The first answers a single read outside the scheduler's order, for a thread
   // that can't get the lock. It gives null for anything else, and once the link is full.

@@ -23,6 +23,7 @@ class Server final : public Machine {
   void on_closed(LinkId link, Nanos now) override;
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
+  [[nodiscard]] bool is_paced() const override { return replica_.scheduler->is_paced(); }
 
   // For when the kernel is slow to provide memory. Rebuilding and batches of writes can wait for
   // that, and reads can't.

@@ -77,7 +77,10 @@ void Echoes::answered(LinkId link, const Echo& echo, Pacer& pacer, Nanos now) {
   const Nanos lag_ns = std::min(both_ways_ns, way_out_ns);
   peer->second.way_out.raise_to(out_ns - lag_ns);
   rank(sent, lag_ns, control, now);
-  if (sent.lane == Lane::kDemand) return hear_witness(sent, lag_ns, control);
+  if (sent.lane == Lane::kDemand) {
+    if (leeway_ != nullptr) leeway_->note_round_trip(round_trip_ns);
+    return hear_witness(sent, lag_ns, control);
+  }
   control.add({sent.at, sent.bytes, lag_ns, round_trip_ns - both_ways_ns,
                is_peers_own(sent, lag_ns, control)},
               pacer.all_bytes(), now);

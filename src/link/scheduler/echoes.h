@@ -20,6 +20,7 @@ class Echoes {
   // Both sides may time one link, so their ids lie far apart.
   explicit Echoes(WireSharing sharing = {})
       : witness_for_(std::move(sharing.witness_for)),
+        leeway_(sharing.wire != nullptr ? &sharing.wire->leeway : nullptr),
         last_id_(static_cast<std::uint64_t>(sharing.side) << 62) {}
 
   // Bulk traffic is about to go on this link. The pacer has counted those bytes.
@@ -53,6 +54,7 @@ class Echoes {
 
   std::array<Sent, 1024> sent_;  // By id. An older answer is ignored.
   std::function<LinkId(LinkId)> witness_for_;
+  Leeway* leeway_;
   std::uint64_t last_id_;
   Nanos next_at_ = 0;
   Nanos next_witness_at_ = 0;

@@ -28,13 +28,14 @@ class LinkPaces {
     const auto pace = paces_.find(link);
     return pace == paces_.end() ? 0 : std::min(pace->second.rests_until, pace->second.until);
   }
-  void spend(LinkId link, std::uint32_t bytes, Nanos now) {
+  void spend(LinkId link, std::uint32_t bytes, double leeway_bytes, Nanos now) {
     const auto found = paces_.find(link);
     if (found == paces_.end()) return;
     Pace& pace = found->second;
     if (now >= pace.until) return forget(link);
-    pace.next_at = std::max(pace.next_at, now - pace.time_for(kBurstBytes)) + pace.time_for(bytes);
-    if (pace.next_at > now) pace.rests_until = pace.next_at + pace.time_for(kBurstBytes / 2);
+    const double burst = kBurstBytes + leeway_bytes;
+    pace.next_at = std::max(pace.next_at, now - pace.time_for(burst)) + pace.time_for(bytes);
+    if (pace.next_at > now) pace.rests_until = pace.next_at + pace.time_for(burst / 2);
   }
 
  private:

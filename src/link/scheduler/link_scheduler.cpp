@@ -132,6 +132,11 @@ class FairScheduler final : public LinkScheduler {
     return std::max(due, prefetches_.first_rest_ends());
   }
 
+  [[nodiscard]] bool is_paced() const override {
+    return pacer_.leeway_bytes() > 0 && (!batch_.order.empty() || !prefetchers_.empty() ||
+                                         prefetches_.first_rest_ends() != kNever);
+  }
+
   void set_weights(const std::vector<TenantWeight>& weights) override {
     shares_.set_weights(weights);
     for (Flow flow = 0; flow < shares_.flows(); ++flow) {
@@ -349,7 +354,7 @@ class FairScheduler final : public LinkScheduler {
         return true;
       }
       if (paces_.rests_until(transfer.link) > now) return false;
-      paces_.spend(transfer.link, transfer.bytes, now);
+      paces_.spend(transfer.link, transfer.bytes, pacer_.leeway_bytes(), now);
       sent += spend(send.emplace_back(transfer).bytes);
       return true;
     };

@@ -64,6 +64,8 @@ class LinkScheduler {
   [[nodiscard]] virtual Nanos demand_overdue_at() const { return kNever; }
   // When the bulk lane would be due if no single read waited.
   [[nodiscard]] virtual Nanos bulk_due() const { return next_due(Lane::kBulk); }
+  // As in Machine.
+  [[nodiscard]] virtual bool is_paced() const { return false; }
   // A peer's answer to a question.
   virtual void answered(LinkId /*link*/, const Echo& /*echo*/, Nanos /*now*/) {}
   // How fast the link's node can take prefetches, for the next kAllowanceLifeNs. 0: at any rate.

@@ -22,6 +22,7 @@ void publish(std::atomic<T>& place, T value) {
 }  // namespace
 
 std::uint32_t Neighbour::before_pick(Pacer& pacer, WireLoad load, Nanos now) {
+  pacer.set_leeway(load.is_short_of_cores ? wire_.leeway.bytes(pacer.ceiling_bytes_per_ns()) : 0);
   if (!is_reads()) count_strays(pacer, load, now);
   pacer.set_wire_busy(wire_.idle_at() - static_cast<double>(now));
 
@@ -47,7 +48,7 @@ void Neighbour::count_strays(const Pacer& pacer, WireLoad load, Nanos now) {
   stray_bytes_ +=
       static_cast<double>(static_cast<std::int64_t>(strays - std::exchange(seen_strays_, strays)));
   const Nanos from = std::exchange(looked_at_, now);
-  const Nanos room_ns = now + pacer.wire_time_for(kWireBurstBytes) -
+  const Nanos room_ns = now + pacer.wire_time_for(kWireBurstBytes + pacer.leeway_bytes()) -
                         std::max(static_cast<Nanos>(wire_.idle_at()), from);
   const Nanos held_ns = std::min(pacer.wire_time_for(stray_bytes_), room_ns);
   if (held_ns > 0) wire_.hold(from, static_cast<double>(held_ns));

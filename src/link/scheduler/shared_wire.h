@@ -8,6 +8,7 @@
 
 #include "link/link.h"
 #include "link/scheduler/bystander.h"
+#include "link/scheduler/leeway.h"
 
 namespace ff {
 
@@ -34,7 +35,8 @@ class SharedWire {
   // Takes room for what no scheduler can pick at present. False if a burst is queued already.
   bool try_take(std::uint32_t bytes, double gbps, Nanos now) {
     const double ns_per_byte = 8 / gbps;
-    if (idle_at() > static_cast<double>(now) + 2 * kWireBurstBytes * ns_per_byte) return false;
+    const double most_bytes = 2 * kWireBurstBytes + leeway.bytes(gbps / 8);
+    if (idle_at() > static_cast<double>(now) + most_bytes * ns_per_byte) return false;
     hold(now, bytes * ns_per_byte);
     picked_bytes += bytes;
     return true;
@@ -52,6 +54,7 @@ class SharedWire {
   std::array<std::atomic<double>, 2> reads_leads{};
   std::atomic<std::uint64_t> picked_bytes = 0;
   alignas(64) Bystander bystander;  // The side of reads chooses it.
+  alignas(64) Leeway leeway;
 
  private:
   std::atomic<double> idle_at_ = 0;
