@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include "base/error.h"
+#include "base/trial.h"
 #include "link/echo.h"
 #include "net/memory_reserve.h"
 #include "net/socket.h"
@@ -405,7 +406,8 @@ bool Worker::should_poll(Nanos now) {
 }
 
 bool Worker::waits_for_link() const {
-  return board_.is_paced() && options_.lanes.size() == 1 && options_.lanes[0] == Lane::kBulk;
+  const bool poll = trial(1);
+  return !poll && board_.is_paced() && options_.lanes.size() == 1 && options_.lanes[0] == Lane::kBulk;
 }
 
 std::span<const epoll_event> Worker::sleep(Nanos now) {
@@ -425,7 +427,8 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   const Nanos timeout_ns = until == kNever ? kNever : until - now;
   last_look_.before_sleep();
   // They would only join the backlog, and each would cost a wake-up.
-  const bool has_enough =
+  const bool nodoze = trial(2);
+  const bool has_enough = !nodoze &&
       options_.duty == Duty::kPrefetches && waits_for_link() && timeout_ns <= kLongestPacedDozeNs;
   const auto events = dozes || has_enough ? poller_.doze(timeout_ns) : poller_.wait(timeout_ns);
   last_look_.after_sleep();

@@ -1,6 +1,8 @@
 #include "link/scheduler/neighbour.h"
 
 #include <algorithm>
+#include <cstdio>
+#include "base/trial.h"
 
 namespace ff {
 namespace {
@@ -23,6 +25,11 @@ void publish(std::atomic<T>& place, T value) {
 
 std::uint32_t Neighbour::before_pick(Pacer& pacer, WireLoad load, Nanos now) {
   pacer.set_leeway(load.is_short_of_cores ? wire_.leeway.bytes(pacer.ceiling_bytes_per_ns()) : 0);
+  const double fixed = (trial(0) - 1.0) * kWireBlockBytes;
+  if (fixed >= 0) pacer.set_leeway(fixed);
+  static thread_local Nanos at; static thread_local double sum, n, sc;
+  sum += pacer.leeway_bytes() / 4096; ++n; sc += load.is_short_of_cores;
+  if (now > at + kSecond) { if (n > 1000) fprintf(stderr, "LEE side %d picks %.0f blocks %.1f scarce %.2f\n", is_reads(), n, sum / n, sc / n); at = now; sum = n = sc = 0; }
   if (!is_reads()) count_strays(pacer, load, now);
   pacer.set_wire_busy(wire_.idle_at() - static_cast<double>(now));
 
