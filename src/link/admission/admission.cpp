@@ -233,8 +233,9 @@ class FairAdmission final : public Admission {
       asker.place = Place::kInTurn;
       asker.has_more = false;
       const std::uint32_t most = jobs_asking_.is_shared(now_) ? kSharedTurnBytes : kLoneTurnBytes;
-      const std::uint32_t longest =
-          traffic == TrafficClass::kBatch ? most : std::min(most, pacer_.longest_turn_bytes());
+      // Servers that hold prefetches back send them at their own pace, however they were asked for.
+      const bool is_spread = traffic == TrafficClass::kBatch || allowances_.are_binding(now_);
+      const std::uint32_t longest = is_spread ? most : std::min(most, pacer_.longest_turn_bytes());
       const std::uint32_t room = std::min(longest, job.room(traffic));
       const std::uint32_t bytes = pacer_.turn_bytes(line.order.share(flow), room);
       pacer_.spend(Lane::kBulk, bytes);

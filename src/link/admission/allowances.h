@@ -17,6 +17,7 @@ class Allowances {
   void add(const Answer& answer, double link_bytes_per_ns, Nanos now);
   // In bytes a nanosecond. 0: there is no limit.
   [[nodiscard]] double of(ServerId source, Nanos now) const;
+  [[nodiscard]] bool are_binding(Nanos now) const { return now < binding_until_; }
   // What a byte that the node asks for ahead costs of its link.
   [[nodiscard]] double price(Nanos now) const;
 
