@@ -29,6 +29,13 @@ void FairQueue::wake(Flow flow, double weight, double credit_bytes) {
   settle_at(heap_.size() - 1, {std::max(state.tag, earliest), flow});
 }
 
+void FairQueue::resume(Flow flow, double weight, double credit_bytes) {
+  const bool is_alone = heap_.empty();
+  wake(flow, weight, credit_bytes);
+  if (is_alone)
+    heap_.front().tag = std::max(flows_[flow].tag, virtual_time_ - credit_bytes / weight);
+}
+
 // A flow that had the link nearly to itself took long turns. Beside a heavier newcomer, it would
 // take many times as long to pay for the last of them.
 void FairQueue::shorten_leads(double credit) {

@@ -18,6 +18,8 @@ class FairQueue {
   // The flow has work. Harmless if it is already waiting. A flow that was away may catch up on its
   // share of the last `credit_bytes` that the link carried, and on nothing earlier.
   void wake(Flow flow, double weight, double credit_bytes);
+  // The same for one that had work all along. It may catch up even if no other waits just now.
+  void resume(Flow flow, double weight, double credit_bytes);
   // Ends this flow's turn. `more`: it is still waiting.
   void served(Flow flow, std::uint32_t bytes, bool more);
   // The new weight counts from now, not from the flow's next turn, which may be far off.

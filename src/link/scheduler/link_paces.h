@@ -22,9 +22,11 @@ class LinkPaces {
   }
   void forget(LinkId link) { paces_.erase(link); }
 
-  [[nodiscard]] bool has_room(LinkId link, Nanos now) const {
+  // A link that has run out of room waits until it has enough for several blocks, which share a
+  // send. That time is the same for all tenants, or the room would go to whoever looked first.
+  [[nodiscard]] Nanos rests_until(LinkId link) const {
     const auto pace = paces_.find(link);
-    return pace == paces_.end() || std::min(pace->second.next_at, pace->second.until) <= now;
+    return pace == paces_.end() ? 0 : std::min(pace->second.rests_until, pace->second.until);
   }
   void spend(LinkId link, std::uint32_t bytes, Nanos now) {
     const auto found = paces_.find(link);
@@ -32,11 +34,7 @@ class LinkPaces {
     Pace& pace = found->second;
     if (now >= pace.until) return forget(link);
     pace.next_at = std::max(pace.next_at, now - pace.time_for(kBurstBytes)) + pace.time_for(bytes);
-  }
-  // A link with no room waits until it has enough for several blocks, which share a send.
-  [[nodiscard]] Nanos rest_until(LinkId link) const {
-    const Pace& pace = paces_.at(link);
-    return std::min(pace.next_at + pace.time_for(kBurstBytes / 2), pace.until);
+    if (pace.next_at > now) pace.rests_until = pace.next_at + pace.time_for(kBurstBytes / 2);
   }
 
  private:
@@ -45,6 +43,7 @@ class LinkPaces {
   struct Pace {
     double bytes_per_ns = 0;
     Nanos next_at = 0;
+    Nanos rests_until = 0;
     Nanos until = 0;
 
     [[nodiscard]] Nanos time_for(double bytes) const {

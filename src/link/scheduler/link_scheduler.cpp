@@ -5,6 +5,7 @@
 #include "link/scheduler/echoes.h"
 #include "link/scheduler/link_paces.h"
 #include "link/scheduler/neighbour.h"
+#include "link/scheduler/prefetch_queues.h"
 #include "link/scheduler/tenant_queues.h"
 #include "link/scheduler/unprotected.h"
 #include "link/shares.h"
@@ -14,7 +15,6 @@ namespace {
 
 // What may wait. A tenant's requests come from all its jobs on all nodes.
 constexpr std::size_t kDemandQueueBytes = 65536UL * kWireBlockBytes;
-constexpr std::size_t kPrefetchQueueBytes = 32768UL * kWireBlockBytes;
 // Lets a short burst of a quiet tenant's demand pass a tenant that never stops.
 constexpr double kDemandCreditBytes = 64 * kWireBlockBytes;
 constexpr std::size_t kLightQueueBlocks = 4;
@@ -40,8 +40,6 @@ constexpr double kLongestLeadBlocks = 32;
 constexpr double kUnsentBytes = 32 * kWireBlockBytes;
 // Bounds the time for which one pick holds the machine's lock.
 constexpr std::size_t kDropsPerPick = 64;
-// How far a tenant's queue is searched for a prefetch whose node can take it.
-constexpr std::size_t kSearchedPrefetches = 64;
 
 class FairScheduler final : public LinkScheduler {
  public:
@@ -65,30 +63,18 @@ class FairScheduler final : public LinkScheduler {
   }
 
   bool withdraw(const Transfer& prefetch) override {
-    TransferQueue& queue = prefetch_.of(shares_.flow_of(prefetch.tenant));
-    // Tasks rise on each link, so the search for one that has been sent ends early.
-    const auto found = std::ranges::find_if(queue, [&](const Transfer& transfer) {
-      return transfer.link == prefetch.link && transfer.kind == prefetch.kind &&
-             transfer.task >= prefetch.task;
-    });
-    if (found == queue.end() || found->task != prefetch.task) return false;
-    queue.erase(found);
-    return true;
+    return prefetches_.withdraw(shares_.flow_of(prefetch.tenant), prefetch);
   }
-
   void expire_if(const std::function<bool(const Transfer&)>& matches) override {
-    for (TransferQueue& queue : prefetch_.waiting) {
-      for (Transfer& transfer : queue) {
-        if (matches(transfer)) transfer.deadline = 0;
-      }
-    }
+    prefetches_.expire_if(matches);
   }
 
   [[nodiscard]] std::size_t waiting_demand() const override { return all_demand_; }
 
   std::optional<Question> pick(Lane lane, Nanos now, WireLoad wire, std::vector<Transfer>& send,
                                std::vector<Transfer>& dropped) override {
-    FF_ASSERT(demand_.is_in_order(now) && batch_.is_in_order(now) && prefetch_.is_in_order(now));
+    FF_ASSERT(demand_.is_in_order(now) && batch_.is_in_order(now));
+    FF_ASSERT(is_prefetcher_in_order(now));
     unspent_bytes_ +=
         static_cast<double>(wire.offered_bytes - std::exchange(offered_bytes_, wire.offered_bytes));
     pacer_.advance(now, std::max(unspent_bytes_, 0.0));
@@ -141,8 +127,8 @@ class FairScheduler final : public LinkScheduler {
                  batch_.order.empty() ? prefetches_wait_until() : demand_waits_until(Lane::kBulk));
     if (!rebuild_.empty()) return std::min(due, rebuild_floor_at_);
     if (!batch_.order.empty()) return due;
-    if (!prefetch_.order.empty()) return std::max(due, absences_.idle_until());
-    return prefetch_.resting.empty() ? kNever : std::max(due, prefetch_.resting.begin()->first);
+    if (!prefetchers_.empty()) return std::max(due, absences_.idle_until());
+    return std::max(due, prefetches_.first_rest_ends());
   }
 
   void set_weights(const std::vector<TenantWeight>& weights) override {
@@ -150,12 +136,10 @@ class FairScheduler final : public LinkScheduler {
     for (Flow flow = 0; flow < shares_.flows(); ++flow) {
       demand_.order.reweigh(flow, shares_.weight(flow, TrafficClass::kDemand));
       batch_.order.reweigh(flow, shares_.weight(flow, TrafficClass::kDemand));
-      prefetch_.order.reweigh(flow, shares_.weight(flow, TrafficClass::kPrefetch));
+      prefetchers_.reweigh(flow, prefetch_weight(flow));
     }
   }
-  void settle(const Usage& usage, Nanos now) override {
-    shares_.settle(usage, now, prefetch_.order);
-  }
+  void settle(const Usage& usage, Nanos now) override { shares_.settle(usage, now, prefetchers_); }
   [[nodiscard]] double accuracy(TenantId tenant) const override { return shares_.accuracy(tenant); }
 
  private:
@@ -178,20 +162,31 @@ class FairScheduler final : public LinkScheduler {
   }
 
   bool push_prefetch(Flow flow, const Transfer& transfer, Nanos now) {
-    TransferQueue& queue = prefetch_.of(flow);
-    if (!queue.push(transfer, kPrefetchQueueBytes)) return false;
-    if (queue.size() > 1) return true;
-    absences_.returned(flow, now);
-    wake_prefetcher(flow);
+    if (!prefetches_.push(flow, transfer)) return false;
+    if (prefetches_.size(flow) == 1) absences_.returned(flow, now);
+    if (has_lost_its_place(flow))
+      prefetchers_.wake(flow, prefetch_weight(flow), pacer_.credit_bytes());
     return true;
   }
 
-  void wake_prefetcher(Flow flow) {
-    if (prefetch_.waiting[flow].empty()) return;
-    next_links_.resize(prefetch_.waiting.size());
-    next_links_[flow] = prefetch_.waiting[flow].front().link;
-    prefetch_.order.wake(flow, shares_.weight(flow, TrafficClass::kPrefetch),
-                         pacer_.credit_bytes());
+  // Tenants whose nodes could take nothing were never idle, so they keep what they are owed.
+  void end_rests(Nanos now) {
+    while (prefetches_.first_rest_ends() <= now) {
+      const Flow flow = prefetches_.end_rest();
+      if (has_lost_its_place(flow))
+        prefetchers_.resume(flow, prefetch_weight(flow), pacer_.credit_bytes());
+    }
+  }
+
+  [[nodiscard]] double prefetch_weight(Flow flow) const {
+    return shares_.weight(flow, TrafficClass::kPrefetch);
+  }
+  [[nodiscard]] bool has_lost_its_place(Flow flow) const {
+    return !prefetchers_.is_waiting(flow) && prefetches_.next_link(flow) != kNoLink;
+  }
+  // It checks one in turn, to stay cheap.
+  [[nodiscard]] bool is_prefetcher_in_order(std::uint64_t turn) const {
+    return !has_lost_its_place(static_cast<Flow>(mix(turn) % (shares_.flows() + 1)));
   }
 
   bool push_rebuild(const Transfer& transfer, Nanos now) {
@@ -253,8 +248,7 @@ class FairScheduler final : public LinkScheduler {
   void fill_room(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     const std::size_t drop_limit = dropped.size() + kDropsPerPick;
     LinkId link = kNoLink;  // Of the last prefetch.
-    for (auto& rests = prefetch_.resting; !rests.empty() && rests.begin()->first <= now;)
-      wake_prefetcher(rests.extract(rests.begin()).value().second);
+    end_rests(now);
     if (!batch_.order.empty() && now < demand_waits_until(Lane::kBulk)) return;
     while (!batch_.order.empty() && pacer_.bulk_room() > 0)
       batch_turn(pacer_.bulk_room(), now, send);
@@ -263,12 +257,12 @@ class FairScheduler final : public LinkScheduler {
     while (pacer_.bulk_room() > 0 && dropped.size() < drop_limit) {
       const bool is_rebuilds_turn = now >= rebuild_cap_at_ && rebuild_lead_ <= 0;
       const bool may_prefetch =
-          !prefetch_.order.empty() && !absences_.holds(prefetch_.order.waiting_weight(), now);
+          !prefetchers_.empty() && !absences_.holds(prefetchers_.waiting_weight(), now);
       if (!rebuild_.empty() && (is_rebuilds_turn || !may_prefetch)) {
         rebuild_turn(pacer_.bulk_room(), now, send);
       } else if (may_prefetch) {
         const Flow flow = next_prefetcher(link);
-        link = next_links_[flow];
+        link = prefetches_.next_link(flow);
         prefetch_turn(flow, now, send, dropped, drop_limit);
       } else {
         return;
@@ -329,54 +323,47 @@ class FairScheduler final : public LinkScheduler {
   }
 
   [[nodiscard]] Flow next_prefetcher(LinkId link) const {
-    if (link == kNoLink) return prefetch_.order.front();
-    return prefetch_.order.near_front(kEarlyTurnNs * pacer_.control().bytes_per_ns(),
-                                      [&](Flow flow) { return next_links_[flow] == link; });
+    if (link == kNoLink) return prefetchers_.front();
+    return prefetchers_.near_front(kEarlyTurnNs * pacer_.control().bytes_per_ns(),
+                                   [&](Flow flow) { return prefetches_.next_link(flow) == link; });
   }
 
   void prefetch_turn(Flow flow, Nanos now, std::vector<Transfer>& send,
                      std::vector<Transfer>& dropped, std::size_t drop_limit) {
-    TransferQueue& queue = prefetch_.waiting[flow];
     const double share =
-        prefetch_.order.share(flow) / (1 + absences_.weight() / prefetch_.order.waiting_weight());
+        prefetchers_.share(flow) / (1 + absences_.weight() / prefetchers_.waiting_weight());
     const std::uint32_t turn = pacer_.turn_bytes(share, pacer_.bulk_room());
     std::uint32_t sent = 0;
-    bool rests = false;
-    while (sent < turn && !queue.empty() && dropped.size() < drop_limit && !rests) {
-      if (queue.front().deadline < now) {
-        dropped.push_back(queue.pop());
-      } else if (paces_.has_room(queue.front().link, now)) {
-        paces_.spend(queue.front().link, queue.front().bytes, now);
-        sent += send_front(queue, send);
-      } else if (!bring_forward_one_with_room(queue, now)) {
-        rests = true;
-        prefetch_.resting.emplace(paces_.rest_until(queue.front().link), flow);
+    const auto goes_on = [&] { return sent < turn && dropped.size() < drop_limit; };
+    const auto take = [&](const Transfer& transfer) {
+      if (!goes_on()) return false;
+      if (transfer.deadline < now) {
+        dropped.push_back(transfer);
+        return true;
       }
+      if (paces_.rests_until(transfer.link) > now) return false;
+      paces_.spend(transfer.link, transfer.bytes, now);
+      sent += spend(send.emplace_back(transfer).bytes);
+      return true;
+    };
+    for (LinkId link = kNoLink; goes_on() && (link = prefetches_.next_link(flow)) != kNoLink;) {
+      const Nanos rests_until = paces_.rests_until(link);
+      rests_until > now ? prefetches_.rest(flow, rests_until) : prefetches_.pop_while(flow, take);
     }
-    if (!queue.empty()) {
-      next_links_[flow] = queue.front().link;
-    } else if (sent != 0) {
-      absences_.ran_out(flow, shares_.weight(flow, TrafficClass::kPrefetch), send.back().link,
+    if (sent != 0 && prefetches_.size(flow) == 0) {
+      absences_.ran_out(flow, prefetch_weight(flow), send.back().link,
                         pacer_.control().round_trip_ns() + pacer_.control().slack_ns(), now);
     }
-    prefetch_.order.served(flow, sent, !queue.empty() && !rests);
+    prefetchers_.served(flow, sent, prefetches_.next_link(flow) != kNoLink);
     add_rebuild_lead(-kRebuiltPerPrefetch * sent / kWireBlockBytes);
-  }
-
-  // One of a tenant's nodes must not hold up its others.
-  bool bring_forward_one_with_room(TransferQueue& queue, Nanos now) const {
-    const auto end =
-        queue.begin() + static_cast<std::ptrdiff_t>(std::min(queue.size(), kSearchedPrefetches));
-    const auto found = std::find_if(queue.begin(), end, [&](const Transfer& transfer) {
-      return paces_.has_room(transfer.link, now);
-    });
-    if (found != end) queue.advance(found);
-    return found != end;
   }
 
   std::uint32_t send_front(TransferQueue& queue, std::vector<Transfer>& send,
                            Lane lane = Lane::kBulk) {
-    const std::uint32_t bytes = send.emplace_back(queue.pop()).bytes;
+    return spend(send.emplace_back(queue.pop()).bytes, lane);
+  }
+
+  std::uint32_t spend(std::uint32_t bytes, Lane lane = Lane::kBulk) {
     pacer_.spend(lane, bytes);
     unspent_bytes_ -= bytes;
     picked_.bytes += bytes;
@@ -401,8 +388,8 @@ class FairScheduler final : public LinkScheduler {
   TenantQueues batch_;
   std::uint32_t singles_since_batch_ = 0;  // Sent while a batch waited.
   Nanos batch_floor_at_ = 0;               // From then on, batches are below their floor.
-  TenantQueues prefetch_;
-  std::vector<LinkId> next_links_;  // By flow: where its oldest prefetch goes. Only a hint.
+  PrefetchQueues prefetches_;
+  FairQueue prefetchers_;  // A tenant that has nothing to send leaves it at its next turn.
   TransferQueue rebuild_;
   Nanos rebuild_floor_at_ = 0;  // From then on, rebuild is below its floor.
   Nanos rebuild_cap_at_ = 0;    // Until then, it is at its cap.

@@ -1,7 +1,5 @@
-// Where transfers wait for a server's link.
+// Where demand and rebuilds wait for a server's link.
 #pragma once
-
-#include <absl/container/btree_set.h>
 
 #include <algorithm>
 #include <deque>
@@ -13,8 +11,6 @@ namespace ff {
 
 class TransferQueue {
  public:
-  using Iterator = std::deque<Transfer>::iterator;
-
   // False if it is full.
   bool push(const Transfer& transfer, std::size_t limit_bytes) {
     if (bytes_ >= limit_bytes || size() >= kMostTransfers) return false;
@@ -28,8 +24,6 @@ class TransferQueue {
     transfers_.pop_front();
     return transfer;
   }
-  // Moves a transfer to the front. The others keep their order.
-  void advance(const Iterator& at) { std::rotate(begin(), at, std::next(at)); }
   // Moves reads for the first one's link up behind it, until they make up so many bytes. A send
   // costs as much as five blocks, so short reads that took turns among their nodes could not fill a
   // link.
@@ -37,10 +31,11 @@ class TransferQueue {
     const auto shares_send = [link = front().link](const Transfer& each) {
       return each.link == link;
     };
-    const auto last = begin() + static_cast<std::ptrdiff_t>(std::min(size(), kSearchedTransfers));
-    auto found = begin();
+    const auto first = transfers_.begin();
+    const auto last = first + static_cast<std::ptrdiff_t>(std::min(size(), kSearchedTransfers));
+    auto found = first;
     std::uint32_t gathered = 0;
-    for (auto place = begin(); gathered < bytes; gathered += place++->bytes) {
+    for (auto place = first; gathered < bytes; gathered += place++->bytes) {
       found = std::find_if(found, last, shares_send);
       if (found == last || found->kind != TransferKind::kDemandSlice) return;
       const Transfer read = *found;
@@ -48,16 +43,10 @@ class TransferQueue {
       *place = read;
     }
   }
-  void erase(const Iterator& at) {
-    bytes_ -= at->bytes;
-    transfers_.erase(at);
-  }
 
   [[nodiscard]] bool empty() const { return transfers_.empty(); }
   [[nodiscard]] std::size_t size() const { return transfers_.size(); }
   [[nodiscard]] const Transfer& front() const { return transfers_.front(); }
-  Iterator begin() { return transfers_.begin(); }
-  Iterator end() { return transfers_.end(); }
 
  private:
   static constexpr std::size_t kMostTransfers = 65536;  // However small they are.
@@ -71,8 +60,6 @@ class TransferQueue {
 struct TenantQueues {
   FairQueue order;
   std::vector<TransferQueue> waiting;  // By flow.
-  // Tenants that are out of the order until then, since their nodes can take nothing.
-  absl::btree_set<std::pair<Nanos, Flow>> resting;
 
   TransferQueue& of(Flow flow) {
     if (flow >= waiting.size()) waiting.resize(flow + 1);
@@ -82,8 +69,7 @@ struct TenantQueues {
   [[nodiscard]] bool is_in_order(std::uint64_t turn) const {
     if (waiting.empty()) return order.empty();
     const auto flow = static_cast<Flow>(mix(turn) % waiting.size());
-    return waiting[flow].empty() || order.is_waiting(flow) ||
-           std::ranges::any_of(resting, [&](const auto& rest) { return rest.second == flow; });
+    return waiting[flow].empty() || order.is_waiting(flow);
   }
 };
 
