@@ -81,6 +81,7 @@ void Agent::advance(Lane lane, Nanos now) {
     dispatch(kBytesAtOnce, now);
     return prefetches_.advance(now);
   }
+  if (uses_.forget_unused(node_.calls.ended_below())) publish_uses(now);
   node_.servers.advance(now);
   writes_.advance(now);
   node_.calls.advance(node_.servers, node_.map(), now);

@@ -142,6 +142,9 @@ class Agent final : public Machine {
   void confirm_rights(Nanos now);
   void send_heartbeat(Nanos now);
   void update_needs(Nanos now);
+  void add_use(const OpenRegion& open, Nanos now);
+  void remove_use(const OpenRegion& open);
+  void publish_uses(Nanos now);
   void on_grant(ServerId server, LinkId link, const Grant& grant, Nanos now);
   void on_map(const MapPtr& map, Nanos now);
   void on_news(const CatalogNews& news, Nanos now);
@@ -162,6 +165,7 @@ class Agent final : public Machine {
   // Counted once for each job that has them open.
   std::size_t open_regions_ = 0;
   std::size_t leased_regions_ = 0;
+  BandUses uses_;
   JobId last_job_ = 0;
   Nanos next_heartbeat_ = 0;
   Epoch enforced_ = 0;

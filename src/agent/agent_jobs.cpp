@@ -58,6 +58,7 @@ void Agent::open(Job& job, const RegionInfo& region, Nanos now) {
     reclaimer_.on_opened(job, region.id);
     ++open_regions_;
     leased_regions_ += open->second.is_sealed() ? 0 : 1;
+    add_use(open->second, now);
     update_needs(now);
   } else {
     update(job, region, now);
@@ -88,6 +89,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
   --open_regions_;
   // No renewal will say that the last calls have ended.
   if (open->second.is_leased() && --leased_regions_ == 0) writes_.report_ended(now);
+  remove_use(open->second);
   job.regions.erase(open);
   reclaimer_.on_closed(job, region, now);
   update_needs(now);
@@ -111,6 +113,16 @@ void Agent::update_needs(Nanos now) {
   node_.servers.set_needs(open_regions_ != 0 || needs_leases, needs_leases, now);
 }
 
+void Agent::add_use(const OpenRegion& open, Nanos now) {
+  if (uses_.add(open.info, open.is_leased())) publish_uses(now);
+}
+
+void Agent::remove_use(const OpenRegion& open) {
+  uses_.remove(open.info, open.is_leased(), node_.calls.last_id());
+}
+
+void Agent::publish_uses(Nanos now) { node_.servers.set_uses(uses_.of_servers(node_.map()), now); }
+
 Epoch Agent::end_loading(Job& job, RegionId region) const {
   const auto found = job.regions.find(region);
   if (found == job.regions.end()) fail(FF_NOT_FOUND, "the region is not open");
@@ -130,15 +142,18 @@ Epoch Agent::end_loading(Job& job, RegionId region) const {
 void Agent::update(Job& job, const RegionInfo& region, Nanos now) {
   const auto open = job.regions.find(region.id);
   if (open == job.regions.end() || open->second.is_sealed()) return;
+  remove_use(open->second);
   if (region.sealed_epoch == 0) {
     take_growth(open->second.info, region);
+    add_use(open->second, now);
     return entitle(job, region.id);
   }
   open->second.info = region;
+  open->second.has_unsealed_handles = open->second.handles > 1;
+  add_use(open->second, now);
   entitle(job, region.id);
   // What it cached or asked for while loading needs leases, which may now end.
   restart_reads(job, region.id, now);
-  open->second.has_unsealed_handles = open->second.handles > 1;
   if (!open->second.is_leased()) --leased_regions_;
   update_needs(now);
 }

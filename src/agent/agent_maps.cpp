@@ -58,6 +58,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   node_.couriers.on_map(*old, map);
   node_.servers.on_map();
   node_.admission->set_weights(map->weights);
+  publish_uses(now);  // Before a term names a server whose lease `all_until` doesn't count.
   if (old->shards.empty()) {
     drop_shards_if([](ShardId /*shard*/) { return true; }, now);
   } else {
@@ -67,7 +68,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   if (map->tenant_horizon != old->tenant_horizon || map->losses != old->losses) {
     for (auto& [id, job] : node_.jobs) apply_losses(job, now);
   }
-  if (node_.servers.may_hold_leases(now)) confirm_map(*old, now);
+  confirm_map(*old, now);
   retry_blocked(now);
 }
 
@@ -103,8 +104,10 @@ void Agent::confirm_map(const ClusterMap& old, Nanos now) {
     if (!config.merging) continue;
     for (const ServerId base : config.bases) waits[base] = true;
   }
-  for (std::size_t server = 0; server < waits.size(); ++server) {
-    if (waits[server]) node_.servers.renew(static_cast<ServerId>(server), now);
+  for (std::size_t index = 0; index < waits.size(); ++index) {
+    const auto server = static_cast<ServerId>(index);
+    if (waits[server] && node_.servers.may_hold_lease(server, now))
+      node_.servers.renew(server, now);
   }
 }
 

@@ -1,4 +1,4 @@
-// An agent's link, lease and unreported prefetch use for each server.
+// An agent's link, lease and unreported prefetch use for each server that it uses.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -6,6 +6,7 @@
 
 #include <optional>
 
+#include "agent/band_uses.h"
 #include "agent/couriers.h"
 #include "agent/permit_keeper.h"
 #include "cache/cache_layout.h"
@@ -28,6 +29,15 @@ class ServerLinks {
     std::uint32_t fetches = 0;  // Messages of prefetched blocks that it has yet to answer.
     absl::btree_map<TenantId, Usage> usage;
     Nanos usage_sent = 0;
+    ServerUse use = ServerUse::kNone;  // By the open regions.
+    Nanos used_until = 0;              // As a relay, or by regions that may soon be opened again.
+    Nanos renewed_until = 0;           // After its use, so that it hears how the last writes ended.
+    Nanos leased_until = 0;            // The end of the last lease that was asked for.
+    std::uint64_t told_session = 0;    // What the couriers have.
+
+    [[nodiscard]] bool is_used(Nanos now) const {
+      return use != ServerUse::kNone || now < used_until;
+    }
   };
 
   // `ended_below` gives what each Renew says of the node's calls.
@@ -43,12 +53,14 @@ class ServerLinks {
   std::optional<ServerId> on_closed(LinkId link, Nanos now);
   void on_map();
 
-  // Links are kept while any region is open, and leases while any of them is writable.
+  // Links are kept while any region is open, and leases while any of them is writable,
   void set_needs(bool links, bool leases, Nanos now);
+  // and only with these servers. Call it before a program can learn of a region or a shard there.
+  void set_uses(std::span<const ServerUse> uses, Nanos now);
   void renew(ServerId server, Nanos now);
-  // Servers wait for this node until its last leases run out, even if it needs them no longer.
-  [[nodiscard]] bool may_hold_leases(Nanos now) const {
-    return wants_leases_ || now < leased_until_;
+  // A server waits for this node until its last lease runs out, even if it needs that no longer.
+  [[nodiscard]] bool may_hold_lease(ServerId server, Nanos now) const {
+    return wants_lease(server) || now < servers_[server].leased_until;
   }
   // Both are true if this revives a lease or a permit that had run out.
   bool on_permit(const Permit& permit, Nanos now);
@@ -88,9 +100,14 @@ class ServerLinks {
  private:
   void ask_around(Nanos now);
   void publish_leases();
-  void visit(std::size_t count, Nanos now);
+  void visit_next(std::size_t count, Nanos now);
+  void visit(ServerId server, Nanos now);
+  void hang_up(ServerId server, Nanos now);
+  [[nodiscard]] bool wants_lease(ServerId server) const {
+    return wants_leases_ && servers_[server].use == ServerUse::kLease;
+  }
   [[nodiscard]] bool is_holding_requests(ServerId server, Nanos now) const;
-  void set_session(ServerId server, std::uint64_t session);
+  void tell_session(ServerId server, Nanos now);
   void report_overdue_usage(Nanos now);
   void report_usage(Server& server, Nanos now);
 
@@ -108,7 +125,6 @@ class ServerLinks {
   std::vector<int> terms_of_ = std::vector<int>(kMaxServers);  // How often each is named.
   bool wants_links_ = false;
   bool wants_leases_ = false;
-  Nanos leased_until_ = 0;  // The end of the last lease that it asked for.
   std::size_t cursor_ = 0;
   Nanos shortest_lease_ns_ = timing_.lease_ns;  // A server's may differ from this agent's.
   Nanos next_round_ = kNever;

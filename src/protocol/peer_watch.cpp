@@ -15,12 +15,14 @@ constexpr std::uint8_t kOverdueForAgents = 6;
 }  // namespace
 
 PeerWatch::PeerWatch(MapFollower& maps, const Timing& timing, ServerId self,
-                     std::function<void(ServerId, Nanos)> probe)
+                     std::function<void(ServerId, Nanos)> probe,
+                     std::function<bool(ServerId)> is_in_use)
     : maps_(maps),
       round_ns_(timing.lease_ns / kRoundsPerLease),
       overdue_rounds_(self == kNoServer ? kOverdueForAgents : kOverdueForServers),
       unreachable_rounds_(overdue_rounds_ + kUnreachableToo - 1),
       probe_(std::move(probe)),
+      is_in_use_(std::move(is_in_use)),
       told_{.from = self} {}
 
 void PeerWatch::asked(ServerId server, Nanos now) {
@@ -44,13 +46,23 @@ void PeerWatch::advance(Nanos now) {
     if (rounds_[id] >= kRoundsBeforeProbes && (servers[id].up || repeats))
       probe_(static_cast<ServerId>(id), now);
   }
-  if (is_overdue) ask_all(now);
+  if (is_overdue && !reaches_most_in_use()) ask_all(now);
 
   std::vector<ServerId> found = unreachable();
   if (found == told_.unreachable && (found.empty() || !repeats)) return;
   told_.unreachable = std::move(found);
   told_.cluster_id = maps_.map().cluster_id;
   maps_.tell_controllers(told_);
+}
+
+// Then the fault is not its own, and it need not dial all the others to show that.
+bool PeerWatch::reaches_most_in_use() const {
+  const std::vector<ServerEntry>& servers = maps_.map().servers;
+  int lead = 0;
+  for (std::size_t id = 0; is_in_use_ && id < servers.size(); ++id) {
+    if (servers[id].up && is_in_use_(static_cast<ServerId>(id))) lead += rounds_[id] == 0 ? 1 : -1;
+  }
+  return lead > 0;
 }
 
 // The controllers can tell which end is at fault only if they know whom else this one can't reach.

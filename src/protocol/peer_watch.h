@@ -11,8 +11,10 @@ namespace ff {
 class PeerWatch {
  public:
   // `probe` sends a server something that it answers at once. `self` is kNoServer for an agent.
+  // `is_in_use` tells the servers that it asks all the time anyway.
   PeerWatch(MapFollower& maps, const Timing& timing, ServerId self,
-            std::function<void(ServerId, Nanos now)> probe);
+            std::function<void(ServerId, Nanos now)> probe,
+            std::function<bool(ServerId)> is_in_use = nullptr);
 
   void asked(ServerId server, Nanos now);
   void answered(ServerId server) { rounds_[server] = 0; }
@@ -22,6 +24,7 @@ class PeerWatch {
 
  private:
   void ask_all(Nanos now);
+  [[nodiscard]] bool reaches_most_in_use() const;
   [[nodiscard]] std::vector<ServerId> unreachable() const;
 
   MapFollower& maps_;
@@ -29,6 +32,7 @@ class PeerWatch {
   std::uint8_t overdue_rounds_;
   std::uint8_t unreachable_rounds_;
   std::function<void(ServerId, Nanos)> probe_;
+  std::function<bool(ServerId)> is_in_use_;
   // For each server, 0 if it owes no answer, and else one more than the rounds that it has owed it.
   std::vector<std::uint8_t> rounds_ = std::vector<std::uint8_t>(kMaxServers);
   std::uint64_t round_ = 0;

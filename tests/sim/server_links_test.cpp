@@ -48,6 +48,7 @@ TEST_F(Renewals, KeepUpWithAServerWhoseLeaseIsShorterThanTheAgents) {
   const ServerEntry server{.incarnation = 1, .up = true, .lease_ns = kSecond};
   maps_.adopt(std::make_shared<ClusterMap>(ClusterMap{.epoch = 2, .servers = {server}}));
   links_.on_map();
+  links_.set_uses(std::array{ServerUse::kLease}, now_);
   links_.set_needs(true, true, now_);
   renewals_ = 0;
   for (const Nanos end = now_ + 10 * kSecond; now_ < end;) links_.advance(now_ = links_.next_due());
