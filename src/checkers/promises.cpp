@@ -1,8 +1,8 @@
 #include "checkers/promises.h"
 
+#include <bit>
 #include <cmath>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "base/error.h"
 
@@ -14,7 +14,6 @@ constexpr double kMaxShareError = 0.1;
 // A tenant with fewer demand reads is pooled with others of its class.
 constexpr std::uint64_t kLeastTenantReads = 10'000;
 constexpr std::uint64_t kLeastPoolReads = 1'000;
-constexpr std::size_t kRatiosShown = 12;
 constexpr Nanos kProbePeriodNs = 200 * kMicrosecond;
 constexpr std::uint64_t kProbeBlocks = 32768;
 // On a slowed cluster a probe takes a larger part of its link, to have enough reads for a p99.
@@ -27,7 +26,27 @@ std::map<std::size_t, Histogram> waits_of(const JobResult& job) {
   return {{0, job.demand_ns}};
 }
 
+std::uint64_t count_above(const Histogram& waits, Nanos limit_ns) {
+  std::uint64_t within = 0;
+  for (std::uint64_t step = std::bit_floor(waits.count()); step > 0; step /= 2) {
+    const double middle =
+        (static_cast<double>(within + step) - 0.5) / static_cast<double>(waits.count());
+    if (within + step <= waits.count() && waits.quantile(middle) <= limit_ns) within += step;
+  }
+  return waits.count() - within;
+}
+
+struct ReaderGroup {
+  Histogram off;
+  Histogram on;
+  std::set<Reader> readers;
+};
+
 }  // namespace
+
+Nanos LatencyRatio::slow_ns() const {
+  return static_cast<Nanos>(std::min(kMaxP99Ratio * off_us * kMicrosecond, kNever / 2.0));
+}
 
 // The probe of all servers shares a flooder's node, if there is one.
 std::vector<ProbeSpec> add_probes(Scenario& scenario) {
@@ -81,32 +100,39 @@ void Evidence::add_waits(const Evidence& other) {
 }
 
 std::vector<LatencyRatio> latency_ratios(const Evidence& run, const Evidence& off) {
-  std::map<std::pair<std::string, std::size_t>, std::uint64_t> tenant_reads;
+  std::map<Reader, std::uint64_t> tenant_reads;
   for (const JobResult& job : run.results.jobs) {
     for (const auto& [rows, waits] : waits_of(job))
       tenant_reads[{job.tenant, rows}] += waits.count();
   }
-  std::map<std::string, std::pair<Histogram, Histogram>> groups;  // Off, then on.
+  std::map<std::string, ReaderGroup> groups;
   for (std::size_t i = 0; i < run.results.jobs.size(); ++i) {
     const JobResult& job = run.results.jobs[i];
     const auto group = [&](std::size_t rows) -> auto& {
       const std::string who = tenant_reads[{job.tenant, rows}] >= kLeastTenantReads
                                   ? "tenant " + job.tenant
                                   : "smaller tenants of class " + job.job_class;
-      return groups[rows == 0 ? who : fmt::format("{}, batches of {}", who, rows)];
+      ReaderGroup& found = groups[rows == 0 ? who : fmt::format("{}, batches of {}", who, rows)];
+      found.readers.emplace(job.tenant, rows);
+      return found;
     };
-    for (const auto& [rows, waits] : waits_of(off.results.jobs[i])) group(rows).first.merge(waits);
-    for (const auto& [rows, waits] : waits_of(job)) group(rows).second.merge(waits);
+    for (const auto& [rows, waits] : waits_of(off.results.jobs[i])) group(rows).off.merge(waits);
+    for (const auto& [rows, waits] : waits_of(job)) group(rows).on.merge(waits);
   }
   for (std::size_t i = 0; i < run.probes.size(); ++i) {
-    groups[run.probes[i].name] = {off.probes[i].latency_ns, run.probes[i].latency_ns};
+    groups[run.probes[i].name] = {
+        off.probes[i].latency_ns, run.probes[i].latency_ns, {{run.probes[i].name, 0}}};
   }
 
   std::vector<LatencyRatio> ratios;
   for (const auto& [name, group] : groups) {
-    if (std::min(group.first.count(), group.second.count()) < kLeastPoolReads) continue;
-    ratios.push_back({name, group.first.quantile_us(0.99), group.second.quantile_us(0.99),
-                      group.second.quantile_us(0.999), group.second.quantile_us(1)});
+    if (std::min(group.off.count(), group.on.count()) < kLeastPoolReads) continue;
+    LatencyRatio& ratio = ratios.emplace_back(
+        LatencyRatio{name, group.off.quantile_us(0.99), group.on.quantile_us(0.99),
+                     group.on.quantile_us(0.999), group.on.quantile_us(1)});
+    ratio.slow_off = count_above(group.off, ratio.slow_ns());
+    ratio.slow_on = count_above(group.on, ratio.slow_ns());
+    ratio.readers = group.readers;
   }
   std::ranges::stable_sort(ratios, std::greater{}, &LatencyRatio::ratio);
   return ratios;
@@ -173,14 +199,15 @@ Table promises_table(const std::vector<Promise>& promises) {
 }
 
 Table ratios_table(std::span<const LatencyRatio> ratios, std::span<const LatencyRatio> controls) {
-  Table table{
-      .rows = {{"demand reads of", "p99 off (us)", "p99 on (us)", "ratio", "p99.9 on", "longest"}}};
+  Table table{.rows = {{"demand reads of", "p99 off (us)", "p99 on (us)", "ratio", "p99.9 on",
+                        "longest", "slow off", "slow on"}}};
   if (!controls.empty()) table.rows[0].emplace_back("control");
   for (const LatencyRatio& each : ratios.first(std::min(ratios.size(), kRatiosShown))) {
     table.rows.push_back({each.name, fmt::format("{:.1f}", each.off_us),
                           fmt::format("{:.1f}", each.on_us), fmt::format("{:.2f}", each.ratio()),
                           fmt::format("{:.0f}", each.p999_us),
-                          fmt::format("{:.0f}", each.longest_us)});
+                          fmt::format("{:.0f}", each.longest_us), std::to_string(each.slow_off),
+                          std::to_string(each.slow_on)});
     if (controls.empty()) continue;
     const auto control = std::ranges::find(controls, each.name, &LatencyRatio::name);
     table.rows.back().push_back(
@@ -196,8 +223,11 @@ nlohmann::ordered_json to_json(const Evidence& run, const std::vector<LatencyRat
   if (run.shares) json["share_error"] = run.shares->promised;
   if (!ratios.empty()) json["p99_ratio"] = ratios.front().ratio();
   for (const LatencyRatio& each : ratios) {
-    json["p99_ratios"].push_back(
-        {{"name", each.name}, {"off_us", each.off_us}, {"on_us", each.on_us}});
+    json["p99_ratios"].push_back({{"name", each.name},
+                                  {"off_us", each.off_us},
+                                  {"on_us", each.on_us},
+                                  {"slow_reads_off", each.slow_off},
+                                  {"slow_reads_on", each.slow_on}});
   }
   return json;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "checkers/share.h"
 #include "report/html.h"
@@ -53,6 +54,11 @@ struct Evidence {
   void add_waits(const Evidence& other);
 };
 
+// A tenant's or a probe's name, and the rows in a batch or 0.
+using Reader = std::pair<std::string, std::size_t>;
+
+inline constexpr std::size_t kRatiosShown = 12;
+
 struct LatencyRatio {
   std::string name;  // A tenant, a class of smaller tenants, or a probe.
   double off_us = 0;
@@ -60,7 +66,14 @@ struct LatencyRatio {
   // With prefetching.
   double p999_us = 0;
   double longest_us = 0;
+  // They explain a ratio: a reader that prefetching leaves few demand reads may have a higher p99,
+  // and fewer slow reads.
+  std::uint64_t slow_off = 0;
+  std::uint64_t slow_on = 0;
+  std::set<Reader> readers;
 
+  // A read that takes longer is slow.
+  [[nodiscard]] Nanos slow_ns() const;
   [[nodiscard]] double ratio() const { return on_us / off_us; }
 };
 

@@ -64,6 +64,7 @@ void run_sim(SimArguments arguments) {
     ratios = latency_ratios(run, run_once(scenario, options, "off"));
     promises = judge(run, ratios, !scenario.faults.empty());
     tables.push_back(ratios_table(ratios));
+    if (options.charges_work) tables.push_back(sim::slow_reads_table(run, ratios));
   }
   fmt::print("{}", format_results(run.results));
   for (const Table& table : tables) fmt::print("\n{}", format_table(table));

@@ -44,17 +44,19 @@ Cluster::Cluster(ClusterOptions cluster_options)
     if (id < options.servers) servers.back().start(nullptr);
   }
   for (std::size_t id = 0; id < options.nodes; ++id) {
+    AgentOptions agent{.id = static_cast<NodeId>(id),
+                       .controllers = control.addresses(),
+                       .timing = options.timing,
+                       .link = options.link,
+                       .seed = random(),
+                       .single_reads = options.single_reads,
+                       .reclaim_gap_ns = options.reclaim_gap_ns};
+    agent.couriers.staff = options.staff;
     nodes.emplace_back(add_host({.address = fmt::format("node-{}", id),
                                  .receiving_gbps = options.link.gbps,
                                  .costs = options.agent_costs},
                                 random),
-                       AgentOptions{.id = static_cast<NodeId>(id),
-                                    .controllers = control.addresses(),
-                                    .timing = options.timing,
-                                    .link = options.link,
-                                    .seed = random(),
-                                    .single_reads = options.single_reads,
-                                    .reclaim_gap_ns = options.reclaim_gap_ns});
+                       std::move(agent));
     control.register_node(static_cast<NodeId>(id));
     nodes.back().register_agent = [this] { return control.catalog.sequence(); };
     nodes.back().lease = std::bind_front(&Cluster::lease, this, static_cast<NodeId>(id));

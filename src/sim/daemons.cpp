@@ -23,7 +23,9 @@ void ServerHost::start(const SavedData* saved) {
     }
     for (const Omission& omission : saved->omissions) server_->archive().add(omission);
   }
-  host_->start(*server_);
+  if (!host_->has_crews()) return host_->start(*server_);
+  crews_ = std::make_unique<ServerCrews>(*host_, *server_);
+  host_->start(*crews_, crews_.get());
 }
 
 SavedData ServerHost::save() const {
@@ -76,7 +78,7 @@ void NodeHost::start() {
   options_.catalog = std::make_shared<NodeLeases>(register_agent());
   leases_ = std::make_shared<LeaseTable>();
   machine_ = std::make_unique<NodeMachine>(options_, host_, *leases_);
-  host_.start(*machine_);
+  host_.start(*machine_, host_.has_crews() ? machine_.get() : nullptr);
 }
 
 void NodeHost::stop(bool host_stays_up) {

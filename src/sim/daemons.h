@@ -8,6 +8,7 @@
 #include "sim/disk.h"
 #include "sim/host.h"
 #include "sim/node_machine.h"
+#include "sim/server_crews.h"
 
 namespace ff::sim {
 
@@ -57,6 +58,7 @@ class ServerHost {
   std::unique_ptr<Disk> disk_;
   std::vector<std::uint64_t> since_last_join_;  // The incarnations.
   std::unique_ptr<Server> server_;
+  std::unique_ptr<ServerCrews> crews_;
 };
 
 class NodeHost {

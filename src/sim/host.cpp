@@ -47,7 +47,9 @@ Host::Host(World& world, HostId id, HostOptions options, std::uint64_t seed)
       next_serial_((std::uint64_t{id} << kSerialBits) + 1) {
   const double gbps = std::max(options_.sending_gbps, options_.receiving_gbps);
   if (gbps > 0) wire_.emplace(gbps);
-  if (options_.costs) processors_.emplace(*options_.costs);
+  if (!options_.costs) return;
+  processors_.emplace(*options_.costs);
+  crew_count_ = options_.costs->crew_count;
 }
 
 Nanos Host::clock_at(Nanos time) const {
@@ -63,6 +65,12 @@ LinkId Host::connect(const std::string& address) {
   return link;
 }
 
+LinkId Host::connect_line(const ServerEntry& server, Urgency urgency) {
+  const LinkId link = connect(server.address);
+  links_[link].line = urgency;
+  return link;
+}
+
 Packet Host::address_packet(LinkId link, const End& end, Nanos departure) {
   return {.arrival = departure + world_.draw_delay(random_, departure, link),
           .serial = next_serial_++,
@@ -70,7 +78,8 @@ Packet Host::address_packet(LinkId link, const End& end, Nanos departure) {
           .from = id_,
           .to = end.peer,
           .from_life = life_,
-          .to_life = end.peer_life};
+          .to_life = end.peer_life,
+          .line = end.line};
 }
 
 void Host::send_close(LinkId link, const End& end) {
@@ -106,6 +115,7 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
   packet.wire_bytes = bytes;
   packet.lane = lane;
   packet.message = message;
+  if (crews_ != nullptr) trips_.on_sent(packet, now_, departure);
   if (const Bytes* block = block_of(packet.message); block && block->size() == kBlockBytes) {
     packet.whole_block.assign(block->begin(), block->end());
   } else if (block != nullptr) {
@@ -122,7 +132,8 @@ WireLoad Host::wire(Nanos /*now*/) { return wire_ ? wire_->load() : WireLoad{}; 
 
 // ---- Faults ----
 
-void Host::start(Machine& machine) {
+void Host::start(Machine& machine, Crews* crews) {
+  crews_ = crews;
   machine_ = &machine;
   paused_ = false;
   ++life_;
@@ -134,6 +145,7 @@ void Host::stop(bool stays_up) {
   }
   links_.clear();
   machine_ = nullptr;
+  crews_ = nullptr;
   paused_ = !stays_up;
   ++life_;
 }
@@ -174,29 +186,32 @@ void Host::accept(Packet&& packet) {
   inbox_.push(std::move(packet));
 }
 
-Nanos Host::machine_due(Lane lane) const {
-  const Nanos due = machine_->next_due(lane);
+Nanos Host::machine_due(Crew crew) const {
+  const Nanos due =
+      crews_ != nullptr ? crews_->crew_due(crew) : machine_->next_due(static_cast<Lane>(crew));
   if (due == kNever) return kNever;
   Nanos wait = std::max(due, clock()) - clock();
   if (options_.clock_drift_ppm != 0 && wait > 0) {
     wait = std::min(wait, 1000 * kSecond) * kMillion / (kMillion + options_.clock_drift_ppm) + 1;
   }
-  return std::max(now_ + wait, next_advance_[index_of(lane)]);
+  return std::max(now_ + wait, next_advance_[crew]);
 }
 
-Nanos Host::thread_due(Lane lane) const {
+Nanos Host::thread_due(Crew crew) const {
   if (paused_) return kNever;
-  const Nanos due = !in_sockets_[index_of(lane)].empty() ? now_
-                    : machine_ != nullptr                ? machine_due(lane)
-                                                         : kNever;
-  return processors_ ? std::max(due, processors_->free_at(lane)) : due;
+  const Nanos due = !in_sockets_[crew].empty() ? now_
+                    : machine_ != nullptr      ? machine_due(crew)
+                                               : kNever;
+  return processors_ ? std::max(due, processors_->free_at(crew)) : due;
 }
 
 Nanos Host::find_next_due() const {
   Nanos due = inbox_.next_arrival();
   for (const Occupant* occupant : occupants_) due = std::min(due, occupant->next_due());
   if (!paused_ && !on_wire_.empty()) due = std::min(due, on_wire_.front().arrival);
-  return std::max(std::min({due, thread_due(Lane::kDemand), thread_due(Lane::kBulk)}), now_);
+  for (Crew crew = 0; crew < crew_count_ && due > now_; ++crew)
+    due = std::min(due, thread_due(crew));
+  return std::max(due, now_);
 }
 
 void Host::refresh(Nanos now) {
@@ -222,27 +237,29 @@ void Host::step() {
   for (std::size_t at = 0; at < occupants_.size(); ++at) {
     if (occupants_[at]->next_due() <= now_) occupants_[at]->advance(now_);
   }
-  for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-    if (thread_due(lane) <= now_) run_threads(working_ = lane);
+  for (Crew crew = 0; crew < crew_count_; ++crew) {
+    if (thread_due(crew) <= now_) run_threads(working_ = crew);
   }
-  working_ = Lane::kDemand;
+  working_ = 0;
 }
 
-void Host::run_threads(Lane lane) {
-  std::vector<Packet>& waiting = in_sockets_[index_of(lane)];
-  for (Packet& packet : waiting) {
-    processors_->receive(lane, packet.message, packet.wire_bytes, packet.needs_call, now_);
+void Host::run_threads(Crew crew) {
+  for (Packet& packet : in_sockets_[crew]) {
+    trips_.on_taken(packet, now_);
+    processors_->receive(crew, packet.message, packet.wire_bytes, packet.needs_call, now_);
     deliver(packet);
   }
-  waiting.clear();
-  if (!is_running() || machine_due(lane) > now_) return;
-  next_advance_[index_of(lane)] = now_ + kAdvanceNs;
-  machine_->advance(lane, clock());
+  in_sockets_[crew].clear();
+  if (!is_running() || machine_due(crew) > now_) return;
+  next_advance_[crew] = now_ + kAdvanceNs;
+  crews_ != nullptr ? crews_->advance_crew(crew, clock())
+                    : machine_->advance(static_cast<Lane>(crew), clock());
 }
 
 void Host::give_to_daemon(Packet& packet) {
   if (!processors_) return deliver(packet);
-  in_sockets_[index_of(packet.lane)].push_back(std::move(packet));
+  in_sockets_[crews_ != nullptr ? crews_->crew_for(packet) : index_of(packet.lane)].push_back(
+      std::move(packet));
 }
 
 void Host::take_off_the_network(Packet packet) {
@@ -250,6 +267,7 @@ void Host::take_off_the_network(Packet packet) {
     return stall->second.held.push_back(std::move(packet));
   }
   if (options_.receiving_gbps > 0) packet.arrival = wire_->carry(packet.wire_bytes, now_);
+  Trips::on_arrived(packet, now_);
   if (paused_ || packet.arrival > now_ || !on_wire_.empty()) {
     return on_wire_.push_back(std::move(packet));
   }
@@ -257,7 +275,7 @@ void Host::take_off_the_network(Packet packet) {
 }
 
 void Host::deliver(Packet& packet) {
-  const End sender{.peer = packet.from, .peer_life = packet.from_life};
+  const End sender{.peer = packet.from, .peer_life = packet.from_life, .line = packet.line};
   if (machine_ == nullptr || packet.to_life != life_) {
     if (!packet.closes) send_close(packet.link, sender);
     return;

@@ -11,6 +11,7 @@
 #include "sim/chance.h"
 #include "sim/inbox.h"
 #include "sim/processors.h"
+#include "sim/trips.h"
 
 namespace ff::sim {
 
@@ -23,6 +24,15 @@ class Occupant {
   virtual ~Occupant() = default;
   [[nodiscard]] virtual Nanos next_due() const = 0;
   virtual void advance(Nanos now) = 0;
+};
+
+// A daemon that has more kinds of thread than lanes. It does its due work only through this.
+class Crews {
+ public:
+  virtual ~Crews() = default;
+  [[nodiscard]] virtual Crew crew_for(const Packet& packet) const = 0;
+  virtual void advance_crew(Crew crew, Nanos now) = 0;
+  [[nodiscard]] virtual Nanos crew_due(Crew crew) const = 0;
 };
 
 struct HostOptions {
@@ -47,11 +57,15 @@ class Host final : public Network {
   Host(World& world, HostId id, HostOptions options, std::uint64_t seed);
 
   LinkId connect(const std::string& address) override;
+  LinkId connect_line(const ServerEntry& server, Urgency urgency) override;
   void close(LinkId link) override;
   void send(LinkId link, Lane lane, const Message& message) override;
   WireLoad wire(Nanos now) override;
 
-  void start(Machine& machine);
+  // `crews` is needed exactly if `has_crews`.
+  void start(Machine& machine, Crews* crews = nullptr);
+  [[nodiscard]] bool has_crews() const { return crew_count_ > kFirstReadCrew; }
+  [[nodiscard]] Crew working() const { return working_; }
   // Ends the daemon. Its peers hear that their links closed only if the host `stays_up`.
   void stop(bool stays_up);
   void occupy(Occupant& occupant) { occupants_.push_back(&occupant); }
@@ -65,6 +79,8 @@ class Host final : public Network {
   void throttle(double gbps) { wire_->throttle(gbps, now_); }
   // Null if the daemon's work takes no time.
   [[nodiscard]] Processors* processors() { return processors_ ? &*processors_ : nullptr; }
+  // They are followed only if it has crews.
+  [[nodiscard]] Trips& trips() { return trips_; }
 
   // Does all that is due before `end`.
   void run(Nanos end);
@@ -92,6 +108,7 @@ class Host final : public Network {
     std::uint32_t peer_life = 0;
     std::array<Nanos, 2> last_arrival{};   // Of each lane.
     std::array<Nanos, 2> call_at{-1, -1};  // When each lane's last system call began, or will.
+    std::optional<Urgency> line;
     bool closed = false;  // Kept, so that a late packet doesn't look like a new link.
   };
   struct Stall {
@@ -100,8 +117,8 @@ class Host final : public Network {
   };
 
   [[nodiscard]] Nanos clock_at(Nanos time) const;
-  [[nodiscard]] Nanos machine_due(Lane lane) const;
-  [[nodiscard]] Nanos thread_due(Lane lane) const;
+  [[nodiscard]] Nanos machine_due(Crew crew) const;
+  [[nodiscard]] Nanos thread_due(Crew crew) const;
   [[nodiscard]] std::vector<LinkId> sorted_open_links() const;
   [[nodiscard]] Nanos find_next_due() const;
   Packet address_packet(LinkId link, const End& end, Nanos departure);
@@ -109,7 +126,7 @@ class Host final : public Network {
   void step();
   void take_off_the_network(Packet packet);
   void give_to_daemon(Packet& packet);
-  void run_threads(Lane lane);
+  void run_threads(Crew crew);
   void deliver(Packet& packet);
 
   World& world_;
@@ -118,19 +135,22 @@ class Host final : public Network {
   Random random_;
   std::optional<WireEmulator> wire_;
   std::optional<Processors> processors_;
-  Lane working_ = Lane::kDemand;  // A thread sends what its own work gave, on either lane.
+  std::size_t crew_count_ = kFirstReadCrew;
+  Crew working_ = 0;  // A thread sends what its own work gave, on either lane.
   Machine* machine_ = nullptr;
+  Crews* crews_ = nullptr;
+  Trips trips_;
   std::vector<Occupant*> occupants_;
   bool paused_ = false;
   std::uint32_t life_ = 0;
 
   Nanos now_ = 0;
   Nanos next_due_ = kNever;
-  std::array<Nanos, 2> next_advance_{};  // The earliest, for each lane.
+  std::array<Nanos, kMostCrews> next_advance_{};  // The earliest, for each crew.
   std::uint64_t next_serial_;
   Inbox inbox_;
   std::deque<Packet> on_wire_;  // In this host's receiving wire, or waiting for its daemon.
-  std::array<std::vector<Packet>, 2> in_sockets_;  // Of each lane, waiting for a thread.
+  std::array<std::vector<Packet>, kMostCrews> in_sockets_;  // Of each crew, waiting for a thread.
   absl::flat_hash_map<LinkId, End> links_;
   absl::flat_hash_map<std::pair<HostId, Lane>, Stall> stalls_;
   Traffic traffic_;

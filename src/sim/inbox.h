@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <queue>
 #include <tuple>
 
@@ -15,6 +16,8 @@ using HostId = std::uint32_t;
 inline constexpr std::size_t kShortBlockBytes = 16;
 using ShortBlock = std::array<std::byte, kShortBlockBytes>;
 
+struct Trip;
+
 struct Packet {
   Nanos arrival = 0;
   std::uint64_t serial = 0;  // Rises for each sender, and is unique in the world.
@@ -25,8 +28,10 @@ struct Packet {
   std::uint32_t to_life = 0;
   std::uint32_t wire_bytes = 0;
   Lane lane = Lane::kDemand;
-  bool needs_call = true;  // Otherwise it was in the same system call as the packet before it.
-  bool closes = false;     // The link is closed, and there is no message.
+  bool needs_call = true;       // Otherwise it was in the same system call as the packet before it.
+  bool closes = false;          // The link is closed, and there is no message.
+  std::optional<Urgency> line;  // What its link is for, if that is a line.
+  std::shared_ptr<Trip> trip;
   ShortBlock block{};
   std::vector<std::byte> whole_block;  // In place of that, if it is not empty.
   std::vector<std::byte> payload;

@@ -35,11 +35,7 @@ void NodeMachine::on_closed(LinkId link, Nanos now) {
 void NodeMachine::advance(Lane lane, Nanos now) {
   if (agent_.next_due(lane) <= now) agent_.advance(lane, now);
   for (Runner& runner : runners_) {
-    if (runner.lane() != lane || runner.due > now) continue;
-    runner.due = kNever;
-    runner.courier.advance(now);
-    const Nanos next = runner.courier.rest(now);
-    runner.due = std::min(runner.due, next);
+    if (runner.lane() == lane && runner.due <= now) runner.advance(now);
   }
 }
 
@@ -51,13 +47,36 @@ Nanos NodeMachine::next_due(Lane lane) const {
   return due;
 }
 
+Crew NodeMachine::crew_for(const Packet& packet) const {
+  const auto line = lines_.find(packet.link);
+  return line == lines_.end() ? static_cast<Crew>(packet.lane) : line->second->crew;
+}
+
+void NodeMachine::advance_crew(Crew crew, Nanos now) {
+  if (crew < kFirstReadCrew) return agent_.advance(static_cast<Lane>(crew), now);
+  runners_[crew - kFirstReadCrew].advance(now);
+}
+
+Nanos NodeMachine::crew_due(Crew crew) const {
+  if (crew < kFirstReadCrew) return agent_.next_due(static_cast<Lane>(crew));
+  return runners_[crew - kFirstReadCrew].due;
+}
+
 NodeMachine::Runner::Runner(NodeMachine& node, std::uint32_t number, LeaseTable& leases,
                             const Timing& timing)
     : courier(number, node.agent_.couriers(), leases,
               node.admission_->join(class_of(node.agent_.couriers().staff().urgency_of(number)),
                                     [this] { due = 0; }),
               timing, *this),
+      crew(kFirstReadCrew + number),
       node_(node) {}
+
+void NodeMachine::Runner::advance(Nanos now) {
+  due = kNever;
+  courier.advance(now);
+  const Nanos next = courier.rest(now);
+  due = std::min(due, next);
+}
 
 LinkId NodeMachine::Runner::connect(const ServerEntry& server) {
   const LinkId line = node_.network_.connect_line(server, courier.urgency());

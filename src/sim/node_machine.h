@@ -3,11 +3,12 @@
 
 #include "agent/agent.h"
 #include "agent/courier.h"
+#include "sim/host.h"
 
 namespace ff::sim {
 
 // A courier is run only once something has woken it, as its thread would be.
-class NodeMachine final : public Machine {
+class NodeMachine final : public Machine, public Crews {
  public:
   NodeMachine(const AgentOptions& options, Network& network, LeaseTable& leases);
 
@@ -15,6 +16,10 @@ class NodeMachine final : public Machine {
   void on_closed(LinkId link, Nanos now) override;
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
+
+  [[nodiscard]] Crew crew_for(const Packet& packet) const override;
+  void advance_crew(Crew crew, Nanos now) override;
+  [[nodiscard]] Nanos crew_due(Crew crew) const override;
 
   [[nodiscard]] Agent& agent() { return agent_; }
   // From now on nothing arrives on the lines of its prefetches.
@@ -31,8 +36,10 @@ class NodeMachine final : public Machine {
       node_.network_.send(line, lane(), message);
     }
     [[nodiscard]] Lane lane() const { return lane_of(courier.urgency()); }
+    void advance(Nanos now);
 
     Courier courier;
+    Crew crew;
     Nanos due = kNever;
 
    private:

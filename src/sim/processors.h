@@ -8,9 +8,20 @@
 
 namespace ff::sim {
 
+// One kind of a daemon's threads, by number. The first two serve its main machine's lanes. Then
+// come a server's threads for single reads and for batches, or each of an agent's couriers.
+using Crew = std::size_t;
+inline constexpr Crew kFirstReadCrew = 2;
+inline constexpr std::size_t kMostCrews = 6;
+
+struct CrewSpec {
+  Lane lane = Lane::kDemand;
+  std::size_t threads = 1;  // 0: it shares those of the crew before it.
+};
+
 struct DaemonCosts {
-  std::size_t demand_threads = 1;
-  std::size_t bulk_threads = 1;
+  std::size_t crew_count = kFirstReadCrew;
+  std::array<CrewSpec, kMostCrews> crews{{{Lane::kDemand}, {Lane::kBulk}}};
   // A system call, which carries all that is ready for one connection.
   Nanos send_ns = 0;
   Nanos receive_ns = 0;
@@ -19,38 +30,37 @@ struct DaemonCosts {
   Nanos sent_block_ns = 0;
   Nanos received_block_ns = 0;
   Nanos piece_ns = 0;      // Each that is asked of a server.
-  Nanos map_shard_ns = 0;  // Taking a new map, which holds up every thread.
+  Nanos map_shard_ns = 0;  // Taking a new map, which holds up the main machine's threads.
   Nanos access_ns = 0;     // Showing one access to a predictor.
 };
 
-// Each lane's threads take its work in turn. The daemon's lock is left out: demand gets it first,
-// and bulk work gives it up after each block.
+// Each crew's threads take its work in turn. The daemon's locks are left out: demand gets them
+// first, and bulk work gives them up after each block.
 class Processors {
  public:
   explicit Processors(const DaemonCosts& costs);
 
-  // When one of the lane's threads is next free.
-  [[nodiscard]] Nanos free_at(Lane lane) const { return threads_of(lane).front(); }
+  // When one of the crew's threads is next free.
+  [[nodiscard]] Nanos free_at(Crew crew) const { return pools_[pool_of_[crew]].threads.front(); }
   // Gives work to that thread, and returns when it will be done.
-  Nanos work(Lane lane, Nanos cost_ns, Nanos now);
+  Nanos work(Crew crew, Nanos cost_ns, Nanos now);
   // These two take the message's size on the wire, and whether it needs a system call of its own.
-  Nanos send(Lane lane, std::size_t bytes, bool needs_call, Nanos now);
-  void receive(Lane lane, const Message& message, std::size_t bytes, bool needs_call, Nanos now);
+  Nanos send(Crew crew, std::size_t bytes, bool needs_call, Nanos now);
+  void receive(Crew crew, const Message& message, std::size_t bytes, bool needs_call, Nanos now);
   void predict(std::size_t accesses, Nanos now);
 
-  // The time that one of the lane's threads has worked, on average.
+  // The time that one thread of the lane's busiest crew has worked, on average.
   [[nodiscard]] Nanos busy_ns(Lane lane) const;
 
  private:
-  using Threads = std::vector<Nanos>;  // When each is free, the soonest first.
-
-  [[nodiscard]] const Threads& threads_of(Lane lane) const {
-    return threads_[static_cast<std::size_t>(lane)];
-  }
+  struct Pool {
+    std::vector<Nanos> threads;  // When each is free, the soonest first.
+    Nanos busy_ns = 0;
+  };
 
   DaemonCosts costs_;
-  std::array<Threads, 2> threads_;
-  std::array<Nanos, 2> busy_ns_{};
+  std::vector<Pool> pools_;
+  std::array<std::size_t, kMostCrews> pool_of_{};
 };
 
 }  // namespace ff::sim

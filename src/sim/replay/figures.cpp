@@ -55,6 +55,23 @@ Table cluster_table(const ClusterFigures& figures) {
   return table;
 }
 
+Table slow_reads_table(const Outcomes& run, std::span<const LatencyRatio> ratios) {
+  Table table{.rows = {{"mean us of the slow reads of"}}};
+  table.rows[0].insert(table.rows[0].end(), kLegNames.begin(), kLegNames.end());
+  for (const LatencyRatio& each : ratios.first(std::min(ratios.size(), kRatiosShown))) {
+    StagedWaits::Sum slow;
+    for (const Reader& reader : each.readers) {
+      const auto found = run.waits.find(reader);
+      if (found != run.waits.end()) slow.add(found->second.above(each.slow_ns()));
+    }
+    if (slow.reads == 0) continue;
+    table.rows.push_back({each.name});
+    for (const Nanos ns : slow.ns)
+      table.rows.back().push_back(std::to_string(ns / slow.reads / kMicrosecond));
+  }
+  return table;
+}
+
 nlohmann::ordered_json to_json(const Outcomes& run, const std::vector<LatencyRatio>& ratios) {
   nlohmann::ordered_json json = ff::to_json(run, ratios);
   for (const Figure& figure : list_figures(run.cluster)) json["cluster"][figure.key] = figure.value;

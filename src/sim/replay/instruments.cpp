@@ -102,6 +102,7 @@ void Probe::advance(Nanos now) {
 void Probe::complete(std::uint64_t token, ff_status status, Bytes data) {
   check(key_of(token), 0, status, data);
   const Nanos due = started_ + static_cast<Nanos>(token) * period_ns_;
+  host_.trips().end_read(attachment_.job().tenant, 0, host_.now() + kRingsNs - due, host_.now());
   latency_ns_.record(status == FF_OK ? host_.now() + kRingsNs - due : kNever);
 }
 

@@ -43,6 +43,7 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
           .link = {.gbps = spec.link_gbps, .protect = options.protect},
           .server_costs = options.charges_work ? kServerCosts : DaemonCosts{},
           .agent_costs = options.charges_work ? kAgentCosts : DaemonCosts{},
+          .staff = options.charges_work ? kAgentStaff : Staff{},
           .whole_regions = std::move(tables)};
 }
 
@@ -200,6 +201,12 @@ class Simulation {
       most = std::max(most, static_cast<double>(flooder->stats().fetched_blocks) /
                                 to_seconds(cluster_.world.now() - started_));
       outcomes.wrong_reads += flooder->wrong_reads();
+    }
+    for (const NodeHost& node : cluster_.nodes) {
+      for (const auto& [reader, waits] : node.host().trips().waits()) {
+        const std::string& tenant = scenario_.tenants[reader.first - tenant_id(0)].name;
+        outcomes.waits[{tenant, reader.second}].merge(waits);
+      }
     }
     for (const ShareWatch& share : shares_) {
       outcomes.add_shares(share.errors(started_ + kShareWarmUpNs));

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "checkers/promises.h"
+#include "sim/staged_waits.h"
 #include "workload/policy.h"
 
 namespace ff::sim {
@@ -46,6 +47,7 @@ struct ClusterFigures {
 
 struct Outcomes : Evidence {
   ClusterFigures cluster;
+  std::map<Reader, StagedWaits> waits;
 };
 
 Outcomes simulate(Scenario scenario, const SimulationOptions& options);

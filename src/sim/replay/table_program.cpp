@@ -83,7 +83,10 @@ void TableProgram::end_read(ff_status status, std::size_t misses) {
   result_.reads += rows.size();
   result_.missed_rows += misses;
   result_.stall_ns += end - began_;
-  if (misses != 0) result_.note_waiting_batch(rows.size(), end - began_);
+  if (misses != 0) {
+    result_.note_waiting_batch(rows.size(), end - began_);
+    host_.trips().end_read(attachment_.job().tenant, rows.size(), end - began_, host_.now());
+  }
   next_ = Next::kHint;
   due_ = end;
 }

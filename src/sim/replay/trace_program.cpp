@@ -127,7 +127,10 @@ void TraceProgram::finish_operation() {
     result_.reads += steps_;
     result_.demand_reads += steps_ - hits_;
     result_.stall_ns += end - began_;
-    if (steps_ == 1 && hits_ == 0) result_.demand_ns.record(end - began_);
+    if (steps_ == 1 && hits_ == 0) {
+      result_.demand_ns.record(end - began_);
+      host_.trips().end_read(attachment_.job().tenant, 0, end - began_, host_.now());
+    }
   } else {
     ++result_.writes;
     result_.write_ns += end - began_;
