@@ -39,7 +39,7 @@ std::uint64_t count_above(const Histogram& waits, Nanos limit_ns) {
 struct ReaderGroup {
   Histogram off;
   Histogram on;
-  std::set<Reader> readers;
+  std::set<ReaderId> readers;
 };
 
 }  // namespace
@@ -100,7 +100,7 @@ void Evidence::add_waits(const Evidence& other) {
 }
 
 std::vector<LatencyRatio> latency_ratios(const Evidence& run, const Evidence& off) {
-  std::map<Reader, std::uint64_t> tenant_reads;
+  std::map<ReaderId, std::uint64_t> tenant_reads;
   for (const JobResult& job : run.results.jobs) {
     for (const auto& [rows, waits] : waits_of(job))
       tenant_reads[{job.tenant, rows}] += waits.count();

@@ -55,7 +55,7 @@ struct Evidence {
 };
 
 // A tenant's or a probe's name, and the rows in a batch or 0.
-using Reader = std::pair<std::string, std::size_t>;
+using ReaderId = std::pair<std::string, std::size_t>;
 
 inline constexpr std::size_t kRatiosShown = 12;
 
@@ -70,7 +70,7 @@ struct LatencyRatio {
   // and fewer slow reads.
   std::uint64_t slow_off = 0;
   std::uint64_t slow_on = 0;
-  std::set<Reader> readers;
+  std::set<ReaderId> readers;
 
   // A read that takes longer is slow.
   [[nodiscard]] Nanos slow_ns() const;

@@ -2,6 +2,7 @@
 // result with `fairfetch bench`, and journal/simulating-scale.md has each figure's source.
 #pragma once
 
+#include "protocol/parcels.h"
 #include "sim/processors.h"
 
 namespace ff::sim {

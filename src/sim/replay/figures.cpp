@@ -60,7 +60,7 @@ Table slow_reads_table(const Outcomes& run, std::span<const LatencyRatio> ratios
   table.rows[0].insert(table.rows[0].end(), kLegNames.begin(), kLegNames.end());
   for (const LatencyRatio& each : ratios.first(std::min(ratios.size(), kRatiosShown))) {
     StagedWaits::Sum slow;
-    for (const Reader& reader : each.readers) {
+    for (const ReaderId& reader : each.readers) {
       const auto found = run.waits.find(reader);
       if (found != run.waits.end()) slow.add(found->second.above(each.slow_ns()));
     }

@@ -47,7 +47,7 @@ struct ClusterFigures {
 
 struct Outcomes : Evidence {
   ClusterFigures cluster;
-  std::map<Reader, StagedWaits> waits;
+  std::map<ReaderId, StagedWaits> waits;
 };
 
 Outcomes simulate(Scenario scenario, const SimulationOptions& options);
