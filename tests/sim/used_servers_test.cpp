@@ -85,16 +85,16 @@ TEST_F(UsedServers, IncludeThoseThatAShardMovesTo) {
 TEST_F(UsedServers, AreLeftOnceTheirRegionsAreClosedAndServeThemRightAgain) {
   const RegionInfo other = region_in(band_of_another_group());
   ScriptedJob writer(cluster_, 1, other);
-  {
-    ScriptedJob reader(cluster_, 0, other);
-    ASSERT_EQ(reader.read(0), (ScriptedJob::Answer{FF_OK}));
-  }
+  ScriptedJob reader(cluster_, 0, other);
+  ASSERT_EQ(reader.read(0), (ScriptedJob::Answer{FF_OK}));
+  node_.agent()->close(reader.attachment().job(), other.id, node_.host().clock());
   cluster_.wait(2 * kSecond);
   EXPECT_EQ(lessors(), servers_of(0));
   cluster_.wait(12 * kSecond);
   EXPECT_EQ(connections(), 3 * kGroupSize);
   ASSERT_EQ(writer.write(0, {1}), FF_OK);
-  EXPECT_EQ(ScriptedJob(cluster_, 0, other).read(0), (ScriptedJob::Answer{FF_OK, {1}}));
+  reader.attachment().open(other);
+  EXPECT_EQ(reader.read(0), (ScriptedJob::Answer{FF_OK, {1}}));
 }
 
 TEST_F(UsedServers, AreJoinedByVotersOnlyInALongSilenceOfTheControllers) {
