@@ -60,7 +60,8 @@ bool PeerWatch::reaches_most_in_use() const {
   const std::vector<ServerEntry>& servers = maps_.map().servers;
   int lead = 0;
   for (std::size_t id = 0; is_in_use_ && id < servers.size(); ++id) {
-    if (servers[id].up && is_in_use_(static_cast<ServerId>(id))) lead += rounds_[id] == 0 ? 1 : -1;
+    if (servers[id].up && is_in_use_(static_cast<ServerId>(id)))
+      lead += rounds_[id] < kUnreachableToo ? 1 : -1;
   }
   return lead > 0;
 }
