@@ -182,7 +182,7 @@ class FairScheduler final : public LinkScheduler {
     return shares_.weight(flow, TrafficClass::kPrefetch);
   }
   [[nodiscard]] bool has_lost_its_place(Flow flow) const {
-    return !prefetchers_.is_waiting(flow) && prefetches_.next_link(flow) != kNoLink;
+    return !prefetchers_.is_waiting(flow) && prefetches_.is_ready(flow);
   }
   // It checks one in turn, to stay cheap.
   [[nodiscard]] bool is_prefetcher_in_order(std::uint64_t turn) const {
@@ -346,15 +346,15 @@ class FairScheduler final : public LinkScheduler {
       sent += spend(send.emplace_back(transfer).bytes);
       return true;
     };
-    for (LinkId link = kNoLink; goes_on() && (link = prefetches_.next_link(flow)) != kNoLink;) {
-      const Nanos rests_until = paces_.rests_until(link);
+    while (goes_on() && prefetches_.is_ready(flow)) {
+      const Nanos rests_until = paces_.rests_until(prefetches_.next_link(flow));
       rests_until > now ? prefetches_.rest(flow, rests_until) : prefetches_.pop_while(flow, take);
     }
     if (sent != 0 && prefetches_.size(flow) == 0) {
       absences_.ran_out(flow, prefetch_weight(flow), send.back().link,
                         pacer_.control().round_trip_ns() + pacer_.control().slack_ns(), now);
     }
-    prefetchers_.served(flow, sent, prefetches_.next_link(flow) != kNoLink);
+    prefetchers_.served(flow, sent, prefetches_.is_ready(flow));
     add_rebuild_lead(-kRebuiltPerPrefetch * sent / kWireBlockBytes);
   }
 

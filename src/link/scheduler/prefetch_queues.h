@@ -22,10 +22,13 @@ class PrefetchQueues {
   void expire_if(const std::function<bool(const Transfer&)>& matches);
 
   [[nodiscard]] std::size_t size(Flow flow) const { return tenants_[flow].transfers; }
-  // Of the tenant's queues that are not resting. kNoLink: there is none.
+  // Whether any of the tenant's queues is not resting.
+  [[nodiscard]] bool is_ready(Flow flow) const {
+    return flow < tenants_.size() && !tenants_[flow].ready.empty();
+  }
+  // Of the first of those. kNoLink if there is none.
   [[nodiscard]] LinkId next_link(Flow flow) const {
-    if (flow >= tenants_.size() || tenants_[flow].ready.empty()) return kNoLink;
-    return tenants_[flow].ready.begin()->second;
+    return is_ready(flow) ? tenants_[flow].ready.begin()->second : kNoLink;
   }
   // Pops from that queue for as long as `take` accepts the front.
   template <typename Take>
