@@ -114,7 +114,7 @@ class FairScheduler final : public LinkScheduler {
       return std::max(pacer_.demand_due(demand_batch_bytes()),
                       light_demand_ > 0 ? 0 : demand_waits_until(lane));
     }
-    if (!is_demand_in_line() || is_batch_overdue()) return bulk_due();
+    if (!does_demand_need_link() || is_batch_overdue()) return bulk_due();
     return rebuild_.empty() ? kNever : rebuild_floor_at_;
   }
   [[nodiscard]] Nanos demand_overdue_at() const override {
@@ -239,9 +239,15 @@ class FairScheduler final : public LinkScheduler {
   // never get it, so only the floors pass them.
   [[nodiscard]] bool is_demand_in_line() const { return all_demand_ > 1; }
 
+  // Reads that have room on the link wait only for a thread, and an idle link would not help them.
+  [[nodiscard]] bool does_demand_need_link() const {
+    const bool waits_for_thread = neighbour_ && neighbour_->is_reads() && is_between_sends_;
+    return is_demand_in_line() && !waits_for_thread;
+  }
+
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {
     if (is_batch_overdue()) batch_turn(kDemandBatchBytes, now, send);
-    if (!is_demand_in_line()) fill_room(now, send, dropped);
+    if (!does_demand_need_link()) fill_room(now, send, dropped);
     keep_rebuild_floor(now, send);
   }
 
