@@ -19,6 +19,7 @@ namespace {
 // A turn may overdraw the pacer, since each costs a send and the servers spread the answers out.
 constexpr std::uint32_t kSharedTurnBytes = 16 * kWireBlockBytes;
 constexpr std::uint32_t kLoneTurnBytes = 32 * kWireBlockBytes;
+constexpr Nanos kReadsMemoryNs = kSecond;
 
 // Whether more than one job, or tenant, has lately wanted the link.
 class Company {
@@ -83,7 +84,7 @@ class FairAdmission final : public Admission {
     asker.has_more |= bytes >= turn.bytes;
     if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
     jobs_asking_.note(job->program, now_);
-    if (turn.traffic == TrafficClass::kBatch) tenants_.note(job->flow, now_);
+    (turn.traffic == TrafficClass::kBatch ? tenants_ : prefetchers_).note(job->flow, now_);
     Line& line = lines_[index_of(turn.traffic)];
     enqueue(turn.job, *job, turn.traffic);
     wake(job->flow, turn.traffic);
@@ -101,6 +102,7 @@ class FairAdmission final : public Admission {
     if (answer.traffic == TrafficClass::kDemand && !answer.dropped) {
       pacer_.advance(now_);
       pacer_.spend(Lane::kDemand, answer.bytes);
+      has_reads_until_ = now_ + kReadsMemoryNs;
     }
     if (!answer.dropped) {
       arrivals_.add(answer, jobs_asking_.is_shared(now), pacer_, now);
@@ -109,7 +111,7 @@ class FairAdmission final : public Admission {
     Job* job = answer.traffic == TrafficClass::kPrefetch ? find(answer.job) : nullptr;
     if (job == nullptr) return;
     if (!answer.dropped) {
-      job->window.arrived(answer, now);
+      job->window.arrived(answer, now, prefetchers_.is_shared(now) && now < has_reads_until_);
     } else if (const Nanos mean_ns = job->window.dropped(answer, now); mean_ns > 0) {
       pause(answer.job, *job, now + jittered(mean_ns));
     }
@@ -266,7 +268,9 @@ class FairAdmission final : public Admission {
   Arrivals arrivals_;
   Allowances allowances_;
   Company jobs_asking_;
-  Company tenants_;
+  Company tenants_;      // With batches.
+  Company prefetchers_;  // Tenants too.
+  Nanos has_reads_until_ = 0;
   std::array<Line, 2> lines_;
   absl::flat_hash_map<JobId, Job> jobs_;
   absl::btree_set<std::pair<Nanos, JobId>> pauses_;

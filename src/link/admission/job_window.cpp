@@ -35,7 +35,7 @@ void JobWindow::asked(std::uint32_t bytes, Nanos held_ns) {
   held_ns_ = held_ns;
 }
 
-void JobWindow::arrived(const Answer& answer, Nanos now) {
+void JobWindow::arrived(const Answer& answer, Nanos now, bool has_neighbours) {
   const float blocks = static_cast<float>(answer.bytes) / kWireBlockBytes;
   least_round_trip_ns_ = std::min(least_round_trip_ns_, answer.round_trip_ns);
   const Nanos queued_ns = answer.round_trip_ns - least_round_trip_ns_;
@@ -45,8 +45,16 @@ void JobWindow::arrived(const Answer& answer, Nanos now) {
                        limit_ < JobWindow().limit_;
   // What has been asked for can't be called back from a path that turns out to be slow.
   const bool is_path_slow = queued_ns - answer.waited_ns > least_round_trip_ns_ + kMillisecond;
+  // Requests that no server holds wait at this node's link or thread, ahead of its neighbours'. A
+  // short window slows a job whose threads are busy or asleep, so one that is alone keeps its own.
+  // See journal/tarnwell-rules.md.
+  const bool delays_others = has_neighbours &&
+                             queued_ns - answer.waited_ns > least_round_trip_ns_ &&
+                             4 * answer.waited_ns < queued_ns;
   if (answer.waited_ns > target_ns || queued_ns > kLongestQueueNs) {
     limit_ = std::max(least_limit(queued_ns), limit_ - blocks / 4);
+  } else if (delays_others) {
+    limit_ = std::max(std::min(limit_, 2 * kLeastBlocks), limit_ - blocks);
   } else if (is_used && !is_path_slow) {
     limit_ = std::min(kMostBlocks, limit_ + blocks);
   }

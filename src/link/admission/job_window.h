@@ -14,7 +14,8 @@ class JobWindow {
   // How many more bytes may be asked for. 0 until that is enough for a batch.
   [[nodiscard]] std::uint32_t room() const;
   void asked(std::uint32_t bytes, Nanos held_ns);
-  void arrived(const Answer& answer, Nanos now);
+  // `has_neighbours`: other tenants prefetch through this node, and single reads cross its link.
+  void arrived(const Answer& answer, Nanos now, bool has_neighbours = false);
   // Returns how long to pause on average: 0 if this drop is one of a bunch that has had its pause.
   Nanos dropped(const Answer& answer, Nanos now);
   // From 0, nothing waits, to 1.
