@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include "/tmp/link/trace.h"
 
 namespace ff {
 namespace {
@@ -10,11 +11,11 @@ constexpr double kBlock = kWireBlockBytes;
 // Under 1, so that errors drain. A node and a server use the same, or a tenant that is due nearly
 // all of a server's link could not take it through one node.
 constexpr double kUtilization = 0.985;
-constexpr double kBulkDepth = 14 * kBlock;  // Leaves nearly 2 blocks of the burst for demand.
-constexpr double kBatchBytes = 6 * kBlock;  // A send costs as much as five blocks.
+const double kBulkDepth = knob("BD",14) * kBlock;  // Leaves nearly 2 blocks of the burst for demand.
+const double kBatchBytes = knob("BB",6) * kBlock;  // A send costs as much as five blocks.
 // An empty bucket means that the sender came late and the wire went idle. It catches up with a
 // larger batch, which may stand this long ahead of demand.
-constexpr double kCatchUpNs = 6 * kMicrosecond;
+const double kCatchUpNs = knob("CU",6) * kMicrosecond;
 constexpr Nanos kLeastDepthNs = 12 * kMicrosecond;
 constexpr Nanos kBriefNs = 200 * kMicrosecond;
 // How much demand may wait on the wire, where it can no longer be reordered.
@@ -87,7 +88,7 @@ void Pacer::spend(Lane lane, double bytes) {
 
 std::uint32_t Pacer::bulk_room() const {
   if (bulk_due() > now_) return 0;
-  const double wire_room = kBulkDepth + (wire_level_ > 0 ? -wire_level_ : kCatchUpNs * ceiling_);
+  const double wire_room = kBulkDepth + (wire_level_ > 0 ? -wire_level_ : (KNOB("LW",0) ? catch_up_bytes() : kCatchUpNs * ceiling_));
   return whole_blocks(std::min({wire_room, path_depth_ - path_level_, window_bytes_}));
 }
 
@@ -119,6 +120,11 @@ std::uint32_t Pacer::turn_bytes(double share, std::uint32_t most) const {
 std::uint32_t Pacer::longest_turn_bytes() const {
   if (control_.limit() > 0) return whole_blocks(path_batch_);
   return whole_blocks(std::max(kWireBurstBytes / 2.0 + kBlock / 2, kOverdraftNs * ceiling_));
+}
+
+double Pacer::catch_up_bytes() const {
+  const double noise_bytes = static_cast<double>(control_.tolerance_ns()) * KNOB("NP",0.5) * ceiling_;
+  return std::max(kCatchUpNs * ceiling_, std::min<double>(noise_bytes, kWireBurstBytes));
 }
 
 double Pacer::credit_bytes() const { return kCreditNs * control_.bytes_per_ns(); }

@@ -48,6 +48,8 @@ class Pacer {
   [[nodiscard]] std::uint32_t turn_bytes(double share, std::uint32_t most) const;
   // A turn may briefly overdraw the wire, but not a path that has been found slower.
   [[nodiscard]] std::uint32_t longest_turn_bytes() const;
+  // What a sender that came late may send at once, beyond its burst.
+  [[nodiscard]] double catch_up_bytes() const;
   // How much a flow that was away may catch up on.
   [[nodiscard]] double credit_bytes() const;
   [[nodiscard]] Nanos time_for(double bytes) const {

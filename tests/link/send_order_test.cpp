@@ -55,6 +55,14 @@ TEST_F(SendOrder, ReadsThatOnlyWaitForTheirSendStopNoPrefetch) {
   EXPECT_EQ(picked.size(), 1);
 }
 
+TEST_F(SendOrder, ReadsThatOnlyWaitForTheirSendStopNoBatch) {
+  flood(TrafficClass::kDemand);
+  scheduler_->push(TrafficClass::kBatch, {.link = kNodes + 1, .tenant = kQuiet}, now_);
+  take_turn(Lane::kDemand);
+  ASSERT_LE(scheduler_->next_due(Lane::kBulk), now_);
+  EXPECT_EQ(take_turn(Lane::kBulk).size(), 1);
+}
+
 TEST_F(SendOrder, OneTenantsReadsForANodeShareASend) {
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
     flood(lane == Lane::kDemand ? TrafficClass::kDemand : TrafficClass::kBatch);

@@ -1,6 +1,7 @@
 #include "link/admission/job_window.h"
 
 #include <algorithm>
+#include "/tmp/link/trace.h"
 
 namespace ff {
 namespace {
@@ -48,7 +49,7 @@ void JobWindow::arrived(const Answer& answer, Nanos now, bool has_neighbours) {
   // Requests that no server holds wait at this node's link or thread, ahead of its neighbours'. A
   // short window slows a job whose threads are busy or asleep, so one that is alone keeps its own.
   // See journal/tarnwell-rules.md.
-  const bool delays_others = has_neighbours &&
+  const bool delays_others = KNOB("R3",1) && has_neighbours &&
                              queued_ns - answer.waited_ns > least_round_trip_ns_ &&
                              4 * answer.waited_ns < queued_ns;
   if (answer.waited_ns > target_ns || queued_ns > kLongestQueueNs) {

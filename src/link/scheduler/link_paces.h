@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "link/link.h"
+#include "/tmp/link/trace.h"
 #include "protocol/machine.h"
 
 namespace ff {
@@ -28,17 +29,17 @@ class LinkPaces {
     const auto pace = paces_.find(link);
     return pace == paces_.end() ? 0 : std::min(pace->second.rests_until, pace->second.until);
   }
-  void spend(LinkId link, std::uint32_t bytes, Nanos now) {
+  void spend(LinkId link, std::uint32_t bytes, double late_bytes, Nanos now) {
     const auto found = paces_.find(link);
     if (found == paces_.end()) return;
     Pace& pace = found->second;
     if (now >= pace.until) return forget(link);
-    pace.next_at = std::max(pace.next_at, now - pace.time_for(kBurstBytes)) + pace.time_for(bytes);
+    pace.next_at = std::max(pace.next_at, now - pace.time_for(kBurstBytes + late_bytes)) + pace.time_for(bytes);
     if (pace.next_at > now) pace.rests_until = pace.next_at + pace.time_for(kBurstBytes / 2);
   }
 
  private:
-  static constexpr double kBurstBytes = kWireBurstBytes / 2.0;
+  const double kBurstBytes = knob("PB",32)*1024;
 
   struct Pace {
     double bytes_per_ns = 0;

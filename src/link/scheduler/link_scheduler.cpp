@@ -9,6 +9,7 @@
 #include "link/scheduler/tenant_queues.h"
 #include "link/scheduler/unprotected.h"
 #include "link/shares.h"
+#include "/tmp/link/trace.h"
 
 namespace ff {
 namespace {
@@ -83,10 +84,33 @@ class FairScheduler final : public LinkScheduler {
         neighbour_ ? neighbour_->before_pick(pacer_, wire, now) : 0;
     if (had_batches_) singles_since_batch_ += others_singles;
     const std::size_t first = send.size();
+    const bool tr_ = lane == Lane::kBulk && neighbour_ && !neighbour_->is_reads() && tr_file();
+    if (tr_ && t_at_) {
+      const Nanos idle_from = std::max(t_idle_at_, t_at_);
+      if (pacer_.wire_idle_at() <= now && now > idle_from) {
+        const Nanos due = std::clamp(t_why_ <= 1 ? std::min(t_pushed_, t_due_) : t_due_, idle_from, now);
+        t_idle_[t_why_] += due - idle_from;
+        t_idle_[7] += now - due;
+        if (now - due > 1000000) t_idle_[8] += now - due;
+      }
+      for (Flow f = 0; f < 8; ++f) if (t_known_[f]) { if (!prefetches_.size(f)) t_empty_[f] += now - t_at_; t_len_[f] += (now - t_at_) * long(prefetches_.size(f)); }
+      ++t_picks_;
+      if (now - t_from_ > 100000000) {
+        std::string s;
+        for (Flow f = 0; f < 8; ++f) if (t_sent_[f]) s += " | w=" + std::to_string(prefetch_weight(f)).substr(0,5) + " sent=" + std::to_string(t_sent_[f]/4137) + " empty=" + std::to_string(t_empty_[f]/1000000) + " len=" + std::to_string(t_len_[f]/(now-t_from_));
+        TR("P picks=%d sends=%d empty=%ld rest=%ld absent=%ld window=%ld pause=%ld neigh=%ld pacer=%ld late=%ld long=%ld lim=%.2f%s", t_picks_, t_sends_, t_idle_[0]/1000000, t_idle_[1]/1000000, t_idle_[2]/1000000, t_idle_[3]/1000000, t_idle_[4]/1000000, t_idle_[5]/1000000, t_idle_[6]/1000000, t_idle_[7]/1000000, t_idle_[8]/1000000, 8*pacer_.control().limit(), s.c_str());
+        t_from_ = now; t_idle_ = {}; t_sent_ = {}; t_empty_ = {}; t_len_ = {}; t_picks_ = t_sends_ = 0;
+      }
+    }
     picked_ = {};
     lane == Lane::kDemand ? pick_demand(now, send) : pick_bulk(now, send, dropped);
     FF_ASSERT((all_demand_ == 0) == demand_.order.empty() && light_demand_ <= all_demand_);
     tell_neighbour(lane, now);
+    if (tr_) {
+      for (std::size_t i = first; i < send.size(); ++i) t_sends_ += i == first || send[i].link != send[i-1].link;
+      t_at_ = now; t_idle_at_ = pacer_.wire_idle_at(); t_due_ = next_due(lane); t_pushed_ = kNever;
+      t_why_ = prefetchers_.empty() ? (prefetches_.first_rest_ends() == kNever ? 0 : 1) : absences_.idle_until() > now ? 2 : pacer_.control().paused_until() > now ? 4 : pacer_.is_window_full() ? 3 : prefetches_wait_until() > now ? 5 : 6;
+    }
     if (lane == Lane::kDemand || send.size() == first) return std::nullopt;
     const auto question = echoes_.ask(send[first].link, picked_.bytes, pacer_, now);
     if (question) absences_.asked(question->link, now);
@@ -163,6 +187,7 @@ class FairScheduler final : public LinkScheduler {
 
   bool push_prefetch(Flow flow, const Transfer& transfer, Nanos now) {
     if (!prefetches_.push(flow, transfer)) return false;
+    t_pushed_ = std::min(t_pushed_, now); if (flow < 8) t_known_[flow] = 1;
     if (prefetches_.size(flow) == 1) absences_.returned(flow, now);
     if (has_lost_its_place(flow))
       prefetchers_.wake(flow, prefetch_weight(flow), pacer_.credit_bytes());
@@ -241,7 +266,7 @@ class FairScheduler final : public LinkScheduler {
 
   // Reads that have room on the link wait only for a thread, and an idle link would not help them.
   [[nodiscard]] bool does_demand_need_link() const {
-    const bool waits_for_thread = neighbour_ && neighbour_->is_reads() && is_between_sends_;
+    const bool waits_for_thread = KNOB("R1",1) && neighbour_ && neighbour_->is_reads() && is_between_sends_;
     return is_demand_in_line() && !waits_for_thread;
   }
 
@@ -348,7 +373,7 @@ class FairScheduler final : public LinkScheduler {
         return true;
       }
       if (paces_.rests_until(transfer.link) > now) return false;
-      paces_.spend(transfer.link, transfer.bytes, now);
+      paces_.spend(transfer.link, transfer.bytes, KNOB("LB",0) * pacer_.catch_up_bytes(), now);
       sent += spend(send.emplace_back(transfer).bytes);
       return true;
     };
@@ -356,6 +381,7 @@ class FairScheduler final : public LinkScheduler {
       const Nanos rests_until = paces_.rests_until(prefetches_.next_link(flow));
       rests_until > now ? prefetches_.rest(flow, rests_until) : prefetches_.pop_while(flow, take);
     }
+    if (flow < 8) t_sent_[flow] += sent;
     if (sent != 0 && prefetches_.size(flow) == 0) {
       absences_.ran_out(flow, prefetch_weight(flow), send.back().link,
                         pacer_.control().round_trip_ns() + pacer_.control().slack_ns(), now);
@@ -376,6 +402,8 @@ class FairScheduler final : public LinkScheduler {
     return bytes;
   }
 
+  Nanos t_at_ = 0, t_idle_at_ = 0, t_due_ = 0, t_from_ = 0, t_pushed_ = 0; int t_why_ = 0, t_picks_ = 0, t_sends_ = 0;
+  std::array<long, 9> t_idle_{}, t_sent_{}, t_empty_{}, t_len_{}, t_known_{};
   Shares shares_;
   Pacer pacer_;
   Echoes echoes_;
