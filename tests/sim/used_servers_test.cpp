@@ -126,6 +126,20 @@ TEST_F(UsedServers, AreNotBlamedForANodeThatReachesNoServer) {
   }
 }
 
+// Of a larger group it would miss too many to be believed, even if it asked no others.
+TEST_F(UsedServers, AreNotBlamedForSuchANodeInAGroupOfThree) {
+  ScriptedCluster small({.servers = 12, .group_size = 3});
+  RegionInfo region = ScriptedJob::shared_region(small, kBlocks);
+  region.stretches = {{kBlocks, {{0}}}};
+  const ScriptedJob job(small, 0, region);
+  small.wait(kSecond);
+  for (ServerHost& server : small.servers) set_cut(small.nodes[0].host(), server.host(), true);
+  for (int look = 0; look < 100; ++look) {
+    small.wait(30 * kMillisecond);
+    ASSERT_TRUE(std::ranges::all_of(small.map().servers, &ServerEntry::up));
+  }
+}
+
 TEST_F(UsedServers, AreAllThatANodeAsksWhenOneOfThemIsOutOfItsReach) {
   const ServerId cut = *servers_of(0).begin();
   set_cut(node_.host(), cluster_.servers[cut].host(), true);
