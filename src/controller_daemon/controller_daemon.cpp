@@ -139,16 +139,22 @@ class ControllerDaemon {
 
   void seek_unheard_servers() {
     // Stretched timeouts are no reason for a stop to wait longer on a server that hangs.
-    ServerVersions running = find_running(config_, unheard_servers(reports()), Timing{}.lease_ns);
+    std::vector<ServerReport> heard = reports();
+    ServerVersions running = find_running(config_, unheard_servers(heard), Timing{}.lease_ns);
     ledger_.note_other_releases(describe_other_versions(running));
     const std::lock_guard lock(mutex_);
     running_unheard_ = std::move(running);
+    reports_at_seeking_ = std::move(heard);
   }
 
+  // One that was found while it started, and has been heard since, may have stopped by now.
   ServerVersions running_unheard(const std::vector<ServerReport>& heard) const {
     const std::lock_guard lock(mutex_);
     ServerVersions running = running_unheard_;
-    std::erase_if(running, [&](const auto& server) { return heard[server.first].heard; });
+    std::erase_if(running, [&](const auto& server) {
+      const ServerReport& report = heard[server.first];
+      return report.heard || report.incarnation != reports_at_seeking_[server.first].incarnation;
+    });
     return running;
   }
 
@@ -370,7 +376,8 @@ class ControllerDaemon {
   std::atomic<bool> founded_ = false;
   std::atomic<std::uint64_t> suspicions_ = 0;
   mutable std::mutex mutex_;
-  ServerVersions running_unheard_;  // Guarded by `mutex_`.
+  ServerVersions running_unheard_;  // These two are guarded by `mutex_`.
+  std::vector<ServerReport> reports_at_seeking_;
   std::optional<AdminServer> admin_;
   std::jthread seeker_;
 };
