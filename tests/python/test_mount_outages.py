@@ -95,7 +95,7 @@ def test_a_renaming_waits_for_a_controller(tmp_path):
 
 def test_a_child_starts_while_its_parents_write_waits(outage):
     _, _, file, await_waiter = outage
-    writer = threading.Thread(target=file.write, args=[bytes(100_000)])
+    writer = threading.Thread(target=file.write, args=[bytes(2 << 20)])  # Beyond its room.
     writer.start()
     await_waiter()
     child = os.fork()
