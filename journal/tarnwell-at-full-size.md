@@ -10,7 +10,7 @@
 | A rack's loss, `--length 0.25` | The same | 60 s | 122 s |
 | `--crowd 1.25` | Four threads of an overloaded machine | Stopped at 68%, after 79 minutes of CPU, with 18 GiB | |
 
-So a whole run should take about 10 minutes of 32 cores. It has still not been made. The profile is flat, with no function over 3%: each of 520 hosts runs for 14 µs in turn, from cold caches.
+[A whole run](#at-full-length) takes 753 s of 32 cores. The profile is flat, with no function over 3%: each of 520 hosts runs for 14 µs in turn, from cold caches.
 I found nothing that would halve that. The two timed runs had `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`.
 
 ## Results
@@ -34,6 +34,19 @@ In the first run every broken reader has fewer slow reads with prefetching, and 
 
 A quarter of the size (`--length 0.2 --crowd 1.25 --seed 1`), at df345972, held all five promises: 12.2 million blocks a second, and a worst ratio of 1.41 among 78 readers. That was a probe, with 13 slow reads against 68, which waited at its node's link.
 The median was 1.14. Graph jobs' slow reads there spent 25 to 40 µs before they were sent, probably waiting for a late prefetch.
+
+## At full length
+
+Simulated, `--crowd 1.25` at 12863cf5, one seed, with the same tunable. It used 48.8 million blocks a second while every job ran, and 70 million in its best 100 ms. None of 684 million reads was wrong or refused, no write was lost, and the worst share was 0.35% off.
+**Ten of 465 readers broke p99**, and the median ratio was 1.24.
+
+| who broke | ratios | p99 without and with prefetching, µs | slow reads without prefetching | with it |
+|---|---|---|---|---|
+| 4 scans | 1.54 to 1.61 | 87, 135 to 141 | 830 | 552 |
+| 6 searches | 1.54 to 1.58 | 88, 136 to 140 | 640 | **1,064** |
+
+Their slow reads spent 38 to 66 µs in a server's queue, and 24 to 41 before they were sent. The scans are numbers 1, 211, 226 and 241, which are again equal modulo 15.
+Both the length and the code differ from the runs above, so why the worst ratio fell and the median rose is not known. The next section is about those earlier runs.
 
 ## Where they wait
 

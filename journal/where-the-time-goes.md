@@ -4,6 +4,64 @@ Repeat this before choosing what to speed up, and after each big change. [benchm
 
 ## One machine
 
+b87e8f67, real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The runs alternated with 0.6.0's. The first table has all three.
+The others are of the second, which was **the slowest**: the host withheld 27 core-seconds. Only the parts of time were kept from the other two.
+
+| seconds | fairfetch | alternative | all data local, once | the link's limit | the cores' limit | median over the limit | in 0.6.0 |
+|---|---|---|---|---|---|---|---|
+| training | 12.2, 13.6, 12.2 | 9.4, 9.8, 9.7 | 2.3 | **2.5** | 2.1 | 4.9 | 6.2 |
+| serving | 8.4, 10.0, 8.2 | 11.9, 12.0, 11.3 | 2.1 | **2.9** | 1.9 | 2.9 | 2.9 |
+| graph | 4.7, 5.2, 4.7 | 10.9, 10.9, 9.9 | 2.6 | **1.9** | **1.9** | 2.5 | 2.2, of a limit of 2.1 |
+| columnar | 8.0, 9.8, 8.1 | 11.6, 11.5, 11.0 | 3.4 | 1.3 | **2.9** | 2.8 | 4.3 |
+
+The limits are worked out [as for 0.6.0](#one-machine-in-060). **No program is within twice its limit.**
+
+| phase, on fairfetch | half had finished | 90%, and the last | seconds inside | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|---|
+| **training** | 13.1 | 13.5 | 13.2 | 9.7 | | |
+| forward | 12.9 | 12.9 | 0.6 | 2.2 | 9, 87 | 27, 177 |
+| backward | 12.9 | 12.9 | 1.2 | 7.4, with its step | 19, 50 | 121, 177 |
+| step | 13.1 | 13.1 | **11.3** | | 181, 303 | |
+| checkpoint | 13.1 | 13.5 | 0.1 | 0.0 | | |
+| **serving** | 10.0 | 10.0 | 9.9 | 11.6 | 4.0, 17 | 3.9, 21 |
+| **graph**, one process | | 5.2 | 5.2 | 10.9 | | |
+| sampling | | 3.2 | **3.2** | 4.0 | | |
+| walks | | 4.2 | 1.0 | 5.7 | | |
+| BFS and PageRank | | 5.2 | 1.0 | 1.1 | | |
+| **columnar**, one process | | 9.8 | 9.8 | 11.5 | | |
+| scans | | 9.0 | **4.7** | 6.0 | 94, 616 | 56, 1,092 |
+| joins | | 9.4 | 2.7 | 3.3 | 203, 369 | 199, 533 |
+| point queries | | 9.6 | 1.3 | 1.0 | 68, 141 | 58, 101 |
+| written results | | 9.8 | 1.1 | 1.2 | 188, 205 | 205, 254 |
+
+**There is no tail.** The last process ended within 4% of the median one, and no host waited for a disk.
+
+| up to the 90% | cores busy | link out, in | held back by a server's cores, in runs 1, 2, 3 | by its own | cores that each thread used + waited for |
+|---|---|---|---|---|---|
+| servers | 77% | 70%, 17% | | 42%, 6%, 36% | `ff-write` 0.58 + 0.19, `ff-bulk` 0.46 + 0.31, `ff-batch` 0.40 + **0.40**, `ff-demand` 0.07 + 0.07 |
+| training | 32% | 26%, 20% | 64%, 20%, 60% | 0% | the program 0.88 + 0.68, the agent 0.44 + 0.27 |
+| serving | 63% | 2%, 31% | 85%, 25%, 78% | 0% | the program 2.21 + 0.64, the agent 0.44 + 0.18 |
+| graph | 60% | 1%, 42% | 95%, 31%, 85% | 5%, 4%, 10% | the program 1.57 + 0.52, the agent 0.50 + 0.09 |
+| columnar | 64% | 0%, 20% | 66%, 21%, 59% | 20%, 9%, 28% | the engines 1.93 + 1.93, the mount 0.53 + **2.87**, the agent 0.22 + 0.20 |
+
+Nearly all the rest was waiting for messages. The alternatives were held back by full links for 77 to 100% of their time.
+
+**The meters mistake withheld cores for waiting.** Hence run 2's low parts. In a fourth run the host withheld 270 core-seconds, the programs took twice as long, and the meters put 94 to 100% down to messages. Read the steal time before these tables.
+
+### What stands in the way
+
+1. **The servers' two cores.** They take 80 CPU seconds, against the alternatives' 25 to 31. That is as much as in 0.6.0, since the flooder now gets twice the bytes. Doubling the links' rate changes training from 12.2 s to 11.9, and halving it to 13.1.
+   So the links decide the alternatives' times and hardly ours, and the mean is 0.49, 0.76 and 0.95 at 2, 4 and 8 Gb/s.
+2. **The flood takes cores from demand.** With prefetching off the servers take 53 CPU seconds, `ff-batch` waits 0.26 in place of 0.40, and the programs are a tenth faster. That alone would give a mean of about 0.67.
+   It may also be why the probe's p99 [broke](../docs/performance.md#the-main-job), though the probe's own core is a suspect too: its threads run 0.59 and wait 0.85. Neither was traced.
+3. **Training's step** is 85% of its time, and training takes 10.2 s even with no flood. Then `ff-write` runs 0.63 and hardly waits, the servers' cores are 66% busy and its link 34%, so too little may be in flight.
+   A window of 3 MiB [gained a sixth](serving-and-the-nodes-side.md) for training alone, but weakened a promise. [A step's cost](prepared-writes.md#what-stands-in-the-way) has no large part left.
+4. **Serving's own work** is unchanged, at 21 CPU seconds against 7.5 with local data. Four cores need 5.2 s for that, which is nearly all that a mean of 0.5 allows it.
+5. **DuckDB on the mount** takes 3.6 s against 3.0 on nginx, and over loopback 3.9 against 1.7. [Each of its reads is a request](kernel-page-cache.md#what-it-costs). Polars and pyarrow now beat nginx here.
+6. **Almost nothing is prefetched:** 6% of the graph's bytes, and none of the others'. The gains come from putting demand first and moving fewer bytes.
+
+## One machine, in 0.6.0
+
 5113ee74, real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The first table has all three runs. The others are of the first, which was the fastest. The parts of time in the other two were within 15 points of it.
 
 | seconds | fairfetch | alternative | all data local, once | the link's limit | the cores' limit | median over the limit | in 0.5.0 |
@@ -46,13 +104,13 @@ The benchmark itself still counts rows, and prints 7.6 s. Serving's limit counts
 
 The alternatives were held back by full links for 83 to 100% of their time.
 
-### What stands in the way
+### What stood in the way
 
 1. **At full size, [the control plane](#the-collapse),** which has since been mended.
 2. **Each server's one bulk thread.** It runs or waits for a core 98% of the time, which the meters call waiting for messages. It applies training's steps and sends the flood, so it probably bounds both: links are 59% full, and training takes 13.5 s even with no flood.
 3. **Columnar's own node.** The mount and the agent take more CPU than the engines, and eight of the mount's threads wait for a core on average. Polars takes 6.6 s against 4.6. Prefetching adds 400 MB and saves no time.
 4. **Serving's own work,** 21 CPU seconds against 8 with local data, and the servers' `ff-batch`, which still waits for a core longer than it runs.
-5. **Block jobs [gained nothing](../docs/performance.md#block-jobs)** on the reporting set, though [the tuning jobs did](one-polling-rule.md). Why was not traced.
+5. **Block jobs gained nothing** on the reporting set, though [the tuning jobs did](one-polling-rule.md). [Their threads slept](spare-cores.md).
 
 ## One machine, in 0.5.0
 
