@@ -14,3 +14,8 @@ one question: is there a wrong behaviour that the old test would have caught and
 | the same | `AFailedBatchDoesNotWaitOutASecondTimeout` passed if any of three tries did. | **Restored** to one try. A second timeout that came only now and then would have passed. Its margin is 1.8 s. |
 
 Two neighbours of the last test have taken the best of three tries since they were written. They were left as they are.
+
+## Stopped threads under the thread sanitizer
+
+`LostCoreTest.ReadsNeedNoThreadThatPrefetches` stops threads wherever they are. Under the thread sanitizer it timed out in 16 of 155 runs, against none of 114 in the release build and none of 46 under the address sanitizer.
+Each of the four stuck threads that were looked at slept in `__sanitizer::FutexWait`, on one of the sanitizer's own locks. So that build skips the test, and the other two run it unchanged. Why it had not failed there before was not traced.

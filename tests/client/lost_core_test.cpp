@@ -66,6 +66,9 @@ class LostCoreTest : public testing::Test {
 };
 
 TIMED_TEST_F(LostCoreTest, ReadsNeedNoThreadThatPrefetches) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "a thread that is stopped inside this sanitizer keeps the sanitizer's own locks";
+#endif
   const fairfetch::Job reader = attach();
   const fairfetch::Region region = reader.create("data", {.size_bytes = kBlocks * kBlockBytes});
   load(region, 1);
