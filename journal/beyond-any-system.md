@@ -19,7 +19,7 @@ The machine's memory and clocks are the same in both, and no message has come. [
 
 ## Exact images of machines that still run
 
-`Successors.NorIfItsSuccessorHasWhatPassesForItsFolder` and `NorIfItsReadersAgentIsStartedElsewhereToo`. The controllers and the new daemons decide whether to take writes.
+`Successors.ACutOffServerServesNothingOnceACloneOfItsHostHasItsId` and `NorIfItsReadersAgentIsStartedElsewhereToo`. The controllers and the new daemons decide whether to take writes.
 
 - G: most servers and a node lose power. The servers start again, the operator forgets what they held, and the node stays off. Writes must succeed again.
 - B: those machines are only cut off together, and the servers start from exact images of them. The operator says the same.
@@ -47,7 +47,7 @@ The proof needs an etcd that takes commits. While it was full, reads went on and
 
 ## A backup of a cluster that half of the servers slept through
 
-`RollCallTest.NorAreHalfOfTheServers`. A controller that starts with an empty folder decides, and hears half of the servers.
+`RollCallTest.HalfOfTheServersAreTooFewToWitnessThatNoRestoreHappened`. A controller that starts with an empty folder decides, and hears half of the servers.
 
 - G: those that it hears were paused for as long as in B, no controller ran, and the other half have just died. It must replace them, or one dead server would stop all repair.
   A process can notice its own pause, so G must have one too.
@@ -57,7 +57,7 @@ etcd, its disk and every process that it can hear have the same bytes in both. W
 
 ## A node's file system that is rolled back under its programs
 
-`OldState.NorIfItsFileSystemWasRolledBack`. An agent with a new `/dev/shm` decides, after a full stop, whether its node's private regions stay.
+`OldState.ARestoreShowsAProgramNoOldBytesIfItsFileSystemWasRolledBack`. An agent with a new `/dev/shm` decides, after a full stop, whether its node's private regions stay.
 
 - G: the cluster was stopped and started once, and the agent is in a new container. A worker has ended without writing. The idle program's regions are promised to outlive that.
 - B: in between, the cluster ran, a worker wrote and ended, and then every host's disk was rolled back, times of change included.

@@ -47,4 +47,4 @@ its p99 (331 µs against 378). Both were known issues.
 | `DamagedSealedRead.GoesToTheBackupWhileThePrimaryCantBeMended` | After a wrong sum the read went straight to the other copy, so the first never learnt of its damage. It is now asked once more, with checks. |
 | `Relays.TwentyAreOne` | The rule that spills prefetches to the other copy had been left out, so each copy saw only ten nodes. |
 | `TimeoutsTest.AThreadThatComesBackLateLooksAgainBeforeItGivesUp` | A stall before the first poll was not allowed for. |
-| `Overload.NorDoesItAfterAnotherWasSuspected` | 2 of 128 reads timed out, until [fills made way for merges](bugs/overload-turns-a-fault-into-timeouts.md). The first guess was that retries slow the merge. Two kinds of back-off changed nothing, the merge takes 1.83 s of the 2 s with no reads at all, and the node sent only 246 messages. Giving batches to the simulated demand threads did not help either. |
+| `Overload.AServersDeathFailsNoReadAfterAnotherWasSuspected` | 2 of 128 reads timed out, until [fills made way for merges](bugs/overload-turns-a-fault-into-timeouts.md). The first guess was that retries slow the merge. Two kinds of back-off changed nothing, the merge takes 1.83 s of the 2 s with no reads at all, and the node sent only 246 messages. Giving batches to the simulated demand threads did not help either. |

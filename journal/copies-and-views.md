@@ -59,7 +59,7 @@ The package declared PyTorch 1.13, where every lookup already raised `AttributeE
 
 ## Tests
 
-With the package of 6823144 these fail: `test_a_write_that_numpy_would_make_through_a_view_is_refused` and `test_so_is_one_to_a_record` in tests/python/test_updates.py, three tests of test_torch_ties.py, and all of
+With the package of 6823144 these fail: `test_a_write_that_numpy_would_make_through_a_view_is_refused` and `test_a_write_through_a_view_of_a_record_is_refused` in tests/python/test_updates.py, three tests of test_torch_ties.py, and all of
 test_torch_state.py but the test of batches and one case of the refusals. `test_no_pointer_changes_a_state` was not run there.
 
 ## What testing found

@@ -27,7 +27,7 @@ Leaving a call alone because it began before the command was not enough for writ
 - The simulated cluster counted as founded once its agents had a map, a round trip before their permits. Two tests of the link lost their first hints.
 - The library had two ways to a cached block that never looked at the old limit: collecting a group, and watching for a prefetch. Both do now.
 - The first Spin model had a timer for each vote, and took 15 million states and 57 s. With one renewal at a time it has 0.9 million, and all 16 runs take 5 s on four cores.
-- A new agent confirmed the map at once, though programs read a crashed one's cache for up to 50 ms after its successor listens. `CutOffTest.AndWhenTheNextAgentConfirmsThem` failed in all three of its rounds. The agent now listens first, and waits that out.
+- A new agent confirmed the map at once, though programs read a crashed one's cache for up to 50 ms after its successor listens. `CutOffTest.ADeletionThatTheNextAgentConfirmsEndsTheDeadAgentsCachedBlocks` failed in all three of its rounds. The agent now listens first, and waits that out.
 
 ## Checks
 
@@ -52,7 +52,7 @@ Others restarted the controllers during the commands, drained, forgot or added s
 Bystanders lost no call in a minute without controllers, nor in a minute without etcd and one of three servers. With no controller and one of two servers, they read their sealed region.
 
 **A successor that came and went.** The programs were paused, and their agent was killed. The next one confirmed the commands in 0.4 s, and was killed too. The programs then read revoked and deleted sealed blocks for 2.8 s, since they looked only for an agent that was listening just then.
-They now compare the socket's file with the one to which they connected. `CutOffTest.AndWhenThatAgentHasGoneTooBeforeTheProgramLooks` failed without that.
+They now compare the socket's file with the one to which they connected. `CutOffTest.ADeletionEndsCachedBlocksThoughTheAgentThatConfirmedItHasDied` failed without that.
 
 **A stopped agent cost each deletion 5 s.** Seconds for `region delete` on a local cluster with three nodes. A replacing `put` and `ff_delete` were much the same.
 

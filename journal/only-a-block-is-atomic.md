@@ -63,4 +63,4 @@ Nothing was torn or mixed.
 - **Rows.** Tables of 14 widths and 3 lengths were made in up to seven ways, copied, pickled and checkpointed, and each was written in six ways. Of 6,048 writes, exactly the 990 to tables with a row that spans blocks were refused.
   With two writers and the loss of a server, none of 2,637,600 rows from `put --row-bytes 1000` was torn.
 
-One fault: a backward pass that reached such a table raised only after it had changed Adagrad's sums and other tables. It now raises first. `test_nor_does_a_pass_that_reaches_rows_which_span_blocks` failed before.
+One fault: a backward pass that reached such a table raised only after it had changed Adagrad's sums and other tables. It now raises first. `test_a_pass_that_reaches_rows_which_span_blocks_changes_no_table` failed before.

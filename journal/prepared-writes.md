@@ -68,7 +68,7 @@ By itself a CRC is [no quicker than the hash](library-reads.md). The mixing is n
 
 **Three of a write's costs are still under the one lock:** copying messages in and out, putting the bytes in, and the bookkeeping of commits and the log. By the profile's symbols that is a fifth of one thread's work.
 It grows when threads take turns, since the log, the commits, the outboxes and the heap then move between cores' caches: with four threads a row's work in user space doubled, and 30% of their time went in waiting for the lock.
-Three times the rows needs those divided too, by one of the first two designs. So does `ServerThreads.SoIsAWrite`: a write no longer waits for the *sending* of prefetches, but it still takes the lock under which they are picked.
+Three times the rows needs those divided too, by one of the first two designs. So does `ServerThreads.AWriteIsServedWhileAnotherThreadHoldsTheMachinesLock`: a write no longer waits for the *sending* of prefetches, but it still takes the lock under which they are picked.
 
 **In the main job the servers' cores are the limit.** They spend 80 CPU seconds in 12 s on eight cores. This is the write threads' part, from the run under `perf`, which includes its warming up.
 

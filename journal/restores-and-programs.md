@@ -27,7 +27,7 @@ The first version of `spec/restores.pml` failed. An agent registers after a back
 
 ## Checks
 
-With a missing record taken for no writes, and terms noted only at registration, `OldState.NorIfTheHostsSharedMemoryWasEmptied` and `NorIfItsAgentRanOnThroughTheBackup` failed.
+With a missing record taken for no writes, and terms noted only at registration, `OldState.ARestoreShowsAProgramNoOldBytesIfSharedMemoryWasEmptied` and `NorIfItsAgentRanOnThroughTheBackup` failed.
 
 The fault simulator has no catalog, so tests/controller/histories_test.cpp plays random histories on the real one, and three planted bugs are caught there. At first it missed the model's counterexample, in 2,000 histories. It finds it in 5,000 that kill the agent more often in that window, and mostly restore the latest backup.
 
@@ -36,7 +36,7 @@ A program of 6823144 was also run across the upgrade, once. It kept its private 
 ## What testing found
 
 The term was not enough if a controller was left running during a backup, against the manual. No new term followed that backup, so after its restore a program kept a private region that had been written since
-(`OldState.NorIfTheControllerRanOnThroughTheBackup`). The record now holds the epoch of the agent's newest map with its term. Servers that have saved take no write until a later map admits them, and a restored
+(`OldState.ARestoreShowsAProgramNoOldBytesIfTheControllerRanThroughTheBackup`). The record now holds the epoch of the agent's newest map with its term. Servers that have saved take no write until a later map admits them, and a restored
 cluster gives that epoch to a new term, so the rule no longer rests on the controllers' stop. It costs one write to shared memory for each map.
 
 With such backups added, the random histories then failed at seed 2,982. A running controller counts no full stop, so an agent can serve from a second container's memory unchecked, and go back to the first after the restore.

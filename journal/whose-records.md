@@ -36,5 +36,5 @@ A copy whose controllers have the very addresses of the live ones, as with loopb
 
 `spec/ownership.pml` holds in 229 states, and fails without the list, without checking it again, and without the count.
 
-With the list ignored by a controller that has the secret, `CopyOnTheLiveEtcd.NorWithTheSameSecret`, `NorWhileTheLiveClusterIsStopped` and `Adoption.StopsTheControllersThatRunElsewhere` failed, and so did the random histories of tests/controller.
+With the list ignored by a controller that has the secret, `CopyOnTheLiveEtcd.ChangesNothingWithTheLiveClustersSecret`, `NorWhileTheLiveClusterIsStopped` and `Adoption.StopsTheControllersThatRunElsewhere` failed, and so did the random histories of tests/controller.
 The fault simulator has no etcd records, so those histories play the rule instead. `test_a_backup_is_restored` follows the manual's steps on three members.

@@ -8,6 +8,6 @@
 
 **Fix.** Each has one, in four bytes that were always 0. A file with a damaged record counts as [missing](lost-file-of-holds-frees-a-version.md), and is begun again.
 
-**Test.** `HoldsFile.NorIsOneWithAFlippedBit`.
+**Test.** `HoldsFile.AFileWithAFlippedBitIsNotBelievedAndIsBegunAgain`.
 
 **Cost.** None.

@@ -15,7 +15,7 @@ A snapshot sends the same request for many regions at once, and the agent answer
 | Making writers wait until all nodes know of a growth | It needs a second round of news, and the catalog must tell each opener which growths are settled. That change of protocol has not been tried. |
 | Having the servers keep each region's size | The same. |
 
-**Test.** `test_a_file_reaches_it` and `test_so_does_one_that_is_open_on_the_mount`.
+**Test.** `test_a_file_reaches_it` and `test_a_file_open_on_the_mount_reaches_growth_that_its_node_missed`.
 
 **Cost.** For an unsealed shared region, a read that crosses the end, or a look at an open file's size, takes a call to a controller. While none answers, `File` raises `UNAVAILABLE` and the mount waits.
 Both worked in 0.3.0, so `test_an_open_file_is_read_to_its_end_with_no_controller` is expected to fail. Either of the last two options would mend that. Sealed files and tables' rows are unaffected.

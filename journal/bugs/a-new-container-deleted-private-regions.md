@@ -12,6 +12,6 @@ the agent's record still counts, and so does its folder, if it is a copy or know
 The processes' word alone was rejected: it misses the writes of a worker that has ended. Those were still missed if a restore found the agent with neither its folder nor its record,
 which [a later fix](restore-with-no-folder-undoes-a-workers-write.md) ended.
 
-**Test.** `OldState.NorWithOne`, `OldState.AProgramShowsARestoreThatNothingElseOnItsHostDoes`, `spec/restores.pml`, and the random histories, which again combine a controller that runs on with a return to old memory.
+**Test.** `OldState.APrivateRegionOutlivesTheLossOfSharedMemoryInAFullStop`, `OldState.AProgramShowsARestoreThatNothingElseOnItsHostDoes`, `spec/restores.pml`, and the random histories, which again combine a controller that runs on with a return to old memory.
 
 **Cost.** The job protocol's version is 5.

@@ -8,6 +8,6 @@
 
 **Fix.** `append` compares the converted rows with those that it was given, field by field, and raises `TypeError` unless they differ only by rounding to floats. `store` checks each field. An assignment to rows still converts as NumPy's does.
 
-**Test.** `test_an_append_only_rounds_to_the_tables_floats` and `test_nor_do_the_fields_of_records_lose_values`, which failed before the fix.
+**Test.** `test_an_append_only_rounds_to_the_tables_floats` and `test_records_whose_fields_would_lose_values_are_refused`, which failed before the fix.
 
 **Cost.** One or two more passes over rows of another dtype. A program that counted on the truncation must convert its rows.

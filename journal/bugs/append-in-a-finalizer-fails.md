@@ -8,6 +8,6 @@
 
 **Fix.** A region's writes take the address from `__array_interface__`.
 
-**Test.** `test_and_append_to_a_table`, in tests/python/test_lifetimes.py. Its program raised before the fix.
+**Test.** `test_a_finalizer_can_append_to_a_table_once_nothing_can_be_imported`, in tests/python/test_lifetimes.py. Its program raised before the fix.
 
 **Cost.** None.

@@ -23,5 +23,5 @@ tests/python/test_torch_passes.py. Both fail without the fix.
 
 **Later finds,** by independent testing of the fix. Two equal sealed tables in different regions raised, so their rows are now compared, as `load_state_dict` does: `test_a_sealed_table_is_its_own_average_with_an_equal_one`.
 A function that counts its own calls was called for each part of each table too, and one that takes a norm saw only a part. Nothing shows whether a function is of that kind. So any but PyTorch's own now gets whole tables,
-as the last parameters of the one real update: `test_an_average_may_count_its_own_calls` and `test_or_look_at_a_whole_table`, which both failed. That takes memory for the means and for what the function allocates, and files in `$TMPDIR`.
+as the last parameters of the one real update: `test_an_average_may_count_its_own_calls` and `test_an_average_may_look_at_a_whole_table`, which both failed. That takes memory for the means and for what the function allocates, and files in `$TMPDIR`.
 PyTorch's own go on in parts: `test_pytorchs_own_averages_need_no_whole_table`.

@@ -8,6 +8,6 @@
 
 **Fix.** Once an agent has wound down, detaching a job ends no claim. It then lapses as after a kill.
 
-**Test.** `test_but_not_the_claim_of_a_step_that_goes_on_with_the_next_agent`.
+**Test.** `test_a_step_that_goes_on_with_the_next_agent_keeps_its_claim`.
 
 **Cost.** Snapshots wait for that claim, as the manual says.

@@ -27,10 +27,10 @@ A revocation used to concern every node on which the tenant had any sealed regio
 
 | case | test | why it is left |
 |---|---|---|
-| The agent is paused as well as cut off. | `CutOffTest.NorIfItIsPausedJustThen` | The command can't tell it from one that is only paused, for which it must succeed. An agent that waited for news without end would stop open regions in an outage. |
+| The agent is paused as well as cut off. | `CutOffTest.ACutOffNodeThatWasPausedDuringARevocationServesNothing` | The command can't tell it from one that is only paused, for which it must succeed. An agent that waited for news without end would stop open regions in an outage. |
 | It confirms the map to the controller, and then can't ask whose right has ended. | `UnaskedTest.NorBecauseTheNodeHasConfirmedIt` | Not tried: asking every holder, which would make each revocation wait up to a second, and need every admin port. |
-| Its admin port has no host in the cluster file, so the command knocks at its own loopback. | `CutOffTest.NorIfItsAdminPortIsTakenForOneOfThisHost` | Not tried: trusting loopback only if the node's life sign is in this host's folder. |
-| The job has a replaced version, whose hold lapses after `reap_after_ms` of silence. | `CutOffTest.NorIfItsHoldOnAReplacedVersionHasLapsed` | Not tried: keeping a lapsed hold's name for the commands. |
+| Its admin port has no host in the cluster file, so the command knocks at its own loopback. | `CutOffTest.ARevocationHoldsOnACutOffNodeWhoseAdminPortSeemsLocalAndClosed` | Not tried: trusting loopback only if the node's life sign is in this host's folder. |
+| The job has a replaced version, whose hold lapses after `reap_after_ms` of silence. | `CutOffTest.ARevocationHoldsOnACutOffNodeWhoseHoldOnAnOldVersionHasLapsed` | Not tried: keeping a lapsed hold's name for the commands. |
 
 **A map that came through a server** also passed for a revocation in force. The agent now reports the count that it has enforced, and the command waits for that, for two calls' time and one more for each controller.
 The test is `UnaskedTest.ARevocationDoesNotSucceedBecauseAServerHasPassedOnTheMap`.

@@ -12,7 +12,7 @@ a request that was sent after waking, which shows that the map is current, and r
 
 The warden now looks ten times a second, and still checks at most once a second. So a revocation also takes effect within 0.1 s of a short pause's end.
 
-**Test.** `test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile`, which was an expected failure, and `test_nor_anything_that_was_revoked`.
+**Test.** `test_a_continued_agent_serves_nothing_that_was_deleted_meanwhile`, which was an expected failure, and `test_a_continued_agent_serves_nothing_that_was_revoked_meanwhile`.
 
 `HandlesTest.EachOpeningHasTheRightsOfItsOwnTime` wrote through a handle just after its grant was narrowed, and so counted on the warden being late. It then failed in 3 of 31 runs. It now gets that read-only opening without narrowing the grant, and checks the narrowed one afterwards.
 

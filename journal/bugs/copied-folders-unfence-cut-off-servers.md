@@ -12,7 +12,7 @@ The old set of voters was dropped, so the reset came into force while the old ma
 Trusting no folder at all was rejected: after a power cut, one node that did not boot would keep every lost shard from being written.
 
 **Still open.** A copy of the whole disk passes for the original if `/etc/machine-id` is the same or missing on both sides, as for a cloned virtual machine or in
-many containers. `Successors.NorIfItsSuccessorHasWhatPassesForItsFolder` is expected to fail.
+many containers. `Successors.ACutOffServerServesNothingOnceACloneOfItsHostHasItsId` is expected to fail.
 
 **Test.** `SavedFiles.ACopyOfARunningServersFolderShowsNoCrash`.
 

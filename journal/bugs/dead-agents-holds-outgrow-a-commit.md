@@ -8,6 +8,6 @@
 
 **Fix.** The catalog lists the newest 90,000, and doubts all older ones by one number in the node's record.
 
-**Test.** `CatalogTest.SoTheyDoHoweverManyVersionsItHadAndNoneIsFreed`.
+**Test.** `CatalogTest.ADeadAgentsHoldsOnManyVersionsFitInACommitAndNoneIsFreed`.
 
 **Cost.** Those older ones stay until their room is needed.

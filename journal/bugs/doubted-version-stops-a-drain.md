@@ -6,7 +6,7 @@
 
 **Cause.** Doubted versions count as reserved.
 
-**Fix.** None is safe. Every daemon sees the same as in `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile`, where an idle program has the version open, so a drain that gave it up would take it from that reader.
+**Fix.** None is safe. Every daemon sees the same as in `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFilesOfHoldsAndOfTheRollAreLost`, where an idle program has the version open, so a drain that gave it up would take it from that reader.
 Only the operator can find out. The refusal names the node, and [the command](absent-agents-version-is-freed.md) that frees them, as that of a creation does.
 
 **Test.** `DoubtedRoom.ADrainThatLacksItSaysHowToFreeIt` runs that command, and then drains.

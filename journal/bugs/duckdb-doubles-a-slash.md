@@ -8,6 +8,6 @@
 
 **Fix.** In DuckDB's calls, slashes that stand together count as one. Other callers are left alone, since they compare listed names with their own spelling.
 
-**Test.** `test_nor_does_its_overwrite_by_parts` and `test_duckdb_takes_a_folder_that_ends_with_a_slash`, which failed before the fix.
+**Test.** `test_duckdbs_partitioned_overwrite_of_a_folder_is_refused` and `test_duckdb_takes_a_folder_that_ends_with_a_slash`, which failed before the fix.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** A stream that ends with that destructor among its native callers is discarded. Every kind of `COPY` that succeeds was seen to close its compressor before.
 
-**Test.** `test_nor_does_one_on_several_threads_replace_anything` failed in its six compressed cases. `test_every_compressed_copy_that_succeeds_has_all_its_rows` guards the other side. A first try at showing the bug, with `range` in place of a table, got the plain kind.
+**Test.** `test_duckdbs_failed_copy_on_several_threads_replaces_nothing` failed in its six compressed cases. `test_every_compressed_copy_that_succeeds_has_all_its_rows` guards the other side. A first try at showing the bug, with `range` in place of a table, got the plain kind.
 
 **Left.** It needs the destructor's symbol, which conda-forge's DuckDB 1.5.1 exports. No other build has been tried. The calls on the filesystem are the same either way, so nothing else can tell.
 So a build that shows no symbol at the stream's first write is refused there, and nothing is published: see `test_a_duckdb_without_symbols_is_refused_a_compressed_copy`.

@@ -9,6 +9,6 @@ listener can outlast the job's connection. The flaw was old, but showed only onc
 
 **Fix.** A successor is a new socket file, which an agent makes only once it has registered. Then 0 of 40 calls returned early.
 
-**Test.** `LateCallTest.NorDoesItTakeTheDyingAgentsListenerForASuccessor` takes a copy of the listener before the kill. It fails without the fix.
+**Test.** `LateCallTest.ADeleteDoesNotTakeADyingAgentsListenerForItsSuccessor` takes a copy of the listener before the kill. It fails without the fix.
 
 **Cost.** One more `stat` for each connection.

@@ -8,6 +8,6 @@
 
 **Fix.** `up` empties etcd if the file `founding` exists, no controller runs or has a mark's file, and no server has saved data. A controller makes that file before it asks etcd, so nothing can have been stored.
 
-**Test.** `Folders.AndOneThatHadStartedOnlyOneMemberOfEtcd`, which also shows that the same folder is refused without `founding`.
+**Test.** `Folders.UpFinishesAFoundingThatHadStartedOnlyOneMemberOfEtcd`, which also shows that the same folder is refused without `founding`.
 
 **Cost.** None.

@@ -9,6 +9,6 @@
 **Fix.** A path is made a string first, and each member of a list is moved into the target as it would be alone. `copy` and `get` keep their sources, and stay as fsspec's own.
 The first version moved a file twice, and so raised, if the list also had its top-level folder, whose files are spelled with a leading slash. Now the folder's entry wins in any spelling.
 
-**Test.** `test_a_path_object_is_moved_as_its_string_is` and `test_so_is_a_list_of_folders`, which failed before the fix. `test_a_file_that_is_listed_beside_its_folder_goes_with_that` failed with the first version.
+**Test.** `test_a_path_object_is_moved_as_its_string_is` and `test_a_list_of_folders_is_moved_as_strings_or_as_path_objects`, which failed before the fix. `test_a_file_that_is_listed_beside_its_folder_goes_with_that` failed with the first version.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The mark is the id of the process that began the transaction, and a pickle leaves it out. So a worker publishes at `close`, as a pickle of fsspec's local filesystem does, and may begin a transaction of its own.
 
-**Test.** `test_a_worker_is_outside_its_parents_transaction` and `test_so_is_a_pickled_filesystem`, which failed before the fix.
+**Test.** `test_a_worker_is_outside_its_parents_transaction` and `test_a_pickled_filesystem_is_outside_its_originals_transaction`, which failed before the fix.
 
 **Cost.** None.

@@ -12,5 +12,5 @@
 
 **Cost.** A token has 31 random bits, where it had 63.
 
-**What remains.** After a reboot, in a new container or on another host, nothing shows that the old controller has ended: the expected failure `FullEtcd.SoTheyAreIfItHasMoved`.
+**What remains.** After a reboot, in a new container or on another host, nothing shows that the old controller has ended: the expected failure `FullEtcd.RegionsAreOpenedAfterTheControllerRestartsAtAnotherAddress`.
 A full etcd still takes deletions, so a token under a key of its own could be erased. But every change must rewrite the head, by which controllers follow each other and notice alterations. That was not built.

@@ -14,7 +14,7 @@
 | Tell switches apart by their values | Those enter norms and penalties, and initialisers overwrite them. |
 | Wrap PyTorch's function | The compiler treats it specially, for every model in the process. |
 
-**Test.** `test_nor_are_another_models_parameters` and `test_an_option_that_only_pytorchs_modules_have_is_not_ignored` failed before the fix. `test_a_functional_call_takes_the_modules_own_parameters` guards the other side.
+**Test.** `test_a_functional_call_refuses_another_models_parameters` and `test_an_option_that_only_pytorchs_modules_have_is_not_ignored` failed before the fix. `test_a_functional_call_takes_the_modules_own_parameters` guards the other side.
 
 **Left.** A module whose tables are all sealed has no parameter, so it can't tell, and reads its own tables as any module uses its plain attributes.
 

@@ -8,8 +8,8 @@
 
 **Fix.** The switch of any module with the same tables is taken.
 
-**Test.** `test_and_those_of_another_module_over_its_table` failed before the fix.
+**Test.** `test_a_functional_call_takes_another_modules_parameters_for_its_table` failed before the fix.
 
-**Left.** A copy with no record can't be told from a copy of another model's switch, or from a scaled one. To take it would bring back the wrong rows, so it is refused. `test_and_a_clone_of_a_frozen_switch` is expected to fail.
+**Left.** A copy with no record can't be told from a copy of another model's switch, or from a scaled one. To take it would bring back the wrong rows, so it is refused. `test_a_functional_call_takes_a_clone_of_a_frozen_switch` is expected to fail.
 
 **Cost.** A lookup with a stand-in goes through the process's modules.

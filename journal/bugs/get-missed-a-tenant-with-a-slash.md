@@ -8,6 +8,6 @@
 
 **Fix.** Each slash is tried.
 
-**Test.** `test_so_it_may_if_the_tenants_name_has_a_slash`.
+**Test.** `test_a_folders_name_may_begin_with_a_tenant_whose_name_has_a_slash`.
 
 **Cost.** One more listing for each level of a folder's name.

@@ -26,6 +26,6 @@
 **Fix.** [The rows are the switch's `grad`](../gradient-of-rows.md). A module with an `lr` has taken its step before any clipping, so no fix can reach it, and it warns.
 
 **Test.** tests/python/test_torch_random_recipes.py compares 100 seeded orders of 30 moves with PyTorch in one process, and 30 in two ranks. Both tests fail without the fix, as do most cases of test_torch_gradients.py, and `stop_in_eval_mode` and
-`keep_each_modules_gradient_for_its_optimizer` in test_torch_ranks.py. `test_an_optimizer_of_all_parameters_may_finish_first` never cleared the table's optimizer. It now does, and `test_but_its_clearing_alone_is_refused` has the old loop.
+`keep_each_modules_gradient_for_its_optimizer` in test_torch_ranks.py. `test_an_optimizer_of_all_parameters_may_finish_first` never cleared the table's optimizer. It now does, and `test_a_step_is_refused_if_only_a_dense_optimizer_cleared_the_gradient` has the old loop.
 
 **Cost.** About 0.1 ms a step. A loop that clears only PyTorch's optimizer now raises, and so does an operation on `table_switch.grad` that has no right result.

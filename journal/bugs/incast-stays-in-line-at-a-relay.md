@@ -37,6 +37,6 @@ A read that finds its prefetch at such a server now has it checked after ten mis
 **Cost.** Without prefetching the incast takes 7% longer, since more readers stay with the two copies. Daemons of 0.2.0 place the trees differently, so a mixed cluster shares less.
 
 **Left.** The first reads still need 2.3 µs each of the two copies. From about 250 jobs that miss under 100 times in all, that is over 1.5 times the baseline, in which the same reads are as slow but under 1%.
-`Simulation.SoDoThreeHundredOfThem` is an expected failure: 678 µs against 404, with a p99.9 of 891 and a longest read of 1,416. Only more copies would help, and no server knows of the crowd before those reads.
+`Simulation.ThreeHundredJobsThatMakeAnIncastKeepTheirP99WithWorkCharged` is an expected failure: 678 µs against 404, with a p99.9 of 891 and a longest read of 1,416. Only more copies would help, and no server knows of the crowd before those reads.
 
-**Since then** [programs fetch their own missed blocks](../block-misses.md), and `Simulation.SoDoThreeHundredOfThem` passes.
+**Since then** [programs fetch their own missed blocks](../block-misses.md), and `Simulation.ThreeHundredJobsThatMakeAnIncastKeepTheirP99WithWorkCharged` passes.

@@ -9,6 +9,6 @@
 **Fix.** Every rule with a state counts each step in that state, as Adam did. Only a rule that needs the number reads it.
 The first fix kept the uncounted steps in the optimizer, so one that took over, or a snapshot, lacked them.
 
-**Test.** `test_a_decay_that_is_set_later_goes_by_all_the_steps` and `test_so_it_does_for_an_optimizer_that_takes_over`.
+**Test.** `test_a_decay_that_is_set_later_goes_by_all_the_steps` and `test_the_decay_of_an_optimizer_that_takes_over_counts_earlier_steps`.
 
 **Cost.** One more small write after the rows'. On a busy machine the best of 200 steps of `RowWiseAdagrad` took 0.63 ms for 0.31 with 10 rows, and 10.3 for 9.4 with 5,000.

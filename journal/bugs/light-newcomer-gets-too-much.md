@@ -16,7 +16,7 @@ I had suspected its first window of 128 requests, which the server drops after 2
 | Take the blocks back once its accuracy is known | The second that begins after the gift is then short by as much. |
 | No used block in a new record | A tenant whose first block is wasted falls to the floor of 5%, and loses up to 19 blocks in showing that it is better. |
 
-**Test.** `Newcomer.NorDoesOneThatIsDueFewBlocks` is an expected failure for the first second, at +15%, and checks a later one.
+**Test.** `Newcomer.ThatIsDueFewBlocksGetsNoMoreThanItsShareFromTheStart` is an expected failure for the first second, at +15%, and checks a later one.
 
 **Cost.** It happens once for each tenant and server, and is over 10% only below 150 blocks a second. The drills go by measured accuracy, and don't see it.
 

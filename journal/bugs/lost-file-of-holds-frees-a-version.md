@@ -11,6 +11,6 @@
 If the rolls are lost too, or a process has more, nothing on the host says what is open. The catalog then doubts every region that is older than that start, until the host reboots: once replaced, it stays until [an operator frees it](absent-agents-version-is-freed.md).
 No more can be done, since an idle program need never speak.
 
-**Test.** `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost`. `ClaimsTest.SoItDoesWhenTheRollIsLostWithThatFile`, `spec/doubts.pml` and the catalog's random histories.
+**Test.** `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost`. `ClaimsTest.AnIdleReaderKeepsItsVersionWhenTheFilesOfHoldsAndOfTheRollAreLost`, `spec/doubts.pml` and the catalog's random histories.
 
 **Cost.** Two calls of `fcntl` for each lock, at such a start. After a crash that loses the folder, one generation of replaced versions counts as used until then.

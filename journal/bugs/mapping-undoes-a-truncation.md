@@ -8,7 +8,7 @@
 
 **Fix.** While the draft may be mapped, the truncation is sent back once with `ESTALE`, as an open for writing is. The kernel then repeats it on the draft's inode.
 
-**Test.** `test_so_does_a_mapping`, in tests/python/test_mount_writers.py.
+**Test.** `test_a_mapping_follows_a_truncation_by_name`, in tests/python/test_mount_writers.py.
 
 **Cost.** One more lookup for such a truncation.
 

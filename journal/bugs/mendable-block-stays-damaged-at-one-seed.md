@@ -9,6 +9,6 @@ It came back as the filling backup, was sent the sound 22.0, and kept its own as
 
 **Fix.** A backup checks a block of an earlier epoch before it keeps that over the one that it is sent. If it is damaged, the primary's replaces it. In a merge the higher version may have been acknowledged, so it is kept and mended.
 
-**Test.** `StrandedRepair.AnOldPrimaryThatIsFilledGivesUpItsDamagedBlock` and `Trials.SoDoesOneThatLeftAMendableBlockDamaged` failed without it. None of 20,000 seeds from 2,000,000,000 fails now.
+**Test.** `StrandedRepair.AnOldPrimaryThatIsFilledGivesUpItsDamagedBlock` and `Trials.ASeedThatOnceLeftARepairableBlockDamagedHolds` failed without it. None of 20,000 seeds from 2,000,000,000 fails now.
 
 **Cost.** One checksum for each block that is newer at a filling backup than at its primary.

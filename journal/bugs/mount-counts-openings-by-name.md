@@ -8,6 +8,6 @@
 
 **Fix.** Openings of an unsealed region are counted by the region's id.
 
-**Test.** `test_an_earlier_version_that_is_open_keeps_no_region` and `test_nor_does_it_once_another_node_has_renamed_it`, which both failed before the fix.
+**Test.** `test_an_earlier_version_that_is_open_keeps_no_region` and `test_the_mount_deletes_no_open_table_that_another_node_has_renamed`, which both failed before the fix.
 
 **Cost.** One more lookup for each `unlink` and `rename`.

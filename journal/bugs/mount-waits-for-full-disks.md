@@ -8,6 +8,6 @@
 
 **Fix.** The library tells the mount which it was, and a failing disk gives `EIO`. Programs' statuses are unchanged.
 
-**Test.** `test_so_does_the_replacement_of_a_synced_file`, in tests/python/test_mount_faults.py.
+**Test.** `test_replacing_a_synced_file_fails_while_the_disks_are_out_of_reach`, in tests/python/test_mount_faults.py.
 
 **Cost.** That file's new bytes are dropped, as after any refused close.

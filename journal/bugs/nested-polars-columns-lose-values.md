@@ -8,6 +8,6 @@
 
 **Fix.** Each field of a struct, and the elements of an array, go through the same check as a flat column. A Polars string's trailing zero bytes were lost too, and are now refused.
 
-**Test.** `test_a_loss_inside_a_nested_column_is_refused` and `test_so_are_mixed_fields_and_trailing_zeros`.
+**Test.** `test_a_loss_inside_a_nested_column_is_refused` and `test_columns_with_mixed_fields_or_trailing_zeros_are_refused`.
 
 **Cost.** A nested column is converted twice.

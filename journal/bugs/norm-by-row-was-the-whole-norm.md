@@ -8,6 +8,6 @@
 
 **Fix.** It raises, since the switch's axes aren't the table's.
 
-**Test.** `test_or_else_it_refuses` in test_torch_gradients.py.
+**Test.** `test_a_gradient_refuses_what_it_cannot_do_as_a_parameters_would` in test_torch_gradients.py.
 
 **Cost.** None.

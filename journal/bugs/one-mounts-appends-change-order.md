@@ -8,7 +8,7 @@
 
 **Fix.** An append first publishes the appends in the file's other drafts. So an append that has returned is never behind a later one.
 
-**Test.** `test_one_mounts_appends_keep_their_order` and `test_so_do_those_that_alternate_between_two_versions`.
+**Test.** `test_one_mounts_appends_keep_their_order` and `test_appends_to_two_versions_in_turn_keep_their_order`.
 
 **Cost.** Each turn from one such draft to the other is a publication.
 

@@ -10,7 +10,7 @@ while the server with the new ones was still off.
 **Fix.** Half of the servers that the map has as up must run on. That only moves the case: servers that were paused since the backup look exactly like servers beside a controller that
 has just restarted. To rule it out, every start of a controller would have to wait for every holder, so one dead server would stop all repair. The rest is the stated assumption that a backup is of a stopped cluster.
 
-**Test.** `RollCallTest.OneHolderThatRanOnIsNoWitnessByItself`, and `ONE_IS_PAUSED` in `spec/roll_call.pml`. `RollCallTest.NorAreHalfOfTheServers` is expected to fail.
+**Test.** `RollCallTest.OneHolderThatRanOnIsNoWitnessByItself`, and `ONE_IS_PAUSED` in `spec/roll_call.pml`. `RollCallTest.HalfOfTheServersAreTooFewToWitnessThatNoRestoreHappened` is expected to fail.
 
 **Cost.** A controller that starts after more than half of the servers have died unnoticed waits for them, or for `forget`.
 

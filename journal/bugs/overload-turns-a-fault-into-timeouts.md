@@ -11,7 +11,7 @@ then loses its primary must be merged, which puts it out of use for as long as i
 
 **Not tried.** A merge could fetch the blocks that calls wait for first, and serve them before it ends, which is a new state of a shard. Or the base could pull only the blocks of later epochs, which is a new kind of pull.
 
-**Test.** In `Overload.NorDoesItAfterAnotherWasSuspected`, 15 of 128 reads timed out, and now none does. The overload has not been run again on real processes.
+**Test.** In `Overload.AServersDeathFailsNoReadAfterAnotherWasSuspected`, 15 of 128 reads timed out, and now none does. The overload has not been run again on real processes.
 
 **It came back** with the couriers: 2 of 128 reads timed out. A trace of the parcels showed batches waiting up to 1.15 s for one server's bulk thread, which also takes
 a merge's pulls, and up to 512 blocks of fills from each source. A server that has a part in a merge now keeps one pull of fills under way for each source, instead of eight.

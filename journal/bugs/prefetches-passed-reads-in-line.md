@@ -15,6 +15,6 @@ So each late turn cost them eight blocks' time: 10 µs at 25 Gb/s, and 0.9 ms at
 | Nothing uses it | 940; 347 | 1,307; 409 |
 | **Bulk threads send the reads** | 355; 267 | 600; 258 |
 
-**Test.** `DemandFirst.AlsoWhenItsThreadsLeaveTheWireIdle` replaces the test that asserted the old rule. `Simulation.JobsThatMakeAnIncastKeepTheirP99WithWorkCharged` fails without the bulk threads' help.
+**Test.** `DemandFirst.NoPrefetchPassesWaitingReadsThoughTheWireIsIdle` replaces the test that asserted the old rule. `Simulation.JobsThatMakeAnIncastKeepTheirP99WithWorkCharged` fails without the bulk threads' help.
 
 **Cost.** No read above got slower. But the baseline gained most, so the ratio with 300 jobs rose from 1.68 to 2.33.

@@ -8,6 +8,6 @@
 
 **Fix.** The agent and the library report a step's `DENIED`, `READ_ONLY` or `NOT_FOUND` only if none of it took effect. Python reports the other three as `WRITE_UNKNOWN`, with the reason in the message.
 
-**Test.** `test_so_does_a_revoked_table_once_another_has_stepped`, and the test before it.
+**Test.** `test_a_revoked_table_leaves_a_partly_made_step_in_doubt`, and the test before it.
 
 **Cost.** A trainer that looks for `FULL` finds it in the error's `__cause__`.

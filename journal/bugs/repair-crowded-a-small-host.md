@@ -8,6 +8,6 @@
 
 **Fix.** `Placement` knows it, for both. When the hosts can't keep all copies apart, room to grow comes before distance.
 
-**Test.** `PromisedRoom.SoItDoesWhenADeathIsRepaired`.
+**Test.** `PromisedRoom.ASmallSecondHostTakesOnlyShardsThatCanGrowWhenADeathIsRepaired`.
 
 **Cost.** More shards then stay on one host, which `status` shows.

@@ -12,7 +12,7 @@ An agent that finds a lost term there refuses the region to all, and deletes it.
 
 A handle with a lost term is still refused. Its region is deleted only if the notes don't know it, as after an agent of release 0.2.1.
 
-**Test.** `OldState.NorOfWhatAWorkerHasWritten`, which was an expected failure, `NorDoesANewWorkerThatIsTheFirstToAsk`, `NorOfARegionThatItHasPublishedSince` and `NorIfItIsTheFirstToComeBackToTheNextAgent`. `WhatWasWrittenBeforeTheBackupStays` guards the other side.
+**Test.** `OldState.ARestoreShowsAProgramNoOldBytesOfWhatItsWorkerWrote`, which was an expected failure, `NorDoesANewWorkerThatIsTheFirstToAsk`, `NorOfARegionThatItHasPublishedSince` and `NorIfItIsTheFirstToComeBackToTheNextAgent`. `WhatWasWrittenBeforeTheBackupStays` guards the other side.
 
 **Cost.** Each write looks in a table that is empty unless the job has outlived an agent. The file grows by 24 bytes for each such region and start. A refused owner's region that is whole stays until that process ends.
 
@@ -28,6 +28,6 @@ The tests are `OldState.TheNotesOfWritesGoWithTheClusterUnlessAProgramLivesOn` a
 | Notes in the roll's file, which the idle process has open | A restore that overwrites files in place, or rolls a disk back, takes them too. |
 | Refusing every hidden region after a restore | Nothing shows an idle process or its agent that there was one. |
 
-**Left.** If `/dev/shm` is emptied too, only the handles' terms remain: the expected failure `OldState.NorIfTheHostsSharedMemoryWasEmptied`. The writer has ended and all else has gone back, so nothing that the agent can reach knows of the write.
+**Left.** If `/dev/shm` is emptied too, only the handles' terms remain: the expected failure `OldState.ARestoreShowsAProgramNoOldBytesIfSharedMemoryWasEmptied`. The writer has ended and all else has gone back, so nothing that the agent can reach knows of the write.
 
 That was ended later, by [turning the burden of proof round](../restores-and-programs.md).

@@ -8,7 +8,7 @@
 
 **Fix.** After a full stop the regions stay only on proof that nothing was undone: the agent's record in `/dev/shm`, or else its very folder. Each start registers a random token, and leaves it in the folder before it serves, with the time of change of a second file. No program can set that time, so no copy has it.
 
-**Test.** `OldState.NorOfAWorkersWriteIfTheAgentHasLostBothItsRecords` and `NorIfItsFolderWasCopiedOverInPlace`, which both failed before. The random histories and `spec/restores.pml` have the empty folder again, each with a planted bug.
+**Test.** `OldState.ARestoreShowsAProgramNoOldBytesIfItsAgentHasLostBothRecords` and `NorIfItsFolderWasCopiedOverInPlace`, which both failed before. The random histories and `spec/restores.pml` have the empty folder again, each with a planted bug.
 
 **Cost.** A full stop with no restore deletes a node's private regions if its agent loses both. That can't be helped: every file, every record and the idle parent's memory are then the same as after a restore. `chown -R` counts as a loss of the folder. A start syncs two more small files.
 

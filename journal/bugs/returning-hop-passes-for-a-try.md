@@ -32,6 +32,6 @@ Four runs after it, with none to alternate with, gave 4.89, 1.52, 1.33 and 2.12,
 
 **Cost.** The link is full when the next dip comes, so each makes a queue. On the path with no jitter 0.32% of reads were late, for 0.18.
 
-**Left.** On a noisy path a hold lasts 0.8 s, since tries there are long. `Dips.SoDoThoseOnANoisyPath` is an expected failure.
+**Left.** On a noisy path a hold lasts 0.8 s, since tries there are long. `Dips.LeaveTheLinkFullOnANoisyPath` is an expected failure.
 
 A later attempt held a young hop for at most 450 ms and twice its age, and a returning one only for as long as it had lasted. The noisy link was then 55% full after one dip, and p99 broke in two more trials on a narrow path. It was not kept.

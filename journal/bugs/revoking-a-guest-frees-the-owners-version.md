@@ -8,6 +8,6 @@
 
 **Fix.** It spares both. A doubted one still gives way to a region that needs its room, so the guest can't keep that.
 
-**Test.** `ClaimsTest.NorDoesItsRevocationFreeOneThatASilentNodeHasOpen`.
+**Test.** `ClaimsTest.ARevocationFreesNoReplacedVersionThatASilentNodeHasOpen`.
 
 **Cost.** None.

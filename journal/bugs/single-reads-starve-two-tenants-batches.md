@@ -6,6 +6,6 @@
 
 **Cause.** By the source: with two tenants a batch waits for the node's pacer, which single reads keep overdrawn. The server's scheduler has a floor for batches, and the node's admission has none.
 
-**Open.** No fix has been tried. The simulator shows it too: at 0.2 Gb/s the batches of two tenants get 1.2% of the link, and those of one get 91% (`BatchFloor.SoDoThoseOfTwoTenants`).
+**Open.** No fix has been tried. The simulator shows it too: at 0.2 Gb/s the batches of two tenants get 1.2% of the link, and those of one get 91% (`BatchFloor.TwoTenantsBatchesKeepAFifthOfANodesLink`).
 
 **Since then** [programs fetch their own missed blocks](../block-misses.md), and that test passes.

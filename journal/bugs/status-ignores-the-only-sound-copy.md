@@ -11,7 +11,7 @@ A copy can't tell which of the servers that are down was a base: it may have res
 
 **Caused by the fix.** A server that was both asked and offering could have its answer forgotten, and ignored the repeated request. Reads then timed out in 10 of 1,339 simulated trials. An offer no longer undoes an answer.
 
-**Test.** `LeavingCopy.KeepsItsShardDegradedWhileItIsDown` and the two after it, and `RoomStatusTest.SoIsAMovingShardWhoseBaseIsDamaged`.
+**Test.** `LeavingCopy.KeepsItsShardDegradedWhileItIsDown` and the two after it, and `RoomStatusTest.AMovingShardWhoseBaseIsDamagedIsDegraded`.
 
 **Cost.** A shard with a block that has no sound copy stays degraded while any server is down, until that is started, if only empty, or the block is written whole or deleted.
 
@@ -24,8 +24,8 @@ The tests are `ControllerTest.AServerHasCrashedIfItHangsUpWithNoWordOfASave` and
 
 | how it showed | cause | fix | test |
 |---|---|---|---|
-| Packets to the controller were dropped for a moment as a server stopped. | It hung up 20 ms after its last word, heard or not. | It pings the controllers behind that word, and hangs up once they have answered, or have heard nothing for too long to judge. | `LostLastWord.AStopIsNotTakenForACrash`, `LastWord.*`, and `ControllerTest.NorIfItsWaitEndsBeforeItIsSuspected` for the controller's part |
-| A server was killed while it waited to be admitted. | It said that it would go on, though its file was still good. | Only an incarnation that the map names can have crashed. | `ControllerTest.NorIfItHadYetToBeAdmitted` |
+| Packets to the controller were dropped for a moment as a server stopped. | It hung up 20 ms after its last word, heard or not. | It pings the controllers behind that word, and hangs up once they have answered, or have heard nothing for too long to judge. | `LostLastWord.AStopIsNotTakenForACrash`, `LastWord.*`, and `ControllerTest.AServerThatWaitsAndHangsUpBeforeItIsSuspectedHasNotCrashed` for the controller's part |
+| A server was killed while it waited to be admitted. | It said that it would go on, though its file was still good. | Only an incarnation that the map names can have crashed. | `ControllerTest.AServerThatHangsUpBeforeItIsAdmittedHasNotCrashed` |
 
 As an expected failure, `ButNotIfThatWordWasLost` closed the link at once, which is all that a controller sees of a crash too. It now has the server's wait.
 Review showed that it then passed without the fix, since that wait is longer than the default `suspect_ms`. So `NorIfItsWaitEndsBeforeItIsSuspected` has a longer `suspect_ms`, and fails with the controller's old rule.

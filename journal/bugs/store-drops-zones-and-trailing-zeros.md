@@ -9,6 +9,6 @@ nanoseconds, and `b"a\0"` in a list was read back as `b"a"`.
 
 **Fix.** Each is refused with `TypeError`.
 
-**Test.** Four more cases of `test_columns_that_would_change_are_refused`, and `test_so_are_lists`, in tests/python/test_columns.py. All fail without the fix.
+**Test.** Four more cases of `test_columns_that_would_change_are_refused`, and `test_lists_that_would_lose_values_are_refused`, in tests/python/test_columns.py. All fail without the fix.
 
 **Cost.** A dictionary is decoded once more. Such input must be converted with `numpy.asarray` first.

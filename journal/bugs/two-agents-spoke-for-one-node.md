@@ -19,7 +19,7 @@ The ousted agent closes its sockets and stays idle. If it ended, a supervisor wo
 **Cost.** One map for each takeover. Such an agent starts only once half of the servers are heard or forgotten.
 
 **What remains.** If most servers have been replaced, they can never confirm the map, so only the rest are waited for. Should those servers and the old agent all run on beyond a partition, that node is stale: the expected failure
-`Successors.NorIfItsReadersAgentIsStartedElsewhereToo`. No fix is possible. The other side sees just what it would if those hosts had been destroyed, and a cluster must be able to recover from that.
+`Successors.ACutOffServerServesNothingOnceItAndItsReadersAgentRunElsewhere`. No fix is possible. The other side sees just what it would if those hosts had been destroyed, and a cluster must be able to recover from that.
 
 **An image of the machine** has the same folder, so its agent took nothing over, and a deletion could return before one of the two had heard of it. Now any start with another boot id is a takeover, unless its predecessor's end is recorded.
 That was tried once and [undone](up-waited-for-an-agent-that-took-over.md), for fear of waiting for servers after a power cut. But a server that starts in its own folder inherits its vote, so the half that must start anyway is enough.

@@ -20,7 +20,7 @@ Linux shows a pipe's reference nowhere, and tells an unprivileged process of no 
 |---|---|
 | A marker in each evicted page's place | [Built earlier](direct-guard-keeps-old-bytes.md). A guard beside an eviction or a prefetch still gave old bytes. |
 | io_uring's restrictions for a task | [Tried earlier](../fence.md#advice-through-io_uring). Linux gave `EINVAL`. |
-| The library sets `no_new_privs` | With it the first three are refused: `test_so_it_is_on_a_mapping`. But every program that maps a region would lose `sudo` and `fusermount3` in all its descendants, for good. |
+| The library sets `no_new_privs` | With it the first three are refused: `test_a_mapping_refuses_what_the_pager_cannot_follow`. But every program that maps a region would lose `sudo` and `fusermount3` in all its descendants, for good. |
 | The filter refuses io_uring | It breaks right programs, and misses a ring whose kernel thread polls. |
 
 **Test.** `test_a_call_that_no_filter_sees_is_followed_on_a_mapping` has all four, as expected failures.

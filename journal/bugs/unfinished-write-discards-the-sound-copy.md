@@ -48,7 +48,7 @@ For other written ones it is 4 KB more to the backup. After any other change of 
 The tests are `Mending.SeedsUnwrittenBlocksWithoutTheirBytes`, `Mending.ABatchThatWaitsForSeedsStaysOneAndHoldsUpNoSmallWrite` and `Mending.ABackupThatIsSlowGetsEveryBlockThatItsPrimaryHasMended`. Seeds are charged to no tenant.
 
 **Seeds of written blocks.** In 0.2.1 they had all their bytes, even if the backup had pulled the block, so a scatter to 2,048 such blocks timed out at 0.1 Gb/s. They now go as versions and checksums, up to 256 to a message,
-and only those that the backup lacks are sent whole, a round trip later. `Mending.NorDoesOneToBlocksThatTheNewBackupHasPulled` failed without that.
+and only those that the backup lacks are sent whole, a round trip later. `Mending.AScatterToBlocksThatTheNewBackupHasPulledDoesNotTimeOutInAFill` failed without that.
 
 | option | why not |
 |---|---|

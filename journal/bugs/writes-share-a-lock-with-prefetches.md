@@ -19,4 +19,4 @@ While the holder runs, it gives way within 3 µs and a block.
 
 None would be enough alone: a write also waits for each sharer's agent, whose main thread keeps the tables of prefetched blocks.
 
-**Test.** `ServerThreads.SoIsAWrite` is expected to fail.
+**Test.** `ServerThreads.AWriteIsServedWhileAnotherThreadHoldsTheMachinesLock` is expected to fail.

@@ -74,7 +74,7 @@ TIMED_TEST_F(CachedOpensTest, AnAgentThatHasEndedVouchesForNothing) {
   EXPECT_TRUE(becomes_cached());
 }
 
-TIMED_TEST_F(CachedOpensTest, NeitherAnIdleProcessNorItsChildHoldsAReplacedVersion) {
+TIMED_TEST_F(CachedOpensTest, AnIdleProcessAndItsChildHoldNoReplacedVersion) {
   seal(1);
   std::optional<fairfetch::Region> inherited = open();
   // A thread that is starting may hold a sanitizer's locks, and the child would wait for them.

@@ -148,7 +148,7 @@ TEST_F(TimeoutsTest, TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone) {
   EXPECT_EQ(ff_hint(region.get(), &block, 1), FF_UNAVAILABLE);
 }
 
-TEST_F(TimeoutsTest, ButNotIfAnotherAgentHasJustBeenThere) {
+TEST_F(TimeoutsTest, AHintSucceedsIfASecondAgentHasOnlyJustGone) {
   const auto region = job.open("data");
   cluster.kill(Role::kAgent, 0);
   cluster.start(Role::kAgent, 0);
@@ -163,7 +163,7 @@ TEST_F(TimeoutsTest, ButNotIfAnotherAgentHasJustBeenThere) {
 }
 
 // The pulse is made to look as it does once the clock has been set an hour ahead.
-TEST_F(TimeoutsTest, NorIfTheWallClockHasStepped) {
+TEST_F(TimeoutsTest, AHintDoesNotTakeAStepOfTheWallClockForALongAbsence) {
   const auto region = attach(0, {.timeout_ms = 600'000}).open("data");
   const std::filesystem::path pulse = agent_pulse(cluster.directory(), 0);
   cluster.kill(Role::kAgent, 0);

@@ -595,7 +595,7 @@ TIMED_TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFileOfHoldsIsLost) {
   EXPECT_EQ(read_after_losing({"agent-1.holds"}), FF_OK);
 }
 
-TIMED_TEST_F(ClaimsTest, SoItDoesWhenTheRollIsLostWithThatFile) {
+TIMED_TEST_F(ClaimsTest, AnIdleReaderKeepsItsVersionWhenTheFilesOfHoldsAndOfTheRollAreLost) {
   EXPECT_EQ(read_after_losing({"agent-1.holds", "agent-1.roll-1"}), FF_OK);
   free_a_versions_room(2 * kFew);
 }
@@ -638,7 +638,7 @@ TIMED_TEST_F(ClaimsTest, ARevokedReaderKeepsNoReplacedVersion) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return regions() == 1; }));
 }
 
-TIMED_TEST_F(ClaimsTest, NorDoesItsRevocationFreeOneThatASilentNodeHasOpen) {
+TIMED_TEST_F(ClaimsTest, ARevocationFreesNoReplacedVersionThatASilentNodeHasOpen) {
   up();
   const std::string guest = cluster->add_tenant("guest");
   publish(attach(), 100);

@@ -259,7 +259,7 @@ TEST_F(CutOffTest, RevocationsAndDeletionsEndCachedBlocksWhileTheirAgentIsDead) 
 }
 
 // The next agent confirms the map at once, but has no hold on the last one's caches.
-TEST_F(CutOffTest, AndWhenTheNextAgentConfirmsThem) {
+TEST_F(CutOffTest, ADeletionThatTheNextAgentConfirmsEndsTheDeadAgentsCachedBlocks) {
   for (int round = 0; round < 3; ++round) {
     seal(attach(), 100);
     const auto table = warm_patiently(attach(1).open("table"));
@@ -276,7 +276,7 @@ TEST_F(CutOffTest, AndWhenTheNextAgentConfirmsThem) {
   }
 }
 
-TEST_F(CutOffTest, AndWhenThatAgentHasGoneTooBeforeTheProgramLooks) {
+TEST_F(CutOffTest, ADeletionEndsCachedBlocksThoughTheAgentThatConfirmedItHasDied) {
   seal(attach(), 100);
   const auto table = warm(attach(1).open("table"));
   cluster->kill(Role::kAgent, 1);
@@ -427,7 +427,7 @@ TEST_F(CutOffTest, NoCommandSucceedsWhileANodeThatIsCutOffAloneMayServe) {
   expect_nothing_served(deleted);
 }
 
-TEST_F(CutOffTest, NorIfItIsPausedJustThen) {
+TEST_F(CutOffTest, ACutOffNodeThatWasPausedDuringARevocationServesNothing) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
@@ -441,7 +441,7 @@ TEST_F(CutOffTest, NorIfItIsPausedJustThen) {
 }
 
 // As on another host, if the cluster file gives that node's admin port with no host.
-TEST_F(CutOffTest, NorIfItsAdminPortIsTakenForOneOfThisHost) {
+TEST_F(CutOffTest, ARevocationHoldsOnACutOffNodeWhoseAdminPortSeemsLocalAndClosed) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
@@ -454,7 +454,7 @@ TEST_F(CutOffTest, NorIfItsAdminPortIsTakenForOneOfThisHost) {
   expect_nothing_served(table);
 }
 
-TEST_F(CutOffTest, NorIfItsHoldOnAReplacedVersionHasLapsed) {
+TEST_F(CutOffTest, ARevocationHoldsOnACutOffNodeWhoseHoldOnAnOldVersionHasLapsed) {
   seal(attach(), 100);
   cluster->grant("default", "table", "guest", false);
   const auto table = warm_patiently(attach_as(guest, kImpatientMs).open("default/table"));
@@ -515,7 +515,7 @@ TEST_F(UnaskedTest, ARevocationHoldsIfOnlyAServerHasPassedOnTheMap) {
   EXPECT_TRUE(wait_until(kPatience, [&] { return try_read(table.value()) == FF_DENIED; }));
 }
 
-TEST_F(UnaskedTest, AndOnceTheNodeHasConfirmedIt) {
+TEST_F(UnaskedTest, ARevocationHoldsOnceTheNodeHasConfirmedTheMap) {
   open_regions(true);
   revoke();
   expect_nothing_served(table.value());
@@ -597,7 +597,7 @@ TEST_F(CutOffTest, NoCallWaitsForAnAgentThatHasStoppedUntilItRunsAgain) {
   cluster->signal(Role::kAgent, 0, SIGCONT);
 }
 
-TEST_F(CutOffTest, NorForOneThatItsHostKnowsToBeDeadOnceItsPermitHasEnded) {
+TEST_F(CutOffTest, NoCallWaitsForAnAgentKnownToBeDeadOnceItsPermitHasEnded) {
   seal(attach(), 100);
   const auto table = warm(attach(1).open("table"));
   cluster->kill(Role::kAgent, 1);

@@ -200,7 +200,7 @@ TEST_F(FullEtcd, RegionsAreOpenedAfterTheControllersRestart) {
   EXPECT_TRUE(succeeds_in_time([&] { read(job.open("sealed"), 0); }));
 }
 
-TEST_F(FullEtcd, SoTheyAreIfItHasMoved) {
+TEST_F(FullEtcd, RegionsAreOpenedAfterTheControllerRestartsAtAnotherAddress) {
   const fairfetch::Job job = fill_and_kill();
   change_config([](ClusterConfig& config) {
     std::string& listen = config.controllers[0].listen;

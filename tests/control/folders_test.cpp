@@ -165,7 +165,7 @@ TIMED_TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
   expect_stored("a", 100);
 }
 
-TIMED_TEST_F(Folders, AndOneThatHadStartedOnlyOneMemberOfEtcd) {
+TIMED_TEST_F(Folders, UpFinishesAFoundingThatHadStartedOnlyOneMemberOfEtcd) {
   up(3);
   for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
   for (const int id : {0, 1, 2}) {

@@ -37,7 +37,7 @@ TEST(HoldsFile, OneThatWasLeftBehindIsNotBelievedAndIsBegunAgain) {
   EXPECT_THAT(HoldsFile::read(folder.path(), 0, 7), Optional(SizeIs(0)));
 }
 
-TEST(HoldsFile, NorIsOneWithAFlippedBit) {
+TEST(HoldsFile, AFileWithAFlippedBitIsNotBelievedAndIsBegunAgain) {
   const ScratchDirectory folder;
   const std::filesystem::path path = folder.path() / "agent-0.holds";
   HoldsFile(folder.path(), 0, 7).add({1, 1});

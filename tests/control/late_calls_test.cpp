@@ -124,7 +124,7 @@ TEST_F(LateCallTest, ADeleteWhoseAgentIsKilledDoesNotReturnWhileAControllerMayHa
 }
 
 // The kernel closes a killed agent's descriptors in turn. Here its listener stays open for good.
-TEST_F(LateCallTest, NorDoesItTakeTheDyingAgentsListenerForASuccessor) {
+TEST_F(LateCallTest, ADeleteDoesNotTakeADyingAgentsListenerForItsSuccessor) {
   up();
   const fairfetch::Job job = impatient_job();
   const pid_t agent = LocalSocket::connect(agent_socket(directory, 0))->peer();

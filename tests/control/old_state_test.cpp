@@ -384,7 +384,7 @@ TEST_F(OldState, AProgramThatOutlivesARestoreGetsNoOldBytesOfItsOwn) {
   }
 }
 
-TEST_F(OldState, NorOfWhatAWorkerHasWritten) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesOfWhatItsWorkerWrote) {
   start_program();
   const auto put_back = back_up_and_restore_after([&] {
     write(open_in_worker(), 0, 2);
@@ -395,7 +395,7 @@ TEST_F(OldState, NorOfWhatAWorkerHasWritten) {
   expect_refused(*own);
 }
 
-TEST_F(OldState, NorIfTheHostsSharedMemoryWasEmptied) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfSharedMemoryWasEmptied) {
   start_program();
   back_up_and_restore_after([&] {
     write(open_in_worker(), 0, 2);
@@ -405,7 +405,7 @@ TEST_F(OldState, NorIfTheHostsSharedMemoryWasEmptied) {
 }
 
 // A clean stop leaves just the same, if the agent then gets a new container and a new folder.
-TEST_F(OldState, NorOfAWorkersWriteIfTheAgentHasLostBothItsRecords) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfItsAgentHasLostBothRecords) {
   start_program();
   back_up_and_restore_after([&] {
     write(open_in_worker(), 0, 2);
@@ -415,7 +415,7 @@ TEST_F(OldState, NorOfAWorkersWriteIfTheAgentHasLostBothItsRecords) {
   expect_refused(*own);
 }
 
-TEST_F(OldState, NorIfItsFolderWasCopiedOverInPlace) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfItsAgentsFolderWasCopiedOver) {
   start_program();
   std::map<fs::path, std::string> files;
   for (const fs::path& file : fs::directory_iterator(directory / "run")) {
@@ -431,7 +431,7 @@ TEST_F(OldState, NorIfItsFolderWasCopiedOverInPlace) {
 
 // A file system that is rolled back gives the very files again, as a folder that was set aside
 // does.
-TEST_F(OldState, NorIfItsFileSystemWasRolledBack) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfItsFileSystemWasRolledBack) {
   const auto change_run_folder = [&](const char* last, const char* next) {
     fs::create_directory(directory / next);
     for (const fs::path& file :
@@ -476,7 +476,7 @@ TEST_F(OldState, AControllerWhoseFolderWasPutBackHearsEveryHolder) {
   EXPECT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 2); }));
 }
 
-TEST_F(OldState, NorIfItsAgentRanOnThroughTheBackup) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfItsAgentRanThroughTheBackup) {
   start_program();
   cluster->stop(Role::kController, 0);
   for (const ServerId id : {0, 1, 2}) cluster->stop(Role::kServer, id);
@@ -489,7 +489,7 @@ TEST_F(OldState, NorIfItsAgentRanOnThroughTheBackup) {
 }
 
 // No new term begins after such a backup.
-TEST_F(OldState, NorIfTheControllerRanOnThroughTheBackup) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfTheControllerRanThroughTheBackup) {
   start_program();
   for (const NodeId id : {0, 1}) cluster->stop(Role::kAgent, id);
   cluster->signal(Role::kController, 0, SIGSTOP);
@@ -502,13 +502,13 @@ TEST_F(OldState, NorIfTheControllerRanOnThroughTheBackup) {
   expect_refused(*own);
 }
 
-TEST_F(OldState, NorDoesANewWorkerThatIsTheFirstToAsk) {
+TEST_F(OldState, ARestoreShowsNoOldBytesToANewWorkerThatIsTheFirstToAsk) {
   start_program();
   back_up_and_restore_after([&] { write(*own, 0, 2); });
   EXPECT_THAT([&] { return open_in_worker(); }, Fails(FF_NOT_FOUND, "deleted"));
 }
 
-TEST_F(OldState, NorOfARegionThatItHasPublishedSince) {
+TEST_F(OldState, ARestoreShowsAProgramNoOldBytesOfARegionPublishedSinceTheBackup) {
   start_program("data", {.size_bytes = 1, .replace = 1});
   const fairfetch::Region idle = open_in_worker();
   back_up_and_restore_after([&] {
@@ -538,7 +538,7 @@ TEST_F(OldState, FullStopsAndABackupTakeNoPrivateRegion) {
   EXPECT_EQ(read(*own, 0), 2);
 }
 
-TEST_F(OldState, NorDoesTheLossOfSharedMemoryWithoutAFullStop) {
+TEST_F(OldState, APrivateRegionOutlivesTheLossOfSharedMemoryInRollingRestarts) {
   start_program();
   stop_and_start();
   cluster->stop(Role::kAgent, 0);
@@ -554,7 +554,7 @@ TEST_F(OldState, NorDoesTheLossOfSharedMemoryWithoutAFullStop) {
   EXPECT_EQ(read(*own, 0), 1);
 }
 
-TEST_F(OldState, NorWithOne) {
+TEST_F(OldState, APrivateRegionOutlivesTheLossOfSharedMemoryInAFullStop) {
   start_program();
   stop_and_start([&] { empty_shared_memory(); });
   EXPECT_EQ(read(*own, 0), 1);

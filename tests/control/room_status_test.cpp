@@ -86,7 +86,7 @@ TEST_F(RoomStatusTest, ShardsThatAwaitAServerAreDegradedAndNameIt) {
 }
 
 // A merge would have nothing else for the blocks that the new backup has yet to pull.
-TEST_F(RoomStatusTest, SoIsAMovingShardWhoseBaseIsDamaged) {
+TEST_F(RoomStatusTest, AMovingShardWhoseBaseIsDamagedIsDegraded) {
   found("abc");
   ShardConfig& shard = map.shards[0];
   shard.bases = {shard.backup};

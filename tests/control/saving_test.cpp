@@ -76,7 +76,7 @@ TEST_F(Saving, AServerWhoseFileMayBeInPlaceTakesNoMoreWrites) {
 }
 
 // Were it to go on and join, the postscript would vouch for a file that lacks its writes.
-TEST_F(Saving, SoDoesOneThatHasNotJoinedAndWhosePostscriptMayBe) {
+TEST_F(Saving, AnUnjoinedServerWhosePostscriptMayBeInPlaceTakesNoWrites) {
   cluster.emplace(pair);
   store("a", 100);
   cluster->down();

@@ -146,7 +146,7 @@ TEST_F(Successors, AnIdIsNotServedByAProcessThatIsCutOffWithItsReaders) {
 }
 
 // The folder itself, without its server's lock, stands for that on a clone of the whole machine.
-TEST_F(Successors, NorIfItsSuccessorHasWhatPassesForItsFolder) {
+TEST_F(Successors, ACutOffServerServesNothingOnceACloneOfItsHostHasItsId) {
   const fairfetch::Region cached = cut_off_with_its_server();
   const LocalCluster rest = LocalCluster::attach(directory);
   fs::rename(directory / "run/server-0", directory / "old-lock");
@@ -161,7 +161,7 @@ TEST_F(Successors, NorIfItsSuccessorHasWhatPassesForItsFolder) {
       [&] { EXPECT_FALSE(wait_until(kPatience, [&] { return try_to_read(cached) == 100; })); });
 }
 
-TEST_F(Successors, NorIfItsReadersAgentIsStartedElsewhereToo) {
+TEST_F(Successors, ACutOffServerServesNothingOnceItAndItsReadersAgentRunElsewhere) {
   const fairfetch::Region cached = cut_off_with_its_server();
   start_elsewhere(0);
   ASSERT_TRUE(has_problem(LocalCluster::attach(directory), "started empty at another address"));

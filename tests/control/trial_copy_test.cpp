@@ -92,9 +92,11 @@ TIMED_SUITE(CopyOnTheLiveEtcd);
 
 TEST_F(CopyOnTheLiveEtcd, ChangesNothingWithItsOwnSecret) { expect_refusal(true, false); }
 
-TEST_F(CopyOnTheLiveEtcd, NorWithTheSameSecret) { expect_refusal(false, false); }
+TEST_F(CopyOnTheLiveEtcd, ChangesNothingWithTheLiveClustersSecret) { expect_refusal(false, false); }
 
-TEST_F(CopyOnTheLiveEtcd, NorWhileTheLiveClusterIsStopped) { expect_refusal(false, true); }
+TEST_F(CopyOnTheLiveEtcd, ChangesNothingWhileTheLiveClusterIsStopped) {
+  expect_refusal(false, true);
+}
 
 class Adoption : public DeploymentTest {
  protected:

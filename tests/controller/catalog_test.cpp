@@ -473,7 +473,7 @@ TEST_F(CatalogTest, ADeadAgentsHoldsFitInACommitHoweverManyProcessesItHad) {
   EXPECT_EQ(catalog.holds().at(0).regions, versions);
 }
 
-TEST_F(CatalogTest, SoTheyDoHoweverManyVersionsItHadAndNoneIsFreed) {
+TEST_F(CatalogTest, ADeadAgentsHoldsOnManyVersionsFitInACommitAndNoneIsFreed) {
   const RegionId old = new_version();
   std::vector<RegionId> versions(2 * kMaxRegionsPerTenant);
   std::iota(versions.begin(), versions.end(), old);
@@ -661,7 +661,7 @@ TEST_F(CatalogTest, NoTenantTakesTheLastRegionIdsFromTheOthers) {
   for (int count = 0; count < 25; ++count) remove(stage({"r"}, kBob));
 }
 
-TEST_F(CatalogTest, NorDoManyTenantsInTurn) {
+TEST_F(CatalogTest, ManyTenantsInTurnCannotTakeTheLastRegionIds) {
   catalog.apply("counters", pack(std::tuple(3, std::numeric_limits<RegionId>::max() - (1 << 28))));
   for (int count = 0; count < 1 << 16; ++count) remove(stage({"r"}));
   EXPECT_THAT([&] { stage({"r"}); }, Fails(FF_LIMIT, "its share"));

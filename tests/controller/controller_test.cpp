@@ -106,7 +106,7 @@ TEST_F(ControllerTest, AServerHasCrashedIfItHangsUpWithNoWordOfASave) {
 }
 
 // The server then waits before it hangs up: see last_word_test.cpp.
-TEST_F(ControllerTest, ButNotIfThatWordWasLost) {
+TEST_F(ControllerTest, AServerThatWaitsBeforeItHangsUpHasNotCrashed) {
   silent = {0};
   say_that_it_goes_on(0);
   run(last_word_wait_ns(kTiming));
@@ -114,7 +114,7 @@ TEST_F(ControllerTest, ButNotIfThatWordWasLost) {
   EXPECT_FALSE(controller->report(0).has_crashed);
 }
 
-TEST_F(ControllerTest, NorIfItsWaitEndsBeforeItIsSuspected) {
+TEST_F(ControllerTest, AServerThatWaitsAndHangsUpBeforeItIsSuspectedHasNotCrashed) {
   constexpr Timing kPatient{.suspect_ns = 10 * kSecond};
   boot(0, kPatient);
   silent = {0, 1};
@@ -128,7 +128,7 @@ TEST_F(ControllerTest, NorIfItsWaitEndsBeforeItIsSuspected) {
   EXPECT_FALSE(controller->report(0).has_crashed);
 }
 
-TEST_F(ControllerTest, NorIfItHadYetToBeAdmitted) {
+TEST_F(ControllerTest, AServerThatHangsUpBeforeItIsAdmittedHasNotCrashed) {
   Heartbeat word{0, servers[0], servers[0].incarnation, 1, stored->epoch};
   ++word.entry.incarnation;
   word.goes_on = true;

@@ -187,7 +187,7 @@ TEST_F(RollCallTest, OneHolderThatRanOnIsNoWitnessByItself) {
 }
 
 // They may have been paused ever since a backup, while servers 0 and 2 took writes.
-TEST_F(RollCallTest, NorAreHalfOfTheServers) {
+TEST_F(RollCallTest, HalfOfTheServersAreTooFewToWitnessThatNoRestoreHappened) {
   hear(1, 101, 7);
   hear(3, 103, 7);
   hear(2, 5002, 7);

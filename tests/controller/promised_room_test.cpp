@@ -102,7 +102,7 @@ TEST(PromisedRoom, ASmallSecondHostTakesOnlyShardsThatCanGrow) {
   EXPECT_EQ(count_on_one_host(settle(map, {}, evenly(map, 0), kSmall / 2)), 0);
 }
 
-TEST(PromisedRoom, SoItDoesWhenADeathIsRepaired) {
+TEST(PromisedRoom, ASmallSecondHostTakesOnlyShardsThatCanGrowWhenADeathIsRepaired) {
   constexpr std::uint64_t kSmall = kCapacityBlocks / 2;
   ClusterMap map = on_hosts("aaaa");
   const std::uint64_t reserved = room_blocks(map);

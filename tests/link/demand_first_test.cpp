@@ -52,7 +52,7 @@ TEST_P(DemandFirst, AfterALateTurnHasFilledTheWiresBurst) {
 }
 
 // Whatever passed them would take a part of the burst in which they are about to go.
-TEST_F(DemandFirst, AlsoWhenItsThreadsLeaveTheWireIdle) {
+TEST_F(DemandFirst, NoPrefetchPassesWaitingReadsThoughTheWireIsIdle) {
   push(TrafficClass::kPrefetch, 0, 5000);
   push(TrafficClass::kDemand, kReader, 200);
   pick(Lane::kDemand);

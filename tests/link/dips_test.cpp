@@ -94,9 +94,9 @@ void expect_noisy_dips_to_leave_the_link_full(std::uint64_t seed) {
   for (int round = 0; round < 4; ++round) EXPECT_GE(dip(rig), 0.8) << seed;
 }
 
-TEST(Dips, SoDoThoseOnANoisyPath) { expect_noisy_dips_to_leave_the_link_full(1); }
+TEST(Dips, LeaveTheLinkFullOnANoisyPath) { expect_noisy_dips_to_leave_the_link_full(1); }
 
-TEST(Dips, SoDoThoseOnANoisyPathAtFourOtherSeeds) {
+TEST(Dips, LeaveTheLinkFullOnANoisyPathAtSeeds2To5) {
   expect_known_issue([] {
     for (std::uint64_t seed = 2; seed < 6; ++seed) expect_noisy_dips_to_leave_the_link_full(seed);
   });

@@ -50,7 +50,7 @@ def test_columns_that_would_change_are_refused(job, source):
          [np.datetime64(year) for year in ("2001", "2000-01-01T00:00:00.000000001")]),
     ],
 )
-def test_so_are_lists(job, lossy, sound):
+def test_lists_that_would_lose_values_are_refused(job, lossy, sound):
     with pytest.raises(TypeError, match="would lose"):
         job.store("lists", lossy, replace=True)
     assert list(job.store("lists", sound, replace=True)[:]) == sound

@@ -42,7 +42,7 @@ def test_a_loss_inside_a_nested_column_is_refused(job, nest, column):
 @pytest.mark.parametrize(
     "column", [pl.DataFrame({"time": [NOON], "price": [1.5]}).to_struct(), pl.Series(["a\0"])]
 )
-def test_so_are_mixed_fields_and_trailing_zeros(job, column):
+def test_columns_with_mixed_fields_or_trailing_zeros_are_refused(job, column):
     with pytest.raises(TypeError, match="would lose"):
         job.store("mixed", column, replace=True)
 

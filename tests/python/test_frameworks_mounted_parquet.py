@@ -130,7 +130,7 @@ def test_a_locks_holder_gets_no_cached_page_of_an_old_version(here, there, lock)
         assert os.pread(file.fileno(), 3, 0) == b"old"
 
 
-def test_nor_does_it_through_another_descriptor(here):
+def test_a_locks_holder_gets_no_old_page_through_another_descriptor(here):
     (here / "a.parquet").write_bytes(b"old")
     with open(here / "a.parquet", "rb", 0) as early:
         assert early.read() == b"old"
@@ -156,7 +156,7 @@ def test_a_deleted_file_gives_no_cached_page(here, there):
 
 
 @pytest.mark.timed
-def test_nor_does_one_whose_credential_has_been_changed():
+def test_a_file_gives_no_cached_page_once_its_credential_has_changed():
     credential = output(FAIRFETCH, "tenant", "add", "analyst").split()[-1]
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
         (folder / "a.parquet").write_bytes(b"old")

@@ -146,7 +146,7 @@ def test_duckdbs_overwrite_of_a_folder_never_keeps_old_rows(files):
 
 
 @pytest.mark.parametrize("slash", ["", "/"])
-def test_nor_does_its_overwrite_by_parts(files, slash):
+def test_duckdbs_partitioned_overwrite_of_a_folder_is_refused(files, slash):
     copy = f"copy (select 1 a, 2 b) to 'fairfetch://a/sales{slash}' (partition_by a, overwrite)"
     files.pipe("a/sales/data_7.csv", b"old")
     with duckdb.connect(config={"threads": 1}) as database:
@@ -218,7 +218,7 @@ def test_duckdbs_copy_leaves_nothing_if_its_query_fails(files, name, good_rows):
 
 @pytest.mark.parametrize("kind", ["csv.gz", "csv.zst", "json.gz", "csv", "parquet"])
 @pytest.mark.parametrize("options", ["", "(use_tmp_file false)"])
-def test_nor_does_one_on_several_threads_replace_anything(files, kind, options):
+def test_duckdbs_failed_copy_on_several_threads_replaces_nothing(files, kind, options):
     """DuckDB removes none of these files, and ends their compressed streams as it drops them."""
     rows = "select if(range < 290_000, range % 2, error('bad row')) from numbers"
     files.pipe(name := f"a/out.{kind}", b"whole")
@@ -444,7 +444,7 @@ def test_a_worker_is_outside_its_parents_transaction(files, method):
     assert files.cat("*") == {"file": b"new", "own": b"new"} and worker.exitcode == 0
 
 
-def test_so_is_a_pickled_filesystem(files):
+def test_a_pickled_filesystem_is_outside_its_originals_transaction(files):
     with files.transaction:
         twin = pickle.loads(pickle.dumps(files))
     twin.pipe("later", b"new")

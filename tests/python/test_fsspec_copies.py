@@ -88,7 +88,7 @@ def test_a_path_object_is_moved_as_its_string_is(files, kind, source):
 
 
 @pytest.mark.parametrize("kind", [str, pathlib.Path])
-def test_so_is_a_list_of_folders(files, kind):
+def test_a_list_of_folders_is_moved_as_strings_or_as_path_objects(files, kind):
     files.pipe({"2025/in/sales": b"5", "2026/in/sales": b"6"})
     files.mv([kind("2025"), kind("2026")], "archive/", recursive=True)
     assert files.cat(files.find("archive")) == {

@@ -112,7 +112,7 @@ def test_a_file_reaches_it(late, size):
 
 
 @pytest.mark.parametrize("end", ["read", "seek"])
-def test_so_does_one_that_is_open_on_the_mount(cluster, end):
+def test_a_file_open_on_the_mount_reaches_growth_that_its_node_missed(cluster, end):
     with contextlib.ExitStack() as stack:
         folder, files = stack.enter_context(mounted())[0], []
 

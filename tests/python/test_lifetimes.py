@@ -195,7 +195,7 @@ def test_a_finalizer_can_write_a_slice_once_nothing_can_be_imported():
 
 
 @pytest.mark.parametrize("count", [1, 100_000])  # The second makes it grow.
-def test_and_append_to_a_table(count):
+def test_a_finalizer_can_append_to_a_table_once_nothing_can_be_imported(count):
     program = f"""if True:
     import fairfetch, numpy as np
     class Log:

@@ -124,7 +124,7 @@ def test_one_mounts_appends_keep_their_order(here, there):
 
 @pytest.mark.parametrize("mode", ["ab", "a+b"])
 @pytest.mark.parametrize("first_to_close", [0, 1])
-def test_so_do_those_that_alternate_between_two_versions(here, there, mode, first_to_close):
+def test_appends_to_two_versions_in_turn_keep_their_order(here, there, mode, first_to_close):
     (here / "log").write_bytes(b"0")
     with open(here / "log", "r+b"), open(here / "log", "ab", 0) as early:
         with open(there / "log", "ab") as other:

@@ -184,7 +184,7 @@ def test_syncs_fail_while_a_renamed_file_cannot_reach_the_disks():
         assert "Input/output error" in attempt("sync", folder).stderr
 
 
-def test_so_does_the_replacement_of_a_synced_file():
+def test_replacing_a_synced_file_fails_while_the_disks_are_out_of_reach():
     with local_cluster(), mounted() as (folder, _):
         (folder / "file").write_bytes(b"old")
         output(FAIRFETCH, "sync")

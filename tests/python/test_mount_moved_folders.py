@@ -267,7 +267,7 @@ def test_its_table_goes_on_taking_writes(here, old):
 
 
 @pytest.mark.parametrize("name, before", [("inner/file", b"one"), ("made", b"")])
-def test_so_does_its_open_file(here, there, old, name, before):
+def test_an_open_file_takes_writes_after_its_folder_is_moved(here, there, old, name, before):
     with open(old / name, "ab", 0) as file:
         file.write(b"two")
         output("mv", old, here / "new")

@@ -82,7 +82,7 @@ def test_the_mount_takes_none_from_a_program_that_has_it_open(here, job):
     os.unlink(here / "table")
 
 
-def test_nor_does_it_once_another_node_has_renamed_it(here, job):
+def test_the_mount_deletes_no_open_table_that_another_node_has_renamed(here, job):
     job.create(f"{here.name}/table", 9, "shared")
     with open(here / "table", "rb") as file:
         job.rename(f"{here.name}/table", f"{here.name}/moved")

@@ -139,7 +139,7 @@ def test_an_append_follows_a_truncation_by_name(here):
 
 
 @needs_shared_mappings
-def test_so_does_a_mapping(here, there):
+def test_a_mapping_follows_a_truncation_by_name(here, there):
     (here / "file").write_bytes(b"a" * 8192)
     with open(here / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as view:
         view[4096] = view[0]

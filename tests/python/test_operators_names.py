@@ -52,7 +52,7 @@ def test_a_folders_name_may_begin_with_its_tenant_as_a_files_may(tmp_path):
     assert (tmp_path / "out" / "part").read_text() == "data"
 
 
-def test_so_it_may_if_the_tenants_name_has_a_slash(tmp_path, monkeypatch):
+def test_a_folders_name_may_begin_with_a_tenant_whose_name_has_a_slash(tmp_path, monkeypatch):
     credential = output(FAIRFETCH, "tenant", "add", "org/team").strip()
     monkeypatch.setenv("FAIRFETCH_CREDENTIAL", credential)
     put("org/team/data/part")

@@ -129,7 +129,7 @@ def test_those_that_wait_for_it_hold_up_no_other_tenant(look, crowd):
 
 
 @pytest.mark.parametrize("writable", [False, True])
-def test_nor_anything_that_was_revoked(writable):
+def test_a_continued_agent_serves_nothing_that_was_revoked_meanwhile(writable):
     name = f"revoked-{writable}"
     credential = output(FAIRFETCH, "tenant", "add", name).split()[-1]
     agent = first("agent")

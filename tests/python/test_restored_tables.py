@@ -58,7 +58,7 @@ def test_its_length_goes_back(outlived):
         table[15] = 9
 
 
-def test_so_does_a_pickles(outlived):
+def test_a_pickled_tables_length_goes_back_with_a_restore(outlived):
     assert pickle.loads(outlived[2]).shape == (11, 4)
 
 

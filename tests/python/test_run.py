@@ -96,7 +96,7 @@ def test_a_descendant_that_may_not_move_pages_stays_local() -> None:
     assert len(output(*RUN, "--", *command).split()) == 1
 
 
-def test_so_does_a_process_that_has_only_the_environment() -> None:
+def test_a_process_that_has_only_the_environment_of_a_run_stays_local() -> None:
     with start_waiting() as process:
         given = Path(f"/proc/{process.pid}/environ").read_text().split("\0")[:-1]
         variables = dict(entry.split("=", 1) for entry in given)
@@ -184,7 +184,7 @@ def test_a_program_under_valgrind_stays_local() -> None:
     assert (result.returncode, result.stderr) == (0, "") and "," not in result.stdout
 
 
-def test_so_does_the_library_that_an_emulated_program_loads(tmp_path: Path) -> None:
+def test_the_library_that_an_emulated_program_loads_stays_local(tmp_path: Path) -> None:
     """The emulator's own memory goes far."""
     command = [f"qemu-{os.uname().machine}", shutil.which("echo"), "ran"]
     assert output(*RUN, "--json", tmp_path / "counts.json", "--", *command) == "ran\n"

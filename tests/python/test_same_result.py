@@ -100,7 +100,7 @@ def test_what_the_pager_cannot_follow_is_refused() -> None:
 @needs_plain_build
 @pytest.mark.parametrize("case", ["refusals", "sealed_refusals", "bare_child_after_advice"])
 @pytest.mark.parametrize("prefix", [FENCED, SMALL_RUN], ids=["alone", "under_run"])
-def test_so_it_is_on_a_mapping(prefix: list[object], case: str) -> None:
+def test_a_mapping_refuses_what_the_pager_cannot_follow(prefix: list[object], case: str) -> None:
     output(*prefix, BIN / "mapping_program", case)
 
 
@@ -129,7 +129,7 @@ def test_a_call_that_no_filter_sees_is_followed_on_a_mapping(case: str) -> None:
     assert result.returncode == 0, result.stderr
 
 
-def test_and_a_forked_child_still_inherits_no_mapping() -> None:
+def test_a_forked_child_inherits_no_mapping_where_there_is_no_filter() -> None:
     output(*UNFENCED, BIN / "mapping_program", "forked_children")
 
 

@@ -62,7 +62,7 @@ def restart_agent():
     output(FAIRFETCH, "cluster", "start", "agent", 0)
 
 
-def test_but_not_the_claim_of_a_step_that_goes_on_with_the_next_agent():
+def test_a_step_that_goes_on_with_the_next_agent_keeps_its_claim():
     writer, keeper = fairfetch.Job(timeout_ms=LONGEST_TIMEOUT_MS), fairfetch.Job(node=1)
     with writer, keeper, ThreadPoolExecutor(1) as thread:
         own = writer.store("halves", np.zeros(2), writable=True)

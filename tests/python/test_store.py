@@ -77,7 +77,7 @@ def test_parts_that_a_common_dtype_holds_are_stored(job):
     assert pairs[0].item() == (BIG, 0.5)
 
 
-def test_nor_do_the_fields_of_records_lose_values(job):
+def test_records_whose_fields_would_lose_values_are_refused(job):
     with pytest.raises(TypeError, match="would lose values"):
         job.store("records", [np.array([(BIG,)], [("id", "i8")]), np.ones(1, [("id", "f8")])])
 

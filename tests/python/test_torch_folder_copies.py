@@ -72,7 +72,7 @@ def test_states_that_fit_no_table_stop_put(job, tmp_path, spoil):
     assert not list(job.entries("copy/"))
 
 
-def test_so_do_new_states_beside_the_old_rows_that_a_killed_get_leaves(job, tmp_path):
+def test_put_refuses_the_new_states_and_old_rows_that_a_killed_get_leaves(job, tmp_path):
     output(FAIRFETCH, "get", "model", tmp_path)
     old_rows = (tmp_path / "items").read_bytes()
     train(job.table("model/items"))

@@ -64,7 +64,7 @@ def test_it_is_changed_and_measured_as_a_parameters_is(pair, statement, mode):
     + ["g.norm(dim=-1, keepdim=True)", "torch.linalg.vector_norm(g, 2, 0)"]
     + ["torch.linalg.norm(g, 2)", "torch.linalg.norm(g, ord=1)"],
 )
-def test_or_else_it_refuses(pair, statement):
+def test_a_gradient_refuses_what_it_cannot_do_as_a_parameters_would(pair, statement):
     pair.backward(9)
     with pytest.raises(RuntimeError, match="gradient of `table_switch`|`table_switch` stands for"):
         run(statement, pair.far)

@@ -38,7 +38,7 @@ def test_the_states_of_spare_rows_come_back_with_them(job):  # noqa: F811
     assert table[-500:] == pytest.approx(-1)
 
 
-def test_so_they_do_if_an_append_covers_the_lost_blocks_whole(job):  # noqa: F811
+def test_lost_states_come_back_if_an_append_covers_their_blocks_whole(job):  # noqa: F811
     module = far.Embedding(table := job.empty("wide", (40, 1024), "f4"))
     table.append(torch.zeros(1, 1024))
     optimizer = far.Adagrad(module, lr=1)

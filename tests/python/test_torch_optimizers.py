@@ -179,7 +179,7 @@ def test_an_optimizer_of_all_parameters_may_finish_first(job):
             optimizer.zero_grad()
 
 
-def test_but_its_clearing_alone_is_refused(job):
+def test_a_step_is_refused_if_only_a_dense_optimizer_cleared_the_gradient(job):
     pair = Pair(job, far.Adagrad)
     dense = torch.optim.AdamW(pair.far.parameters())
     pair.train(1)
@@ -223,7 +223,7 @@ def test_an_option_that_is_set_later_is_not_ignored(job, name):
 @pytest.mark.parametrize(
     "statement", ["o.state.clear()", "o.state = {}", "o.state[p].clear()", "o.state.pop(p, None)"]
 )
-def test_nor_is_a_reset_of_the_state(job, statement):
+def test_a_reset_of_an_optimizers_state_is_refused(job, statement):
     pair = Pair(job, far.Adam)
     pair.train(1)
     with pytest.raises(RuntimeError, match="call load_state_dict"):
@@ -232,7 +232,7 @@ def test_nor_is_a_reset_of_the_state(job, statement):
     pair.train(1)
 
 
-def test_nor_the_freezing_of_a_table_that_another_module_trains(job):
+def test_freezing_a_table_that_another_module_trains_is_refused(job):
     table = store(job, torch.zeros(ROWS, 1))
     frozen, thawed = far.Embedding(table).requires_grad_(False), far.Embedding(table)
     with pytest.raises(RuntimeError, match="freeze both"):
@@ -497,7 +497,7 @@ def test_a_decay_that_is_set_later_goes_by_all_the_steps(job):
         pair.train(2)
 
 
-def test_so_it_does_for_an_optimizer_that_takes_over(job):
+def test_the_decay_of_an_optimizer_that_takes_over_counts_earlier_steps(job):
     pair = Pair(job, far.Adagrad)
     pair.train()
     pair.optimizer = far.Adagrad([pair.far], lr=0.1, lr_decay=1)

@@ -192,7 +192,7 @@ def test_other_weights_are_not_ignored(job, persistent):
     assert not far(ids).any()
 
 
-def test_nor_are_another_models_parameters(job):
+def test_a_functional_call_refuses_another_models_parameters(job):
     own, ids = Embedding(store(job, torch.zeros(ROWS, WIDTH))), torch.tensor([1])
     other = copy.deepcopy(own)
     other.table[:] = 1
@@ -223,14 +223,14 @@ def test_a_functional_call_takes_the_modules_own_parameters(job, change):
     assert torch.func.functional_call(far, {}, ids).all()
 
 
-def test_and_those_of_another_module_over_its_table(job):
+def test_a_functional_call_takes_another_modules_parameters_for_its_table(job):
     table, ids = store(job, torch.ones(ROWS, WIDTH)), torch.tensor([1])
     own, other = (Embedding(table).requires_grad_(False) for _ in range(2))
     assert torch.func.functional_call(own, dict(other.named_parameters()), ids).all()
 
 
 @pytest.mark.xfail(strict=True, raises=RuntimeError, reason="nothing tells whose copy it is")
-def test_and_a_clone_of_a_frozen_switch(job):
+def test_a_functional_call_takes_a_clone_of_a_frozen_switch(job):
     far = Embedding(store(job, torch.ones(ROWS, WIDTH))).requires_grad_(False)
     torch.func.functional_call(far, {"table_switch": far.table_switch.clone()}, torch.tensor([1]))
 
@@ -278,7 +278,7 @@ def test_an_average_may_count_its_own_calls(job):
 
 
 @pytest.mark.parametrize("step_bytes", [100, 1 << 20])
-def test_or_look_at_a_whole_table(job, monkeypatch, step_bytes):
+def test_an_average_may_look_at_a_whole_table(job, monkeypatch, step_bytes):
     monkeypatch.setattr(_state, "STEP_BYTES", step_bytes)
     near = torch.nn.Embedding(ROWS, WIDTH)
     table = store(job, near.weight)

@@ -51,7 +51,7 @@ def test_a_table_freezes_and_thaws_with_its_model(model, switch, call):
         assert steps_of(model) == steps
 
 
-def test_or_between_the_two_passes(model):
+def test_a_table_frozen_between_forward_and_backward_takes_no_step(model):
     loss = loss_of(model)
     model.requires_grad_(False)
     loss.backward()
@@ -157,7 +157,7 @@ def test_a_gradient_that_is_not_finite_changes_no_table(model, job, factor):  # 
     assert steps_of(model) == pytest.approx(3e38)
 
 
-def test_nor_does_a_pass_that_reaches_rows_which_span_blocks(model, job):  # noqa: F811
+def test_a_pass_that_reaches_rows_which_span_blocks_changes_no_table(model, job):  # noqa: F811
     sums = store(job, torch.zeros(ROWS, 1), "sums")
     wide = Embedding(store(job, torch.zeros(ROWS, 2000), "wide"), lr=1, adagrad=sums)
     with pytest.raises(ValueError, match="torn_rows"):

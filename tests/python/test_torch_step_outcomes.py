@@ -133,7 +133,7 @@ def test_a_refusal_of_some_blocks_leaves_the_step_in_doubt(job, monkeypatch, sta
 
 @pytest.mark.parametrize("rows", [1, 20_000])
 @pytest.mark.parametrize("lost", [0, 1])
-def test_so_does_a_revoked_table_once_another_has_stepped(job, rows, lost):  # noqa: F811
+def test_a_revoked_table_leaves_a_partly_made_step_in_doubt(job, rows, lost):  # noqa: F811
     tables, tenant = [job.empty(next(names), (rows, 16), "f4") for _ in range(2)], next(names) + "t"
     credential = output(FAIRFETCH, "tenant", "add", tenant).split()[-1]
     granted = [f"default/{each.region.name}" for each in tables]

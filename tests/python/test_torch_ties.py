@@ -75,7 +75,7 @@ def test_a_change_is_loaded_though_each_module_has_its_own_state(pair, order):
     assert all(torch.all(each(IDS) == 5) for each in pair) and torch.all(kept["weight"] == 5)
 
 
-def test_or_the_states_are_of_different_times(pair):
+def test_a_change_is_loaded_though_tied_states_are_of_different_times(pair):
     first = pair[0].state_dict()
     pair[0](IDS).sum().backward()
     pair[1].state_dict()["weight"].add_(5)

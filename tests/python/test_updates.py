@@ -178,7 +178,7 @@ def test_a_write_that_numpy_would_make_through_a_view_is_refused(
         "for record in table: record[0] = 'b'",
     ],
 )
-def test_so_is_one_to_a_record(job: fairfetch.Job, statement: str) -> None:
+def test_a_write_through_a_view_of_a_record_is_refused(job: fairfetch.Job, statement: str) -> None:
     table = writable(job, np.array([("a/b", [3, 2, 1])], [("name", "U4"), ("counts", "i8", 3)]))
     with pytest.raises((ValueError, RuntimeError), match="read-only"):
         exec(statement, {"table": table})

@@ -142,7 +142,7 @@ TEST_F(ReplacedServer, ASaveWithoutTheBlocksDoesNotPassForAWholeOne) {
 }
 
 // It was admitted, and replaced before it heard of that.
-TEST_F(ReplacedServer, NorDoesThatOfOneWhichJoinedAgainEmpty) {
+TEST_F(ReplacedServer, ASaveAfterJoiningAgainEmptyDoesNotPassForAWholeOne) {
   replace_and_reset();
   Server again({.id = 1, .entry = {.incarnation = 78, .capacity_blocks = 100}}, host_);
   admit(again, 78, /*came_empty=*/true);

@@ -130,7 +130,7 @@ TEST_F(SavedFiles, TheSaveSaysSoInAnotherFolder) {
   EXPECT_THAT(named_by_a_copy(), ElementsAre(78, 88));
 }
 
-TEST_F(SavedFiles, AlsoAfterVeryManySuchStops) {
+TEST_F(SavedFiles, ACopiedSaveNamesAThousandStopsBeforeJoining) {
   std::vector<std::uint64_t> all(1000);
   std::iota(all.begin(), all.end(), 78);
   ASSERT_TRUE(Postscripts::append(file_, 77, std::span(all).subspan(1)));

@@ -275,7 +275,7 @@ TEST_F(ServerThreads, DemandIsServedWhileAnotherThreadHoldsTheMachinesLock) {
 }
 
 // See journal/bugs/writes-share-a-lock-with-prefetches.md.
-TEST_F(ServerThreads, SoIsAWrite) {
+TEST_F(ServerThreads, AWriteIsServedWhileAnotherThreadHoldsTheMachinesLock) {
   write(0);
   std::jthread writer;  // It is joined once the lock is free.
   const Host::Guard guard(hosts_.main());

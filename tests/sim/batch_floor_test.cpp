@@ -66,7 +66,9 @@ TEST(BatchFloor, OneTenantsBatchesKeepAFifthOfANodesLink) {
   EXPECT_GT(part_of_batches(1, 1), 0.18);
 }
 
-TEST(BatchFloor, SoDoThoseOfTwoTenants) { EXPECT_GT(part_of_batches(1, 2), 0.18); }
+TEST(BatchFloor, TwoTenantsBatchesKeepAFifthOfANodesLink) {
+  EXPECT_GT(part_of_batches(1, 2), 0.18);
+}
 
 }  // namespace
 }  // namespace ff::sim

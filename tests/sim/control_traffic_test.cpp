@@ -73,7 +73,7 @@ TEST_F(ControlTraffic, AFailoverDoesNotWaitBehindEarlierMaps) {
   EXPECT_LT(failover_ns(7), 100 * kMillisecond);
 }
 
-TEST_F(ControlTraffic, NorBehindMoreChangesThanTheLinkCarries) {
+TEST_F(ControlTraffic, AFailoverDoesNotWaitBehindMoreChangesThanTheLinkCarries) {
   for (int map = 0; map < 40; ++map) {
     change_weights(3000);  // The link needs 0.3 s for each.
     cluster.wait(50 * kMillisecond);
@@ -143,7 +143,7 @@ TEST_F(ControlTraffic, ServersThatAgentsHearAreNotAllTakenForDead) {
   EXPECT_EQ(cluster.map().epoch, epoch);
 }
 
-TEST_F(ControlTraffic, NorAreServersThatAreHeardOnlyInTurns) {
+TEST_F(ControlTraffic, ServersThatAreHeardOnlyInTurnsAreNotTakenForDead) {
   const Epoch epoch = cluster.map().epoch;
   for (ServerId id = 0; id < kManyServers; ++id) set_heard(id, false);
   for (ServerId turn = 0; turn < 2 * kManyServers; ++turn) {

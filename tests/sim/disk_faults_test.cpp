@@ -104,7 +104,7 @@ TEST_F(DiskFaults, AHeadThatIsDamagedInEveryFileIsMadeAgain) {
   }
 }
 
-TEST_F(DiskFaults, SoIsOneWhoseEntriesAreDamagedInDifferentPlaces) {
+TEST_F(DiskFaults, AHeadWhoseEntriesAreDamagedInDifferentPlacesIsMadeAgain) {
   cut_power();
   for (const std::size_t keeper : {0, 1, 2}) {
     std::fill_n(file(keeper).begin(), 40, std::byte{});
@@ -170,7 +170,7 @@ TEST_F(DiskFaults, ReadsWaitForTheSuccessorOfAForgottenServer) {
   EXPECT_THAT(read(region), ElementsAre(FF_OK));
 }
 
-TEST_F(DiskFaults, ButNotOnceThatHasBeenForgottenToo) {
+TEST_F(DiskFaults, ReadsStopWaitingOnceAForgottenServersSuccessorIsForgottenToo) {
   expect_reads_to_wait_for_the_third_keeper([](ServerEntry& /*server*/) {});
   forget(keepers[2], /*has_successor=*/true);
   wait(3 * kSecond);
@@ -203,7 +203,7 @@ TEST_F(DiskFaults, FilesThatAreCopiedBackDoNotWaitBehindOtherLosses) {
   EXPECT_THAT(read(region), ElementsAre(FF_OK));
 }
 
-TEST_F(DiskFaults, NorDoesOneThatIsCopiedOverADamagedFile) {
+TEST_F(DiskFaults, AFileCopiedOverADamagedOneDoesNotWaitBehindOtherLosses) {
   const std::vector<std::byte> copy = file(0);
   for (int count = 0; count < 400; ++count) store(1);
   cut_power();

@@ -157,7 +157,7 @@ TEST(Disks, ABlockIsNotCalledLostWhileAServerThatIsDownMayHaveIt) {
   EXPECT_EQ(site.read(region), all_right());
 }
 
-TEST(Disks, NorWhileADiskThatCannotBeReadMay) {
+TEST(Disks, ABlockIsNotCalledLostWhileAnUnreadableDiskMayHaveIt) {
   DiskSite site(2);
   const RegionInfo region = store_and_sync(site);
   site.cut_power();

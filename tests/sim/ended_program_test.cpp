@@ -81,7 +81,7 @@ TEST_F(EndedProgram, ItsWriteReplacesNoLaterAdd) {
   EXPECT_GE(value_after_a_later_add(), 10);
 }
 
-TEST_F(EndedProgram, NorOneInARegionThatWasOverwrittenJustBefore) {
+TEST_F(EndedProgram, ItsWriteReplacesNoLaterAddInARegionThatWasJustOverwritten) {
   EXPECT_EQ(first.write(1, {1}), FF_OK);
   EXPECT_GE(value_after_a_later_add(), 10);
 }

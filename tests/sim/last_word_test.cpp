@@ -25,7 +25,7 @@ TEST_F(LastWord, ItHangsUpAsSoonAsTheControllersHaveHeard) {
   EXPECT_TRUE(may_hang_up_after(5 * kMillisecond));
 }
 
-TEST_F(LastWord, OrElseOnceTheyCannotTakeThatForACrash) {
+TEST_F(LastWord, AnUnheardServerHangsUpOnlyOnceThatCannotBeTakenForACrash) {
   for (const auto& host : cluster_.world.hosts()) {
     if (host->options().address.starts_with("controller"))
       host->stall(server_.host().id(), Lane::kDemand);

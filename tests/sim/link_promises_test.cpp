@@ -146,7 +146,7 @@ TEST(Newcomer, ThatWastesMostBlocksGetsNoMoreThanItsShareFromTheStart) {
 }
 
 // It is due about 40 blocks a second, and is trusted until its first ones have been judged.
-TEST(Newcomer, NorDoesOneThatIsDueFewBlocks) {
+TEST(Newcomer, ThatIsDueFewBlocksGetsNoMoreThanItsShareFromTheStart) {
   constexpr double kLightPart = 0.15 / (0.15 + 8);
   HintedCluster cluster(0.08, 200 * kMicrosecond);
   cluster.control.edit([](ClusterMap& next) { next.weights = {{1, 8}, {2, 1}}; });
@@ -272,7 +272,7 @@ TEST_F(ManyReadsAtOnce, WaitBehindNoOtherTenantsPrefetches) {
   EXPECT_EQ(answered_of(64), 64);
 }
 
-TEST_F(ManyReadsAtOnce, NorDoThoseThatKeepComing) {
+TEST_F(ManyReadsAtOnce, ThatKeepComingWaitBehindNoOtherTenantsPrefetches) {
   cluster_.add(0, 2, {});
   cluster_.run_for(10 * kMillisecond);
   keep_reading();
@@ -286,7 +286,7 @@ TEST_F(ManyReadsAtOnce, FloodNoDemandLaneBesideATrickleOfPrefetches) {
   EXPECT_EQ(answered_of(64, Urgency::kBatch), 8);
 }
 
-TEST_F(ManyReadsAtOnce, ButABacklogIsNoFlood) {
+TEST_F(ManyReadsAtOnce, AreNotTakenForAFloodWhenTheyFormABacklog) {
   Attachment neighbour(cluster_.nodes[0], 2, 1024, FF_PREFETCH_OFF, *this);
   prefetch_a_little(neighbour);
   keep_reading(384);

@@ -215,7 +215,7 @@ TEST_F(Mending, AScatterToWrittenBlocksDoesNotTimeOutDuringAFill) {
   expect_known_issue([&] { EXPECT_EQ(status, FF_OK); });
 }
 
-TEST_F(Mending, NorDoesOneToBlocksThatTheNewBackupHasPulled) {
+TEST_F(Mending, AScatterToBlocksThatTheNewBackupHasPulledDoesNotTimeOutInAFill) {
   found(3, 1, 0.1);
   job_->timeout_ns = 300 * kMillisecond;
   std::vector<std::uint32_t> blocks(2048);

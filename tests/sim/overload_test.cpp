@@ -44,7 +44,7 @@ int failed_reads(Nanos wait_for_a_core_ns, Nanos moving_ns = 100 * kMillisecond,
 TEST(Overload, AServersDeathFailsNoRead) { EXPECT_EQ(failed_reads(100 * kMillisecond), 0); }
 
 // Its shards are then moving, and those that lose their primary must be merged.
-TEST(Overload, NorDoesItAfterAnotherWasSuspected) {
+TEST(Overload, AServersDeathFailsNoReadAfterAnotherWasSuspected) {
   EXPECT_EQ(failed_reads(400 * kMillisecond), 0);
 }
 

@@ -344,9 +344,9 @@ void try_25_seeds(std::uint64_t first) {
 }
 
 TEST(Rights, NothingIsServedOnceItsCommandHasReturned) { try_25_seeds(1); }
-TEST(Rights, NorFromSeed26) { try_25_seeds(26); }
-TEST(Rights, NorFromSeed51) { try_25_seeds(51); }
-TEST(Rights, NorFromSeed76) { try_25_seeds(76); }
+TEST(Rights, NothingIsServedOnceItsCommandHasReturnedFromSeed26) { try_25_seeds(26); }
+TEST(Rights, NothingIsServedOnceItsCommandHasReturnedFromSeed51) { try_25_seeds(51); }
+TEST(Rights, NothingIsServedOnceItsCommandHasReturnedFromSeed76) { try_25_seeds(76); }
 
 TEST(Rights, ReadsAndWritesGoOnWithMostOfTheServersAndNoController) {
   Scene scene({.servers = 3, .shards = 1});

@@ -134,7 +134,7 @@ TEST(Simulation, JobsThatMakeAnIncastKeepTheirP99WithWorkCharged) {
   EXPECT_LT(incast_and_nothing_else(true).ratio(), 1.5);
 }
 
-TEST(Simulation, SoDoThreeHundredOfThem) {
+TEST(Simulation, ThreeHundredJobsThatMakeAnIncastKeepTheirP99WithWorkCharged) {
   EXPECT_LT(incast_and_nothing_else(true, 300).ratio(), 1.5);
 }
 

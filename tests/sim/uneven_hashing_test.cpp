@@ -29,7 +29,7 @@ TEST(UnevenHashing, EveryFirstWriteToTheRoomThatCanBePromisedSucceeds) {
   fill_all_the_room(kMillisecond);
 }
 
-TEST(UnevenHashing, SoDoesEveryOneWhileShardsAreSlowToMove) {
+TEST(UnevenHashing, EveryFirstWriteToPromisedRoomSucceedsWhileShardsAreSlowToMove) {
   expect_known_issue([] { fill_all_the_room(2 * kSecond); });
 }
 
