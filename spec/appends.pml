@@ -54,7 +54,7 @@ again:
   }
   atomic {
     if
-#ifdef WITHOUT_WAITING_IN_LINE
+#ifdef WITHOUT_QUEUEING
     :: claim[_pid] == at && length <= at ->
 #else
     :: claim[_pid] == at && length == at ->

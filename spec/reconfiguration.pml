@@ -18,7 +18,7 @@
  *   PATCHES  0: write w, counted from 0, replaces the block with the value w + 1
  *            1: it adds BIT(w) to the block, so the value tells which writes it contains
  *   RECEIPTS 1: a write may end on its two copies' receipts
- *   SEEDS    1: a primary may seed a block. Only mending needs that, but sound blocks get it too
+ *   SEEDS    1: a primary may seed a block. Only repairing needs that, but sound blocks get it too
  *   MOVES    defined: a crash may also be a server that is forgotten, or whose id moves to another address
  */
 #define NONE 3      /* No server. */
@@ -380,16 +380,16 @@ inline merge_on(n) {
        crashes++; end_process(s); lose(s, NONE, (map.primary + 2) % SERVERS) }
 
 #ifdef WITHOUT_LOSS_ON_A_NEW_PRIMARY
-#define MARKS_LOSS(heir) (heir == map.primary)
+#define MARKS_LOSS(successor) (successor == map.primary)
 #else
-#define MARKS_LOSS(heir) true
+#define MARKS_LOSS(successor) true
 #endif
 
 inline end_process(s) { orphaned = orphaned || (lessors & BIT(s)) }
 inline join(s, n) { end_process(s); lose(s, n, map.primary) }
 
-/* If a merge begins, it does so on n if that is a base. A reset makes `heir` the primary. */
-inline lose(s, n, heir) {
+/* If a merge begins, it does so on n if that is a base. A reset makes `successor` the primary. */
+inline lose(s, n, successor) {
   wipe(s); lessors = lessors & ~BIT(s);
   if :: map.bases & BIT(s) -> map.bases = 0 :: else fi;
   if :: s == map.backup -> map.bases = 0; map.filling = 1 :: else fi;
@@ -399,8 +399,8 @@ inline lose(s, n, heir) {
   :: map.primary_gone && FULL -> promote(s)
   :: map.primary_gone && !FULL && !map.bases ->
        assert(crashes > 1);
-       if :: MARKS_LOSS(heir) -> map.reset = map.epoch + 1 :: else fi;
-       map.primary = heir; map.primary_gone = 0; map.solo = 0; set_backup((map.primary + 1) % SERVERS)
+       if :: MARKS_LOSS(successor) -> map.reset = map.epoch + 1 :: else fi;
+       map.primary = successor; map.primary_gone = 0; map.solo = 0; set_backup((map.primary + 1) % SERVERS)
   :: else ->
        if
        :: map.merging && map.backup == NONE -> set_backup((map.primary + 1) % SERVERS)

@@ -8,7 +8,7 @@ A second fork and a direct drop follow. That child lacked the bytes in 5 runs of
 **Cause.** The pager took "no fault waits", and a moment later "something waits", to mean that a change was waiting already.
 
 **Fix.** It counts the faults on both sides of the poll, and asks again if anything has come meanwhile. One epoll can't tell that, since it forgets an arrival that has gone.
-Two can, if the inner one is always readable (src/mapping/tripwire.h).
+Two can, if the inner one is always readable (src/mapping/arrival_watch.h).
 
 **Test.** `test_no_withdrawn_fault_passes_for_a_drop`. It passed 160 runs of 160, half of them on one core.
 

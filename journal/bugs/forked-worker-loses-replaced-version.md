@@ -11,7 +11,7 @@
 sealed region. At a close the agent looks at that byte, and if it is locked keeps the version, and looks again each second. The kernel ends the lock
 with the worker. A mapping keeps it rather than a descriptor, since children often close all of those.
 
-**Test.** tests/client/heirs_test.cpp. Its first two tests fail at dae699d. The others guard a child that does not inherit, and one that has closed
+**Test.** tests/client/child_locks_test.cpp. Its first two tests fail at dae699d. The others guard a child that does not inherit, and one that has closed
 its descriptors.
 
 **Cost.** `ff_inherit` makes a few system calls for each sealed handle. Python inherits in every forked child, so an idle one now keeps the room of

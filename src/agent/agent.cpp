@@ -99,7 +99,7 @@ void Agent::advance(Lane lane, Nanos now) {
 
 Nanos Agent::next_due(Lane lane) const {
   if (lane == Lane::kBulk) {
-    if (node_.couriers.has_reports()) return 0;
+    if (node_.io_workers.has_reports()) return 0;
     return std::min({caches_.next_due(), reclaimer_.next_due(), node_.admission->next_due(),
                      prefetches_.next_due()});
   }

@@ -33,9 +33,9 @@ class Agent final : public Machine {
 
   // The job lasts until detach, as must `port` and the cache's memory. Ids are never reused.
   Job& attach(TenantId tenant, BlockCache cache, JobPort& port);
-  // Before it opens a region. The couriers let go of them soon after it is detached, and until then
-  // they may write to the cache's memory too.
-  void serve_desks(Job& job, std::shared_ptr<JobDesks> desks);
+  // Before it opens a region. The I/O workers let go of them soon after it is detached, and until
+  // then they may write to the cache's memory too.
+  void serve_request_buffers(Job& job, std::shared_ptr<JobRequestBuffers> request_buffers);
   // One short step towards detach, which then has little left to do. True if more remain.
   bool shed(Job& job, Nanos now) { return caches_.drop_some_unsettled(job, now); }
   // The program is served nothing more from its cache. Returns what is left of the job, which takes
@@ -119,7 +119,7 @@ class Agent final : public Machine {
   [[nodiscard]] const MapPtr& map() const { return node_.maps.shared(); }
   [[nodiscard]] const Admission& admission() const { return *node_.admission; }
   [[nodiscard]] Snapshots& snapshots() { return snapshots_; }
-  [[nodiscard]] Couriers& couriers() { return node_.couriers; }
+  [[nodiscard]] IoWorkers& io_workers() { return node_.io_workers; }
   [[nodiscard]] bool may_hold_calls() const { return !gate_.is_idle(); }
   [[nodiscard]] const AgentCounters& counters() const { return node_.counters; }
 
@@ -128,7 +128,7 @@ class Agent final : public Machine {
   [[nodiscard]] static Status check_write(Job& job, BlockKey key);
   void invalidate(BlockKey key, Nanos now);
   // Asks for as many waiting prefetches as admission allows.
-  // Tells the couriers what the job may now do with the region, before the job can learn of it.
+  // Tells the I/O workers what the job may now do with the region, before the job can learn of it.
   void entitle(const Job& job, RegionId region);
   void take_reports(Nanos now);
   void retry_blocked(Nanos now);

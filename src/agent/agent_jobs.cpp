@@ -38,7 +38,7 @@ std::map<JobId, Job>::node_type Agent::detach(Job& job, Nanos now) {
   node_.calls.on_detached(job.id);
   if (was_in_call && leased_regions_ == 0) writes_.report_ended(now);
   update_needs(now);
-  node_.couriers.tell_all(notice::Detached{job.id});
+  node_.io_workers.tell_all(notice::Detached{job.id});
   node_.admission->remove_job(job.id);
   return node_.jobs.extract(job.id);
 }
@@ -189,7 +189,7 @@ std::optional<JobPages::Reserved> Agent::reserve_some(Job& job, ReservationId id
 }
 
 void Agent::hint(Job& job, std::span<const IndexedBlock> blocks, Nanos now) {
-  take_reports(now);  // A courier reports a read of rows before it answers that read.
+  take_reports(now);  // An I/O worker reports a read of rows before it answers that read.
   std::vector<BlockKey> keys;
   for (const auto& [region, piece] : blocks) {
     const OpenRegion* open = job.region_of({region, piece.block});

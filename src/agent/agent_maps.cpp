@@ -56,7 +56,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   if (!old) return;
   node_.options.note_map(*map);
   next_heartbeat_ = now;  // Controllers time how long a map takes to spread.
-  node_.couriers.on_map(*old, map);
+  node_.io_workers.on_map(*old, map);
   node_.servers.on_map();
   node_.admission->set_weights(map->weights);
   publish_uses(now);  // Before a term names a server whose lease `all_until` doesn't count.

@@ -18,8 +18,8 @@ bool CallGate::hold(const Job& job, const Operation& operation, std::vector<Regi
                     Start start, Nanos now) {
   if (is_starting_) return false;
   const Caller caller{job.id, operation.caller};
-  if (const auto line = waiting_.find(caller); line != waiting_.end()) {
-    line->second.starts.push_back(std::move(start));
+  if (const auto queue = waiting_.find(caller); queue != waiting_.end()) {
+    queue->second.starts.push_back(std::move(start));
     return true;
   }
   if (node_.calls.is_open(caller)) return false;
@@ -38,8 +38,8 @@ bool CallGate::hold(const Job& job, const Operation& operation, std::vector<Regi
 }
 
 void CallGate::let_go(const Job& job, Nanos now) {
-  for (auto& [caller, line] : waiting_) {
-    if (caller.first == job.id) line.until = 0;
+  for (auto& [caller, queue] : waiting_) {
+    if (caller.first == job.id) queue.until = 0;
   }
   start_due(now);
 }
@@ -65,9 +65,9 @@ void CallGate::begin_round(Closure& closure, const Hold& hold, Nanos now) {
   closure.closed_until = now + std::clamp<Nanos>(hold.round.lasts_ns, 0, kLongestHoldNs);
   const std::vector<Caller> callers = node_.calls.callers_of(closure.regions);
   closure.awaited = {callers.begin(), callers.end()};
-  for (auto& [caller, line] : waiting_) {
-    if (!closure.covers_any(line.regions)) continue;
-    line.until = std::min({line.until, closure.closed_until, now + kLongestHoldNs / 4});
+  for (auto& [caller, queue] : waiting_) {
+    if (!closure.covers_any(queue.regions)) continue;
+    queue.until = std::min({queue.until, closure.closed_until, now + kLongestHoldNs / 4});
   }
 }
 
@@ -75,13 +75,14 @@ void CallGate::begin_round(Closure& closure, const Hold& hold, Nanos now) {
 void CallGate::end_cut(Closure& closure) {
   const Closure ended =
       std::exchange(closure, {.round = {kAfterLastRound}, .forgotten_at = closure.forgotten_at});
-  for (auto& [caller, line] : waiting_) {
-    if (!ended.covers_any(line.regions)) continue;
+  for (auto& [caller, queue] : waiting_) {
+    if (!ended.covers_any(queue.regions)) continue;
     Nanos others_until = 0;
     for (const auto& [cut, other] : closures_) {
-      if (other.covers_any(line.regions)) others_until = std::max(others_until, other.closed_until);
+      if (other.covers_any(queue.regions))
+        others_until = std::max(others_until, other.closed_until);
     }
-    line.until = std::min(line.until, others_until);
+    queue.until = std::min(queue.until, others_until);
   }
 }
 
@@ -118,7 +119,7 @@ void CallGate::advance(Nanos now) {
     next_due_ = std::min(next_due_, closure.forgotten_at);
   }
   start_due(now);
-  for (const auto& [caller, line] : waiting_) next_due_ = std::min(next_due_, line.until);
+  for (const auto& [caller, queue] : waiting_) next_due_ = std::min(next_due_, queue.until);
 }
 
 }  // namespace ff

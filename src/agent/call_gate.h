@@ -45,7 +45,7 @@ class CallGate {
 
     [[nodiscard]] bool covers_any(std::span<const RegionId> written) const;
   };
-  struct Line {
+  struct Queue {
     std::vector<RegionId> regions;
     Nanos until = 0;
     std::vector<Start> starts;
@@ -58,7 +58,7 @@ class CallGate {
 
   Node& node_;
   std::map<CutId, Closure> closures_;
-  std::map<Caller, Line> waiting_;
+  std::map<Caller, Queue> waiting_;
   bool is_starting_ = false;
   bool has_questions_ = false;
   std::uint64_t ended_calls_ = 0;  // When it last looked at those.

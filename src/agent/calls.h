@@ -1,8 +1,8 @@
 // The programs' calls that are half done. A call is one operation, or several in a row from one
 // thread, and each operation is one write or more. A snapshot must have all of a call or none.
 //
-// The servers take any write for a claim that its call is under way (server/claims.h). This class
-// knows when they may stop, and keeps its side of the claim's time limit.
+// The servers take any write for a claim that its call is under way (server/open_calls.h). This
+// class knows when they may stop, and keeps its side of the claim's time limit.
 #pragma once
 
 #include <absl/container/btree_map.h>

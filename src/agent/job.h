@@ -177,7 +177,7 @@ struct Job {
   Nanos least_round_trip_ns = kNever;
 
   FetchStats stats;
-  std::optional<CountWriter> counts;  // For its report, once it has desks.
+  std::optional<CountWriter> counts;  // For its report, once it has request buffers.
 };
 
 }  // namespace ff

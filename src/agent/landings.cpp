@@ -32,12 +32,12 @@ std::span<std::byte> Landing::bytes(std::size_t block) {
 
 void Landings::push(Landing landing) {
   ++count_;
-  chute_.push(std::move(landing));
+  queue_.push(std::move(landing));
   wake_();
 }
 
 std::optional<Landing> Landings::pop() {
-  if (drained_.empty()) chute_.drain([&](Landing& each) { drained_.push_back(std::move(each)); });
+  if (drained_.empty()) queue_.drain([&](Landing& each) { drained_.push_back(std::move(each)); });
   if (drained_.empty()) return std::nullopt;
   std::optional<Landing> landing = std::move(drained_.front());
   drained_.pop_front();

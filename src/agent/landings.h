@@ -1,13 +1,13 @@
-// Carries prefetched blocks from the couriers that receive them to the agent that caches them.
+// Carries prefetched blocks from the I/O workers that receive them to the agent that caches them.
 //
-// A courier receives each block straight into a spare page of its job, and checks it there. The
+// An I/O worker receives each block straight into a spare page of its job, and checks it there. The
 // cache then takes that page in exchange for a free one. So the bytes are never copied, and never
 // pass through the agent's own thread.
 #pragma once
 
 #include <mutex>
 
-#include "agent/couriers.h"
+#include "agent/io_workers.h"
 #include "cache/block_cache.h"
 
 namespace ff {
@@ -55,7 +55,7 @@ struct Landing {
 
 class Landings {
  public:
-  // `wake` is called on a courier's thread, when the agent has something to take.
+  // `wake` is called on an I/O worker's thread, when the agent has something to take.
   explicit Landings(std::function<void()> wake) : wake_(std::move(wake)) {}
 
   // Thread-safe.
@@ -66,7 +66,7 @@ class Landings {
 
  private:
   const std::function<void()> wake_;
-  Chute<Landing> chute_;
+  MpscQueue<Landing> queue_;
   std::atomic<std::size_t> count_ = 0;
   alignas(kCacheLine) std::deque<Landing> drained_;
 };

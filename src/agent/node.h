@@ -6,7 +6,7 @@
 #include <map>
 
 #include "agent/calls.h"
-#include "agent/couriers.h"
+#include "agent/io_workers.h"
 #include "agent/job.h"
 #include "agent/node_leases.h"
 #include "agent/server_links.h"
@@ -27,8 +27,8 @@ struct AgentOptions {
   std::size_t single_reads = 8;
   // Between the steps that free dead blocks, of a few microseconds each. 32 GiB take 3 to 13 s.
   Nanos reclaim_gap_ns = 50 * kMicrosecond;
-  Couriers::Options couriers;
-  std::shared_ptr<SharedAdmission> admission;  // Also its couriers'. Null: it makes one.
+  IoWorkers::Options io_workers;
+  std::shared_ptr<SharedAdmission> admission;  // Also its I/O workers'. Null: it makes one.
   // Is given each new map before anything is served under it. See controller/restores.h.
   std::function<void(const ClusterMap&)> note_map = [](const ClusterMap&) {};
   std::shared_ptr<NodeLeases> catalog;  // Also its sessions'. Null: it makes one.
@@ -61,7 +61,7 @@ struct Node {
       : options(std::move(agent_options)),
         network(agent_network),
         maps(network, options.controllers, options.timing.retry_ns),
-        servers(options.id, network, maps, leases, couriers, options.timing,
+        servers(options.id, network, maps, leases, io_workers, options.timing,
                 [this] { return calls.ended_below(); }),
         shared_admission(options.admission
                              ? options.admission
@@ -86,7 +86,7 @@ struct Node {
   AgentOptions options;
   Network& network;
   MapFollower maps;
-  Couriers couriers{options.couriers};
+  IoWorkers io_workers{options.io_workers};
   Calls calls{options.id, options.incarnation, options.timing};
   ServerLinks servers;
   std::shared_ptr<NodeLeases> catalog =
@@ -94,7 +94,7 @@ struct Node {
   Crowds crowds;
   std::shared_ptr<SharedAdmission> shared_admission;
   std::unique_ptr<Admission> admission =
-      shared_admission->join(TrafficClass::kPrefetch, options.couriers.wake_agent);
+      shared_admission->join(TrafficClass::kPrefetch, options.io_workers.wake_agent);
   std::map<TenantId, TenantLoad> loads;
   std::map<JobId, Job> jobs;
   absl::flat_hash_map<RegionId, absl::InlinedVector<Job*, 2>> readers;  // See Reclaimer.

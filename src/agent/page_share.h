@@ -68,7 +68,7 @@ class PageShare {
     return true;
   }
   static std::uint16_t tag(BlockKey key) { return mix(key.bits()) >> 48 | 1; }
-  // They remember about as much as the rows' door does: a quarter of the cache.
+  // They remember about as much as the rows' admission filter does: a quarter of the cache.
   std::uint16_t& ghost(BlockKey key) {
     ghosts_.resize(pages_ / 4 + 1);
     return ghosts_[static_cast<std::uint32_t>(mix(key.bits())) * ghosts_.size() >> 32];

@@ -1,4 +1,4 @@
-// Turns what a program says of its prefetch parcels into the accuracy of its tenant.
+// Turns what a program says of its prefetch requests into the accuracy of its tenant.
 //
 // The program counts only bytes: those that it has used, and those that it has given up. They are
 // set against the oldest answers, and what is left of one after kUseWindow is waste. A program that
@@ -8,8 +8,8 @@
 #include <deque>
 
 #include "link/link.h"
-#include "protocol/parcels.h"
 #include "protocol/read_messages.h"
+#include "protocol/requests.h"
 
 namespace ff {
 

@@ -33,7 +33,7 @@ class Prefetches {
   // Ends the job's prefetches from this region.
   void cancel(Job& job, RegionId region, Nanos now);
 
-  // Caches some of what the couriers have received.
+  // Caches some of what the I/O workers have received.
   void take_landings(Nanos now);
   // Sends the messages that have waited long enough for more blocks.
   void advance(Nanos now);
@@ -131,7 +131,7 @@ class Prefetches {
   Node& node_;
   Caches& caches_;
   std::shared_ptr<Landings> landings_ =
-      std::make_shared<Landings>(node_.options.couriers.wake_agent);
+      std::make_shared<Landings>(node_.options.io_workers.wake_agent);
   std::deque<Flight> flights_;
   std::vector<FlightIndex> free_;
   absl::flat_hash_map<Destination, FlightIndex> open_;  // Those that take more blocks.

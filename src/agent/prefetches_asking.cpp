@@ -145,7 +145,7 @@ void Prefetches::send(FlightIndex index, Nanos now) {
     sink->add(key);
   }
   gather.pieces = as_payload(pieces);
-  flight.order = node_.couriers.order(flight.to.server, std::move(gather), std::move(sink));
+  flight.order = node_.io_workers.order(flight.to.server, std::move(gather), std::move(sink));
   node_.servers.report_usage_if_stale(flight.to.server, now);
 }
 
@@ -191,7 +191,7 @@ void Prefetches::expedite(const Slot& slot, bool cancels, Nanos now) {
 }
 
 void Prefetches::send_notice() {
-  if (notice_.pieces != 0) node_.couriers.expedite(notice_to_, std::exchange(notice_, {}));
+  if (notice_.pieces != 0) node_.io_workers.expedite(notice_to_, std::exchange(notice_, {}));
 }
 
 }  // namespace ff

@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "agent/band_uses.h"
-#include "agent/couriers.h"
+#include "agent/io_workers.h"
 #include "agent/permit_keeper.h"
 #include "cache/cache_layout.h"
 #include "protocol/peer_watch.h"
@@ -34,7 +34,7 @@ class ServerLinks {
     Nanos used_until = 0;              // As a relay, or by regions that may soon be opened again.
     Nanos renewed_until = 0;           // After its use, so that it hears how the last writes ended.
     Nanos leased_until = 0;            // The end of the last lease that was asked for.
-    std::uint64_t told_session = 0;    // What the couriers have.
+    std::uint64_t told_session = 0;    // What the I/O workers have.
 
     [[nodiscard]] bool is_used(Nanos now) const {
       return use != ServerUse::kNone || now < used_until;
@@ -43,7 +43,8 @@ class ServerLinks {
 
   // `ended_below` gives what each Renew says of the node's calls.
   ServerLinks(NodeId node, Network& network, MapFollower& maps, LeaseTable& leases,
-              Couriers& couriers, const Timing& timing, std::function<std::uint64_t()> ended_below);
+              IoWorkers& io_workers, const Timing& timing,
+              std::function<std::uint64_t()> ended_below);
 
   Server& operator[](ServerId server) { return servers_[server]; }
   // Connects if need be. kNoLink while it waits to try again.
@@ -118,7 +119,7 @@ class ServerLinks {
   Network& network_;
   const MapFollower& maps_;
   LeaseTable& leases_;
-  Couriers& couriers_;
+  IoWorkers& io_workers_;
   Timing timing_;
   std::function<std::uint64_t()> ended_below_;
   PeerWatch watch_;

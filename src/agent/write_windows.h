@@ -24,11 +24,11 @@ class WriteWindows {
     }
   };
 
-  // False, and the write is put in line, unless a part of it may be sent now.
+  // False, and the write is queued, unless a part of it may be sent now.
   bool admit(const Key& key, std::uint64_t write) {
     Window& window = windows_[key];
-    if (window.line.empty() && has_room(key, window)) return true;
-    window.line.push_back(write);
+    if (window.queue.empty() && has_room(key, window)) return true;
+    window.queue.push_back(write);
     return false;
   }
   void take(const Key& key, std::size_t bytes) {
@@ -39,17 +39,17 @@ class WriteWindows {
     Window& window = windows_[key];
     window.bytes -= bytes;
     server_bytes_[key.server] -= bytes;
-    if (!window.line.empty()) opened_.push_back(key);
+    if (!window.queue.empty()) opened_.push_back(key);
   }
 
   [[nodiscard]] bool may_have_turn() const { return !opened_.empty(); }
-  // Takes a write out of a line that has room for it. It may have ended since.
+  // Takes a write out of a queue that has room for it. It may have ended since.
   std::optional<std::pair<Key, std::uint64_t>> next_turn() {
     for (; !opened_.empty(); opened_.pop_front()) {
       Window& window = windows_[opened_.front()];
-      if (window.line.empty() || !has_room(opened_.front(), window)) continue;
-      const std::uint64_t write = window.line.front();
-      window.line.pop_front();
+      if (window.queue.empty() || !has_room(opened_.front(), window)) continue;
+      const std::uint64_t write = window.queue.front();
+      window.queue.pop_front();
       return std::pair(opened_.front(), write);
     }
     return std::nullopt;
@@ -63,7 +63,7 @@ class WriteWindows {
 
   struct Window {
     std::size_t bytes = 0;
-    std::deque<std::uint64_t> line;
+    std::deque<std::uint64_t> queue;
   };
 
   [[nodiscard]] bool has_room(const Key& key, const Window& window) const {

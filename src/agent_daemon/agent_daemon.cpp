@@ -65,7 +65,7 @@ class Reception {
   struct Guest {
     explicit Guest(LocalSocket connected) : visit(std::move(connected)) {}
 
-    Visit visit;
+    ProcessConnection visit;
     std::atomic<bool> has_left = false;
     std::jthread thread;
   };
@@ -155,7 +155,7 @@ void follow_catalog(const JobServices& node, const std::stop_token& stop) {
 }
 
 void tidy_up(const JobServices& node, const std::stop_token& stop) try {
-  node.runtime.threads().sweep_desks();
+  node.runtime.threads().sweep_request_buffers();
   node.runtime.forget_removed_tenants();
   node.catalog.settle();
   node.claims.sweep();
@@ -190,8 +190,8 @@ bool serve_until_ousted(const ClusterConfig& config, NodeId id, const StopSignal
   });
   started = &runtime;
   Roll roll(config.directory, id);
-  NodeClaims claims(*catalog, *registration, roll,
-                    (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
+  OwnedRegions claims(*catalog, *registration, roll,
+                      (config.reap_after_ns + kSweepPeriod - 1) / kSweepPeriod);
   NodeHolds holds(*catalog, *registration, roll, runtime.leases(),
                   {config.directory, id, registration->cluster_id});
   collect_leases(runtime, *catalog);

@@ -11,7 +11,7 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, const Registration& star
     : config_(config),
       id_(start.node),
       incarnation_(start.incarnation),
-      staff_(staff_for(config.agent_cpu)),
+      worker_counts_(worker_counts_for(config.agent_cpu)),
       leases_(std::make_shared<NodeLeases>(start.sequence)),
       threads_(config,
                {.id = id_,
@@ -19,7 +19,7 @@ AgentRuntime::AgentRuntime(const ClusterConfig& config, const Registration& star
                 .controllers = config.controller_addresses(),
                 .timing = config.timing,
                 .link = config.link,
-                .couriers = {staff_},
+                .io_workers = {worker_counts_},
                 .admission = std::make_shared<SharedAdmission>(config.link, std::random_device()()),
                 .note_map = std::move(note_map),
                 .catalog = leases_}) {}
@@ -48,7 +48,7 @@ std::shared_ptr<AttachedJob> AgentRuntime::attach(const TenantInfo& tenant, cons
   reserve_cache(tenant.id, call.cache_blocks);
   try {
     std::optional<net::Refusable> refusable(std::in_place);  // The job's tables are large.
-    auto job = std::make_shared<AttachedJob>(call, staff_, std::move(charge));
+    auto job = std::make_shared<AttachedJob>(call, worker_counts_, std::move(charge));
     BlockCache cache = job->make_cache(config_.link.protect);
     refusable.reset();
     threads_.attach(tenant.id, job, std::move(cache));

@@ -27,7 +27,7 @@ class AgentRuntime {
   [[nodiscard]] JobRef name_of(const AttachedJob& job) const { return {id_, incarnation_, job.id}; }
   [[nodiscard]] NodeId node() const { return id_; }
   [[nodiscard]] std::uint32_t incarnation() const { return incarnation_; }
-  [[nodiscard]] const Staff& staff() const { return staff_; }
+  [[nodiscard]] const WorkerCounts& worker_counts() const { return worker_counts_; }
   [[nodiscard]] NodeLeases& leases() const { return *leases_; }
   [[nodiscard]] Epoch epoch() { return map()->epoch; }
   [[nodiscard]] MapPtr map();
@@ -52,7 +52,7 @@ class AgentRuntime {
   const ClusterConfig& config_;
   const NodeId id_;
   const std::uint32_t incarnation_;
-  const Staff staff_;
+  const WorkerCounts worker_counts_;
   const std::shared_ptr<NodeLeases> leases_;
   AgentThreads threads_;
 

@@ -38,7 +38,7 @@ nlohmann::json metrics_of(const JobAccount& job) {
 }  // namespace
 
 JobAccount AgentRuntime::account_of(AttachedJob& job) {
-  const JobDesks& desks = job.desk_keeper.desks();
+  const JobRequestBuffers& request_buffers = job.request_buffer_pool.request_buffers();
   JobAccount account{.name = job.name,
                      .tenant = job.tenant,
                      .id = job.id,
@@ -47,10 +47,11 @@ JobAccount AgentRuntime::account_of(AttachedJob& job) {
                      .cache_bytes = std::uint64_t{job.layout.capacity()} * kBlockBytes,
                      .predicts = job.predicts,
                      .link_bytes_per_second = config_.link.gbps * 1e9 / 8};
-  account.prefetches = desks.added_to(threads_.locked([&](Agent& /*agent*/, Nanos /*now*/) {
-    return job.state != nullptr ? job.state->stats : FetchStats{};
-  }));
-  account.read(desks.desks.counters());
+  account.prefetches =
+      request_buffers.added_to(threads_.locked([&](Agent& /*agent*/, Nanos /*now*/) {
+        return job.state != nullptr ? job.state->stats : FetchStats{};
+      }));
+  account.read(request_buffers.request_buffers.counters());
   return account;
 }
 

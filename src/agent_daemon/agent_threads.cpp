@@ -34,9 +34,9 @@ AgentThreads::AgentThreads(const ClusterConfig& config, const AgentOptions& opti
     : has_planner_threads_(config.agent_cpu.planner_threads != 0),
       leases_("fairfetch-leases", sizeof(LeaseTable), Sharing::kReadOnly),
       host_(make_host(host_options(config, options.id))),
-      summons_(*host_, asking_thread(config.agent_cpu)),
+      wakeup_(*host_, asking_thread(config.agent_cpu)),
       agent_(with_wakers(options), *host_, table_in(leases_)),
-      crew_(config, host_options(config, options.id), wire_of(*host_), agent_.couriers(),
+      crew_(config, host_options(config, options.id), wire_of(*host_), agent_.io_workers(),
             table_in(leases_), *options.admission),
       demand_(*host_, agent_) {
   const CpuOptions cpu = host_cpu(config.agent_cpu);
@@ -48,7 +48,7 @@ AgentThreads::AgentThreads(const ClusterConfig& config, const AgentOptions& opti
     planners_.push_back(std::make_unique<PlannerSource>(*host_, agent_, thread));
   }
   crew_.start(cpu, *host_, asking_thread(cpu));
-  summons_.start();
+  wakeup_.start();
   host_->start(agent_);
 }
 
@@ -58,36 +58,37 @@ AgentThreads::~AgentThreads() {
 }
 
 AgentOptions AgentThreads::with_wakers(AgentOptions options) {
-  options.couriers.wake_courier = [this](std::uint32_t courier) { crew_[courier].wake(); };
-  options.couriers.wake_agent = [this] { summons_.issue(); };
+  options.io_workers.wake_io_worker = [this](std::uint32_t io_worker) { crew_[io_worker].wake(); };
+  options.io_workers.wake_agent = [this] { wakeup_.issue(); };
   return options;
 }
 
 void AgentThreads::attach(TenantId tenant, const std::shared_ptr<AttachedJob>& job,
                           BlockCache cache) {
-  job->couriers = &agent_.couriers();
+  job->io_workers = &agent_.io_workers();
   locked([&](Agent& agent, Nanos /*now*/) {
     job->meter = &meters_[tenant];
     job->state = &agent.attach(tenant, std::move(cache), *job);
     job->id = job->state->id;
-    agent.serve_desks(*job->state, {job, &job->desk_keeper.desks()});
+    agent.serve_request_buffers(*job->state, {job, &job->request_buffer_pool.request_buffers()});
   });
   job->tenant = tenant;
   job->threads = this;
   job->planner_source = &choose_planner();
   job->planner_source->add(job);
   demand_.add(job);
-  crew_.watch(job->desk_keeper.bells(), job->id);
+  crew_.watch(job->request_buffer_pool.bells(), job->id);
   const std::scoped_lock lock(jobs_mutex_);
   jobs_.insert(job);
 }
 
-// It may have been killed between posting a parcel and ringing for it. Its desk's next owner would
-// then take the doorbell to have been rung.
-void AgentThreads::desert_desks(AttachedJob& job, MemberId member) {
-  job.desk_keeper.desks().desert_all_of(member);
-  for (std::uint32_t courier = 0; courier < job.couriers->staff().size(); ++courier) {
-    job.couriers->tell(courier, notice::Rouse{job.id});
+// It may have been killed between posting a request and ringing for it. Its request buffer's next
+// owner would then take the doorbell to have been rung.
+void AgentThreads::abandon_request_buffers(AttachedJob& job, MemberId member) {
+  job.request_buffer_pool.request_buffers().abandon_all_of(member);
+  for (std::uint32_t io_worker = 0; io_worker < job.io_workers->worker_counts().size();
+       ++io_worker) {
+    job.io_workers->tell(io_worker, notice::Rouse{job.id});
   }
 }
 
@@ -96,9 +97,9 @@ std::vector<std::weak_ptr<AttachedJob>> AgentThreads::jobs() {
   return {jobs_.begin(), jobs_.end()};
 }
 
-void AgentThreads::sweep_desks() {
+void AgentThreads::sweep_request_buffers() {
   for (const auto& each : jobs()) {
-    if (const auto job = each.lock()) job->desk_keeper.sweep();
+    if (const auto job = each.lock()) job->request_buffer_pool.sweep();
   }
 }
 
@@ -125,21 +126,21 @@ void AgentThreads::detach(std::shared_ptr<AttachedJob> job) {
   });
   demand_.remove(job);
   job->planner_source->remove(job);
-  crew_.unwatch(job->desk_keeper.bells());
+  crew_.unwatch(job->request_buffer_pool.bells());
   {
     const std::scoped_lock lock(jobs_mutex_);
     jobs_.erase(job);
-    job->desk_keeper.add_counts(counts_of_leavers_[job->tenant]);
+    job->request_buffer_pool.add_counts(counts_of_leavers_[job->tenant]);
   }
   while (job.use_count() > 1) std::this_thread::sleep_for(std::chrono::microseconds(200));
 }
 
 void AgentThreads::add_meters(std::map<TenantId, TenantMeter>& totals, bool takes_latencies) {
   add_each_meter(meters_, totals, takes_latencies, [&] { return Host::Guard(*host_); });
-  for (CourierThread& courier : crew_) courier.add_meters(totals, takes_latencies);
+  for (IoWorkerThread& io_worker : crew_) io_worker.add_meters(totals, takes_latencies);
   const std::scoped_lock lock(jobs_mutex_);
   for (const auto& [tenant, counts] : counts_of_leavers_) totals[tenant].add(counts);
-  for (const auto& job : jobs_) job->desk_keeper.add_counts(totals[job->tenant]);
+  for (const auto& job : jobs_) job->request_buffer_pool.add_counts(totals[job->tenant]);
 }
 
 std::uint64_t AgentThreads::forget(TenantId tenant) {
@@ -147,7 +148,7 @@ std::uint64_t AgentThreads::forget(TenantId tenant) {
     meters_.erase(tenant);
     agent.forget(tenant);
   });
-  for (CourierThread& courier : crew_) courier.forget(tenant);
+  for (IoWorkerThread& io_worker : crew_) io_worker.forget(tenant);
   const std::scoped_lock lock(jobs_mutex_);
   const auto counts = counts_of_leavers_.extract(tenant);
   return counts ? counts.mapped().corrupt_answers : 0;

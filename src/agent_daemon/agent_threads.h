@@ -1,11 +1,11 @@
-// An Agent, the threads that run it and its couriers, and which of them serve each job.
+// An Agent, the threads that run it and its I/O workers, and which of them serve each job.
 #pragma once
 
 #include <map>
 
-#include "agent_daemon/courier_crew.h"
-#include "agent_daemon/demand_source.h"
-#include "agent_daemon/summons.h"
+#include "agent_daemon/io_worker_pool.h"
+#include "agent_daemon/wakeup.h"
+#include "agent_daemon/write_source.h"
 
 namespace ff {
 
@@ -32,11 +32,11 @@ class AgentThreads {
   }
 
   // Cancels the reads of a process that has gone.
-  static void desert_desks(AttachedJob& job, MemberId member);
+  static void abandon_request_buffers(AttachedJob& job, MemberId member);
   // A job can't finish detaching while one of these is locked.
   std::vector<std::weak_ptr<AttachedJob>> jobs();
-  // See DeskKeeper::sweep.
-  void sweep_desks();
+  // See RequestBufferPool::sweep.
+  void sweep_request_buffers();
 
   // Calls body(agent, now) under the host's lock.
   template <typename Body>
@@ -60,16 +60,16 @@ class AgentThreads {
   const bool has_planner_threads_;
   const SharedMemory leases_;
   const std::unique_ptr<Host> host_;
-  Summons summons_;
+  Wakeup wakeup_;
   Agent agent_;
-  CourierCrew crew_;
+  IoWorkerPool crew_;
   Planners planners_;
-  DemandSource demand_;
+  WriteSource demand_;
   std::map<TenantId, TenantMeter> meters_;  // The host's lock guards it.
 
   std::mutex jobs_mutex_;
   std::set<std::shared_ptr<AttachedJob>> jobs_;
-  std::map<TenantId, TenantMeter> counts_of_leavers_;  // See DeskKeeper::add_counts.
+  std::map<TenantId, TenantMeter> counts_of_leavers_;  // See RequestBufferPool::add_counts.
 };
 
 }  // namespace ff

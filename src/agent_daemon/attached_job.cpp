@@ -25,7 +25,7 @@ Bell::Bell(std::atomic<Listener>& shared_flag)
     : file(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       listener(shared_flag) {}
 
-AttachedJob::AttachedJob(const AttachCall& call, Staff staff,
+AttachedJob::AttachedJob(const AttachCall& call, WorkerCounts worker_counts,
                          std::unique_ptr<MemoryCharge> memory_charge)
     : name(call.name),
       predicts(call.prefetch != FF_PREFETCH_OFF),
@@ -34,8 +34,9 @@ AttachedJob::AttachedJob(const AttachCall& call, Staff staff,
       cache_memory("fairfetch-cache", layout.writable_bytes(), layout.bytes()),
       ring_file(ChannelTable::make_file()),
       rings(ring_file.get()),
-      desk_keeper(staff, charge->for_desks(),
-                  [this](std::uint32_t courier) { couriers->tell(courier, notice::Rouse{id}); }),
+      request_buffer_pool(
+          worker_counts, charge->for_request_buffers(),
+          [this](std::uint32_t io_worker) { io_workers->tell(io_worker, notice::Rouse{id}); }),
       demand_bell(rings.rings().demand_listener),
       planner_bell(rings.rings().planner_listener),
       intake(CacheReader(layout, cache_memory.memory.data()).intake()),

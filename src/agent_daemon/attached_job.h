@@ -8,8 +8,8 @@
 
 #include "agent/agent.h"
 #include "agent/planner.h"
-#include "agent_daemon/desk_keeper.h"
 #include "agent_daemon/memory_charge.h"
+#include "agent_daemon/request_buffer_pool.h"
 #include "base/clock.h"
 #include "base/local_socket.h"
 #include "base/shared_memory.h"
@@ -33,7 +33,8 @@ class RingSource;
 class AttachedJob final : public JobPort {
  public:
   // The call has been checked against the limits.
-  AttachedJob(const AttachCall& call, Staff staff, std::unique_ptr<MemoryCharge> memory_charge);
+  AttachedJob(const AttachCall& call, WorkerCounts worker_counts,
+              std::unique_ptr<MemoryCharge> memory_charge);
 
   [[nodiscard]] BlockCache make_cache(bool protect);
 
@@ -82,7 +83,7 @@ class AttachedJob final : public JobPort {
   const PartlyWritableMemory cache_memory;
   const FileDescriptor ring_file;
   RingReader rings;
-  DeskKeeper desk_keeper;
+  RequestBufferPool request_buffer_pool;
   // The pages have their own, which must keep ahead of a scan from its start.
   Warmer page_warmer;
   Warmer warmer;
@@ -93,7 +94,7 @@ class AttachedJob final : public JobPort {
   JobId id = 0;
   TenantId tenant = 0;
   AgentThreads* threads = nullptr;
-  Couriers* couriers = nullptr;
+  IoWorkers* io_workers = nullptr;
   RingSource* planner_source = nullptr;
   TenantMeter* meter = nullptr;
   // The host's lock guards these two.

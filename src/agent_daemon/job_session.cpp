@@ -95,12 +95,12 @@ class JobSession {
                            job_.planner_bell.file.get(),
                            beacon.get(),
                            signature_.fd(),
-                           node_.roll.heirs_file(tenant_.id),
-                           job_.desk_keeper.file()};
-    for (const FileDescriptor& bell : job_.desk_keeper.bells()) files.push_back(bell.get());
+                           node_.roll.child_locks_file(tenant_.id),
+                           job_.request_buffer_pool.file()};
+    for (const FileDescriptor& bell : job_.request_buffer_pool.bells()) files.push_back(bell.get());
     const JobReply greeting{.job = {name_.incarnation, name_.job, name_.key},
                             .member = member_.id(),
-                            .staff = node_.runtime.staff()};
+                            .worker_counts = node_.runtime.worker_counts()};
     return socket.send(pack(greeting), files);
   }
   void note_hang_up() {
@@ -165,7 +165,7 @@ class JobSession {
       case JobVerb::kStats:
         return {.start = node_.runtime.incarnation(),
                 .stats = job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
-                  return job_.desk_keeper.desks().added_to(state_.stats);
+                  return job_.request_buffer_pool.request_buffers().added_to(state_.stats);
                 }),
                 .predictor_ns = job_.predictor_ns,
                 .predictor_bytes = job_.predictor_bytes};
@@ -775,7 +775,7 @@ bool send_reply(const LocalSocket& socket, std::string_view bytes) {
   return socket.send_patiently(kLastPiece + std::string(bytes));
 }
 
-void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
+void converse(ProcessConnection& visit, const JobServices& node, bool& is_greeted) {
   const LocalSocket& socket = visit.socket();
   const auto greeting = socket.receive(kGreetingTimeout);
   if (!greeting) return;
@@ -806,7 +806,7 @@ void converse(Visit& visit, const JobServices& node, bool& is_greeted) {
 
 }  // namespace
 
-void serve_job(Visit& visit, const JobServices& node) {
+void serve_job(ProcessConnection& visit, const JobServices& node) {
   bool is_greeted = false;
   try {
     converse(visit, node, is_greeted);

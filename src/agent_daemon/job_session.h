@@ -1,9 +1,9 @@
 #pragma once
 
 #include "agent_daemon/job_table.h"
-#include "agent_daemon/node_claims.h"
 #include "agent_daemon/node_holds.h"
-#include "agent_daemon/visit.h"
+#include "agent_daemon/owned_regions.h"
+#include "agent_daemon/process_connection.h"
 
 namespace ff {
 
@@ -11,7 +11,7 @@ namespace ff {
 struct JobServices {
   AgentRuntime& runtime;
   CatalogClient& catalog;
-  NodeClaims& claims;
+  OwnedRegions& claims;
   NodeHolds& holds;
   JobTable& jobs;
   Roll& roll;
@@ -19,7 +19,7 @@ struct JobServices {
 };
 
 // Answers one process's calls until it hangs up, and then frees all that it held.
-void serve_job(Visit& visit, const JobServices& node);
+void serve_job(ProcessConnection& visit, const JobServices& node);
 // Tells a program why it won't be served.
 void refuse_job(const LocalSocket& socket, const std::exception& cause);
 

@@ -11,7 +11,7 @@ namespace ff {
 namespace {
 
 constexpr std::uint64_t kMaxPlaces = 2048;
-// A job keeps eight open besides its couriers' doorbells, which leaves the rest for links.
+// A job keeps eight open besides its I/O workers' doorbells, which leaves the rest for links.
 constexpr std::uint64_t kFilesPerPlace = 12;
 constexpr std::uint64_t kLeastBufferBlocks = (std::uint64_t{512} << 20) / kBlockBytes;
 // For reads, which the next agent can make instead, and for writes that nothing holds up.
@@ -21,10 +21,11 @@ constexpr Nanos kOpenCallLimit = 5 * kSecond;
 // Within the 90 s that the service's unit gives a stop.
 constexpr Nanos kWindDownLimit = 60 * kSecond;
 
-std::uint64_t count_places(const Staff& staff) {
+std::uint64_t count_places(const WorkerCounts& worker_counts) {
   rlimit files{};
   check_system(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
-  return std::min<std::uint64_t>(kMaxPlaces, files.rlim_cur / (kFilesPerPlace + staff.size()));
+  return std::min<std::uint64_t>(kMaxPlaces,
+                                 files.rlim_cur / (kFilesPerPlace + worker_counts.size()));
 }
 
 void check_limits(const AttachCall& call) {
@@ -54,7 +55,7 @@ JobTable::JobTable(AgentRuntime& runtime, const NodeConfig& limits, const Roll& 
     : runtime_(runtime),
       roll_(roll),
       is_in_grace_(bookings.may_lack_some()),
-      places_(count_places(runtime.staff()), limits.tenant_share),
+      places_(count_places(runtime.worker_counts()), limits.tenant_share),
       cache_blocks_(limits.cache_limit_blocks, limits.tenant_share),
       buffer_blocks_(std::max(limits.cache_limit_blocks / 4, kLeastBufferBlocks),
                      limits.tenant_share),
@@ -213,7 +214,7 @@ void JobTable::Member::abandon_channels() {
   has_abandoned_channels_ = true;
   entry_->job->rings.abandon(id_);
   entry_->job->intake.forget(id_);
-  AgentThreads::desert_desks(*entry_->job, id_);
+  AgentThreads::abandon_request_buffers(*entry_->job, id_);
 }
 
 // The process may have been killed anywhere: between a request and its announcement, or between

@@ -16,9 +16,9 @@ class MemoryCharge {
 
   // The allowances must outlive this.
   MemoryCharge(Allowance& buffers, Allowance& caches, TenantId tenant)
-      : rings_(buffers, caches, tenant), desks_(buffers, caches, tenant) {}
+      : rings_(buffers, caches, tenant), request_buffers_(buffers, caches, tenant) {}
 
-  [[nodiscard]] Charge& for_desks() { return desks_; }
+  [[nodiscard]] Charge& for_request_buffers() { return request_buffers_; }
   // False if its buffer is new, and the tenant has no room for it. From one thread at a time.
   bool admit(const RingRequest& request) {
     if (request.kind != RequestKind::kPatch) return pay(paid_blocks_[request.token], 1);
@@ -40,7 +40,7 @@ class MemoryCharge {
   }
 
   Charge rings_;
-  Charge desks_;
+  Charge request_buffers_;
   Paid paid_blocks_;
   Paid paid_slots_;
 };

@@ -118,7 +118,7 @@ bool PlannerSource::request_planned(AttachedJob& job) {
   if (const Host::Guard guard(host()); job.state != nullptr) {
     if (!guesses.empty()) agent().prefetch(*job.state, guesses, PrefetchKind::kGuess, guard.now());
     if (!indexed.empty()) agent().hint(*job.state, indexed, guard.now());
-    // A courier that is this thread's guest then sends them in this turn.
+    // An I/O worker that is this thread's guest then sends them in this turn.
     agent().dispatch(guard.now());
   }
   if (!job.has_planned()) job.rings.release_events();

@@ -153,7 +153,7 @@ Signature Roll::sign(TenantId tenant, pid_t pid, std::uint32_t booking, std::uin
 }
 
 // An heir of any user opens it anew, through the descriptor. Only its folder keeps others out.
-int Roll::heirs_file(TenantId tenant) {
+int Roll::child_locks_file(TenantId tenant) {
   mkdir(heirs_stem_.parent_path().c_str(), 0700);
   FileDescriptor file = open_file(heirs_path_of(tenant), O_CREAT);
   check_system(file.get(), "can't open the agent's roll of heirs");
@@ -161,7 +161,7 @@ int Roll::heirs_file(TenantId tenant) {
   const FileId id = id_of(file);
   const std::lock_guard lock(mutex_);
   paths_[id] = heirs_path_of(tenant);
-  return heirs_files_[tenant].try_emplace(id, std::move(file)).first->second.get();
+  return child_locks_files_[tenant].try_emplace(id, std::move(file)).first->second.get();
 }
 
 TenantId Roll::tenant_of(const std::filesystem::path& file) const {
@@ -176,7 +176,7 @@ void Roll::forget_removed_tenants(const ClusterMap& map) {
     if (map.losses_of(tenant_of(path)).credentials != UINT64_MAX) continue;
     is_vacant.try_emplace(tenant_of(path), true).first->second &= !may_be_locked(path, kAnyByte);
   }
-  std::erase_if(heirs_files_, [&](const auto& files) { return is_vacant[files.first]; });
+  std::erase_if(child_locks_files_, [&](const auto& files) { return is_vacant[files.first]; });
   std::erase_if(paths_, [&](const auto& file) {
     return is_vacant[tenant_of(file.second)] &&
            (unlink(file.second.c_str()) == 0 || errno == ENOENT);
@@ -199,7 +199,7 @@ bool Roll::is_on_roll(const std::filesystem::path& roll, off_t byte) const {
 }
 
 std::optional<Owner> Roll::find_heirs(TenantId tenant, off_t byte) const {
-  if (const auto own = heirs_files_.find(tenant); own != heirs_files_.end()) {
+  if (const auto own = child_locks_files_.find(tenant); own != child_locks_files_.end()) {
     for (const auto& [id, file] : own->second) {
       if (is_locked(file, byte)) return Owner{id, boot_};
     }
@@ -261,14 +261,15 @@ bool Roll::shows_every_hold() const {
   return has_roll;
 }
 
-// Heirs come last, since one takes its lock while its parent still has its own.
+// RawForks come last, since one takes its lock while its parent still has its own.
 bool Roll::is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const {
   const off_t byte = hold_byte(region);
   const std::lock_guard lock(mutex_);
   const bool is_open = is_on_roll(path_of(tenant), byte);
-  const auto own = heirs_files_.find(tenant);
+  const auto own = child_locks_files_.find(tenant);
   std::erase_if(processes, [&](const Owner& process) {
-    if (own != heirs_files_.end() && own->second.contains(process.roll)) return true;  // See below.
+    if (own != child_locks_files_.end() && own->second.contains(process.roll))
+      return true;  // See below.
     const FileDescriptor file = file_of(process);
     return is_gone(process) ||
            (file.get() >= 0 && !is_locked(file, byte) && !is_locked(file, byte_for_more(process)));

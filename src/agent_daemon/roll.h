@@ -4,7 +4,7 @@
 // A program need make no call for hours, so a new agent can't go by who has come back. Each process
 // is given a descriptor that locks bytes of a file, and the kernel ends the locks with the process.
 // It could lock any byte, so each tenant has a file of its own. A second one is for its *heirs*:
-// forked workers that have not yet joined. See client/heirs_file.h.
+// forked workers that have not yet joined. See client/child_locks_file.h.
 #pragma once
 
 #include <filesystem>
@@ -53,7 +53,7 @@ class Roll {
   [[nodiscard]] Signature sign(TenantId tenant, pid_t pid, std::uint32_t booking,
                                std::uint64_t link = 0);
   // It stays open for as long as the tenant has a signature.
-  [[nodiscard]] int heirs_file(TenantId tenant);
+  [[nodiscard]] int child_locks_file(TenantId tenant);
   // Closes and deletes the files of the tenants that were removed, once no process is on them.
   void forget_removed_tenants(const ClusterMap& map);
   // Whether it is certain that all whom its lifetime makes it wait for have ended, or let go of it.
@@ -88,8 +88,8 @@ class Roll {
   const FileId pid_space_;
 
   mutable std::mutex mutex_;
-  std::map<FileId, std::filesystem::path> paths_;                     // Where each file was found.
-  std::map<TenantId, std::map<FileId, FileDescriptor>> heirs_files_;  // Those handed out.
+  std::map<FileId, std::filesystem::path> paths_;  // Where each file was found.
+  std::map<TenantId, std::map<FileId, FileDescriptor>> child_locks_files_;  // Those handed out.
 };
 
 }  // namespace ff

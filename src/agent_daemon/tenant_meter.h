@@ -13,7 +13,7 @@ struct TenantMeter {
   std::uint64_t misses = 0;
   std::uint64_t writes = 0;
   std::uint64_t errors = 0;
-  // Of parcels. The last three are in blocks.
+  // Of requests. The last three are in blocks.
   std::uint64_t corrupt_answers = 0;
   std::uint64_t skipped_hints = 0;
   std::uint64_t skipped_unavailable = 0;

@@ -29,12 +29,12 @@ Timeline until_a_shard_leaves(Timeline link, const Scenario& scenario, Nanos sta
 }  // namespace
 
 template <typename Actors>
-void Instruments::work(const Actors& crew) const {
+void Instruments::work(const Actors& thread_group) const {
   const std::chrono::microseconds pause(std::llround(scenario_.cluster.slowdown) - 1);
   OwnCore core;
   core.want(cluster_.config().agent_cpu.spin);
   while (!stop_) {
-    for (const auto& actor : crew) actor->step(clock_now());
+    for (const auto& actor : thread_group) actor->step(clock_now());
     std::this_thread::sleep_for(pause);
   }
 }
@@ -44,7 +44,7 @@ Instruments::Instruments(const LocalCluster& cluster, const Scenario& scenario,
                          bool floods)
     : cluster_(cluster), scenario_(scenario), guests_(guests) {
   if (floods && !probes.empty()) {
-    rivals_ = rival_claims(scenario, [&](std::size_t tenant) { return guests[tenant].id; });
+    rivals_ = rival_contenders(scenario, [&](std::size_t tenant) { return guests[tenant].id; });
   }
   if (floods) add_flooders();
   for (const ProbeSpec& spec : probes) {
@@ -54,9 +54,10 @@ Instruments::Instruments(const LocalCluster& cluster, const Scenario& scenario,
     probes_.push_back(std::move(probe));
   }
   started_at_ = clock_now();
-  for (const Crew* crew : {&flooders_, &probes_}) {
-    if (!crew->empty())
-      threads_.push_back(std::async(std::launch::async, [this, crew] { work_and_drain(*crew); }));
+  for (const ThreadGroup* thread_group : {&flooders_, &probes_}) {
+    if (!thread_group->empty())
+      threads_.push_back(
+          std::async(std::launch::async, [this, thread_group] { work_and_drain(*thread_group); }));
   }
   if (!row_flooders_.empty())
     threads_.push_back(std::async(std::launch::async, [this] { work(row_flooders_); }));
@@ -93,9 +94,9 @@ ReaderSpec Instruments::spec_for(std::size_t tenant, NodeId node, std::size_t re
           .log_bytes = kBlockBytes};
 }
 
-void Instruments::work_and_drain(const Crew& crew) const {
-  work(crew);
-  for (const auto& actor : crew) {
+void Instruments::work_and_drain(const ThreadGroup& thread_group) const {
+  work(thread_group);
+  for (const auto& actor : thread_group) {
     while (actor->reader().poll() > 0) std::this_thread::yield();
   }
 }
@@ -122,8 +123,8 @@ void Instruments::finish(Evidence& evidence) {
     const Reader& reader = probe->reader();
     evidence.probes.push_back({reader.spec().name, demand_waits({&reader}, {{0, kNever}})});
   }
-  for (const Crew* crew : {&flooders_, &probes_}) {
-    for (const auto& actor : *crew) {
+  for (const ThreadGroup* thread_group : {&flooders_, &probes_}) {
+    for (const auto& actor : *thread_group) {
       evidence.wrong_reads += std::ranges::count(actor->reader().log(), AccessOutcome::kWrong,
                                                  &RecordedAccess::outcome);
     }

@@ -26,22 +26,22 @@ class Instruments {
   void finish(Evidence& evidence);
 
  private:
-  using Crew = std::vector<std::unique_ptr<Actor>>;
+  using ThreadGroup = std::vector<std::unique_ptr<Actor>>;
 
   void add_flooders();
   [[nodiscard]] ReaderSpec spec_for(std::size_t tenant, NodeId node, std::size_t region,
                                     std::uint64_t cache_blocks) const;
   template <typename Actors>
-  void work(const Actors& crew) const;
-  void work_and_drain(const Crew& crew) const;
+  void work(const Actors& thread_group) const;
+  void work_and_drain(const ThreadGroup& thread_group) const;
 
   const LocalCluster& cluster_;
   const Scenario& scenario_;
   const std::vector<Guest>& guests_;
-  Crew flooders_;
+  ThreadGroup flooders_;
   std::vector<std::unique_ptr<RowFlooder>> row_flooders_;
-  Crew probes_;
-  std::map<ServerId, std::vector<Claim>> rivals_;
+  ThreadGroup probes_;
+  std::map<ServerId, std::vector<Contender>> rivals_;
   std::set<NodeId> recorded_nodes_;
   Nanos started_at_ = 0;
   std::atomic<bool> stop_ = false;

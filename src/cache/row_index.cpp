@@ -48,7 +48,7 @@ RowCell RowIndex::put(std::uint64_t hash, RowCell cell) const {
       RowSlot& slot = bucket.slots[std::countr_zero(empty)];
       extend_to(*first, slot);
       RowCell old{slot};
-      if (!old.is_empty() && old.marks().hint != RowMarks::kNone) continue;
+      if (!old.is_empty() && old.marks().hint != RowUsage::kNone) continue;
       if (((old.bits ^ cell.bits) & kTaken) == 0 ||
           !slot.compare_exchange_strong(old.bits, cell.bits))
         continue;

@@ -18,7 +18,7 @@ namespace ff {
 inline constexpr std::size_t kRowAlignment = 16;
 
 // What the policy knows of a row.
-struct RowMarks {
+struct RowUsage {
   static constexpr std::uint8_t kMostUses = 3;
   enum Hint : std::uint8_t {
     kNone,
@@ -45,7 +45,7 @@ struct RowCell {
 
   std::uint64_t bits = 0;
 
-  static RowCell of(std::uint64_t hash, std::size_t address, bool is_split, RowMarks marks) {
+  static RowCell of(std::uint64_t hash, std::size_t address, bool is_split, RowUsage marks) {
     return RowCell{(hash & kTagMask) | std::uint64_t{is_split} << kSplitShift |
                    address / kRowAlignment}
         .with(marks);
@@ -58,11 +58,11 @@ struct RowCell {
   // In bytes from the job's first page.
   [[nodiscard]] std::size_t address() const { return bits % (1ULL << kSplitShift) * kRowAlignment; }
   [[nodiscard]] bool is_split() const { return (bits >> kSplitShift & 1) != 0; }
-  [[nodiscard]] RowMarks marks() const {
+  [[nodiscard]] RowUsage marks() const {
     return {static_cast<std::uint8_t>(bits >> kMarksShift & 3),
-            static_cast<RowMarks::Hint>(bits >> (kMarksShift + 2))};
+            static_cast<RowUsage::Hint>(bits >> (kMarksShift + 2))};
   }
-  [[nodiscard]] RowCell with(RowMarks marks) const {
+  [[nodiscard]] RowCell with(RowUsage marks) const {
     const std::uint64_t both = std::uint64_t{marks.hint} << 2 | marks.uses;
     return {bits % (1ULL << kMarksShift) | both << kMarksShift};
   }
@@ -72,7 +72,7 @@ using RowSlot = std::atomic<std::uint64_t>;  // Holds a RowCell.
 
 struct alignas(kCacheLine) RowBucket {
   std::array<RowSlot, 7> slots;
-  std::array<std::atomic<std::uint16_t>, 3> refused;  // See row_door.h.
+  std::array<std::atomic<std::uint16_t>, 3> refused;  // See admission_filter.h.
   std::atomic<std::uint8_t> passed;  // Rows that found it full, and lie in a later one.
   // No row whose home it is has ever lain more buckets further on. This is no hint.
   std::atomic<std::uint8_t> furthest;

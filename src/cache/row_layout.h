@@ -114,7 +114,7 @@ struct RowPin {
 };
 inline constexpr std::size_t kMaxPins = 1024;
 
-// How many of a region's refused rows come back: see row_door.h.
+// How many of a region's refused rows come back: see admission_filter.h.
 struct alignas(kCacheLine) RowTrend {
   std::array<std::atomic<float>, 4> shares;
   std::atomic<std::int64_t> open_bytes;
@@ -138,7 +138,7 @@ struct RowState {
   std::atomic<std::uint32_t> is_full;                       // New rows push live ones out.
   // For each kind, segments that have room, each plus one.
   alignas(kCacheLine) std::array<std::array<std::atomic<SegmentId>, 16>, kSegmentKinds> heads;
-  alignas(kCacheLine) std::atomic<std::uint64_t> judged_bytes;  // See row_door.h.
+  alignas(kCacheLine) std::atomic<std::uint64_t> judged_bytes;  // See admission_filter.h.
   std::atomic<std::uint32_t> usual_bytes;
   std::atomic<std::uint64_t> added_bytes;  // Of new rows. Hints age by it.
   std::atomic<std::int64_t> cells;         // Roughly.

@@ -8,16 +8,16 @@ namespace {
 // So many lookups wait for memory together.
 constexpr std::size_t kLead = 32;
 
-RowMarks after(RowLookup::Purpose purpose, RowMarks marks) {
+RowUsage after(RowLookup::Purpose purpose, RowUsage marks) {
   if (purpose == RowLookup::Purpose::kRead) {
     // A hinted row's first use counts for no more than a miss does.
-    const bool counts = !marks.is_unread() && marks.uses < RowMarks::kMostUses;
+    const bool counts = !marks.is_unread() && marks.uses < RowUsage::kMostUses;
     return {static_cast<std::uint8_t>(marks.uses + (counts ? 1 : 0))};
   }
   if (purpose == RowLookup::Purpose::kPeek || marks.uses > 1) return marks;
   // The first of two reads ends the hint, so a use must keep the row for the second.
-  return marks.hint == RowMarks::kNone ? RowMarks{marks.uses, RowMarks::kKept}
-                                       : RowMarks{1, marks.hint};
+  return marks.hint == RowUsage::kNone ? RowUsage{marks.uses, RowUsage::kKept}
+                                       : RowUsage{1, marks.hint};
 }
 
 void mark(RowSlot& slot, RowCell marked, std::optional<CacheWriting>& writing) {
@@ -91,7 +91,7 @@ void RowLookup::search(std::span<const Piece> pieces, Group& group, bool expects
       slot =
           cache_->index(is_whole ? IndexSize::kFitted : IndexSize::kSmall).find(group.hashes[at]);
       // New cells will replace most of the others, each of which would then cost a round trip.
-      if (is_whole && slot != nullptr && RowCell{*slot}.marks().hint == RowMarks::kNone) {
+      if (is_whole && slot != nullptr && RowCell{*slot}.marks().hint == RowUsage::kNone) {
         slot = nullptr;
       }
     }
@@ -136,7 +136,7 @@ std::size_t RowLookup::check(std::span<const Piece> pieces, const Group& group, 
     }
     oldest = std::min(oldest, place.asked_);
     // Rows that are read all the time write nothing, so threads can share their buckets.
-    if (cell.bits >> RowCell::kMarksShift != RowMarks::kMostUses) {
+    if (cell.bits >> RowCell::kMarksShift != RowUsage::kMostUses) {
       if (cell.marks().is_unread()) {
         unread_bytes += pieces[at].length;
         place.where_ |= RowPlace::kUnread;

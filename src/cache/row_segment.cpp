@@ -140,7 +140,7 @@ std::size_t HeldSegment::address(std::size_t offset) const {
 }
 
 RowCell HeldSegment::write(std::size_t offset, const RowHeader& header, const std::byte* row,
-                           std::uint64_t hash, RowMarks marks) {
+                           std::uint64_t hash, RowUsage marks) {
   const std::size_t start = address(offset);
   const std::size_t length = header.piece.length;
   const std::size_t first = first_part(offset, length);
@@ -189,11 +189,11 @@ void HeldSegment::list(std::vector<RowRecord>& records) const {
   std::erase_if(records, [](const RowRecord& record) { return record.slot == nullptr; });
 }
 
-std::array<RowMarks, 2> HeldSegment::sample() const {
+std::array<RowUsage, 2> HeldSegment::sample() const {
   const auto marks_at = [&](std::size_t offset) {
     const auto record = record_at(offset, filled_bytes());
     const RowSlot* slot = record ? index().find(record->hash, record->address) : nullptr;
-    return slot != nullptr ? RowCell{*slot}.marks() : RowMarks{};
+    return slot != nullptr ? RowCell{*slot}.marks() : RowUsage{};
   };
   return {marks_at(0), marks_at(shared().last_record)};
 }

@@ -24,7 +24,8 @@ struct RowRecord {
 // The next segment of a kind, in turn. It may be held, and may have changed by the time it is.
 std::optional<SegmentId> next_segment(const RowCache& cache, SegmentKind kind);
 
-// Mends the counts after a holder's death. It leaves that for later if a segment is changing kind.
+// Repairs the counts after a holder's death. It leaves that for later if a segment is changing
+// kind.
 void recount_segments(const RowCache& cache);
 
 // Makes readers discard what they have copied from these pages. Comes before any new use of them.
@@ -69,13 +70,13 @@ class HeldSegment {
 
   // Writes a record at or above `filled_bytes`, and returns the cell that would point to it.
   [[nodiscard]] RowCell write(std::size_t offset, const RowHeader& header, const std::byte* row,
-                              std::uint64_t hash, RowMarks marks);
+                              std::uint64_t hash, RowUsage marks);
   void set_filled(std::size_t last_record, std::size_t bytes);
 
   // Those that the index points to.
   void list(std::vector<RowRecord>& records) const;
   // The marks of its first and last records.
-  [[nodiscard]] std::array<RowMarks, 2> sample() const;
+  [[nodiscard]] std::array<RowUsage, 2> sample() const;
   void copy_row(const RowRecord& record, std::byte* out) const;
   void erase(std::span<const RowRecord> records);
 

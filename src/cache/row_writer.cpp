@@ -150,8 +150,9 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
   lasting_.clear();
   passing_.clear();
   const std::uint64_t review = review_number(*cache_);
-  std::optional<RowDoor> door(std::in_place, *cache_, region,
-                              is_hinted ? RowDoor::Misses::kHinted : RowDoor::Misses::kDemanded);
+  std::optional<AdmissionFilter> admission_filter(
+      std::in_place, *cache_, region,
+      is_hinted ? AdmissionFilter::Misses::kHinted : AdmissionFilter::Misses::kDemanded);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
   const bool are_all_indexed = pinned.empty() || std::ranges::all_of(pieces, is_indexed);
   const bool is_chosen = arrival == Arrival::kChosen;
@@ -167,8 +168,8 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
       Row row{{piece, region, static_cast<std::uint32_t>(asked)},
               rows,
               RowIndex::hash(region, piece),
-              {0, is_hinted ? RowMarks::kUnread : RowMarks::kNone}};
-      if (is_chosen || is_worth_keeping(row, *door, rewrites)) {
+              {0, is_hinted ? RowUsage::kUnread : RowUsage::kNone}};
+      if (is_chosen || is_worth_keeping(row, *admission_filter, rewrites)) {
         lasting_.push_back(row);
       } else if (is_hinted) {
         passing_.push_back(row);
@@ -178,7 +179,7 @@ void RowWriter::add(RegionId region, Stamp asked, std::span<const Piece> pieces,
     }
   }
   if (is_hinted) wasted_bytes_ += stale_bytes;
-  door.reset();
+  admission_filter.reset();
   if (review_number(*cache_) != review && lacks_pages(*cache_)) ask_for_pages();
   store(lasting_, kLasting, asked >> 32);
   store(passing_, kPassing, asked >> 32);
@@ -190,16 +191,17 @@ void RowWriter::choose(RegionId region, std::span<const Piece> pieces, bool are_
                        std::uint8_t* is_wanted) {
   const CacheWriting writing;
   const std::uint64_t review = review_number(*cache_);
-  std::optional<RowDoor> door(
+  std::optional<AdmissionFilter> admission_filter(
       std::in_place, *cache_, region,
-      are_summable ? RowDoor::Misses::kSummable : RowDoor::Misses::kDemanded);
+      are_summable ? AdmissionFilter::Misses::kSummable : AdmissionFilter::Misses::kDemanded);
   RowRewrites rewrites(cache_->stamps, region, credits_[region % credits_.size()]);
   Scout scout(cache_->index(), region, pieces, rewrites, /*takes_all=*/false);
   for (std::size_t at = 0; at < pieces.size(); ++at) {
     Row row{.header = {pieces[at], region}, .hash = RowIndex::hash(region, pieces[at])};
-    is_wanted[at] = !scout.passes_over(at) && is_worth_keeping(row, *door, rewrites) ? 1 : 0;
+    is_wanted[at] =
+        !scout.passes_over(at) && is_worth_keeping(row, *admission_filter, rewrites) ? 1 : 0;
   }
-  door.reset();
+  admission_filter.reset();
   if (review_number(*cache_) != review && lacks_pages(*cache_)) ask_for_pages();
 }
 
@@ -248,14 +250,15 @@ void RowWriter::fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const
 
 // A row that missed although it has a cell was written over. If that copy was read, so will this
 // be.
-bool RowWriter::is_worth_keeping(Row& row, RowDoor& door, RowRewrites& rewrites) const {
+bool RowWriter::is_worth_keeping(Row& row, AdmissionFilter& admission_filter,
+                                 RowRewrites& rewrites) const {
   const RowSlot* slot = cache_->index().find(row.hash);
   if (slot == nullptr)
-    return door.admits(row.hash, cache_->layout.record_bytes(row.header.piece.length));
+    return admission_filter.admits(row.hash, cache_->layout.record_bytes(row.header.piece.length));
   const Stamp written = cache_->stamps.written({row.header.region, row.header.piece.block});
   if (written <= cache_->stamps.dropped(row.header.region)) return true;
   const bool is_worth =
-      RowCell{*slot}.marks().uses != 0 || door.admits_rewritten(row.hash, written);
+      RowCell{*slot}.marks().uses != 0 || admission_filter.admits_rewritten(row.hash, written);
   rewrites.note(row.hash, is_worth);
   return is_worth;
 }
@@ -419,19 +422,19 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
   for (const RowRecord& record : records_) {
     const auto& [piece, region, asked] = record.header;
     const std::size_t size = cache_->layout.record_bytes(piece.length);
-    RowMarks marks = RowCell{*record.slot}.marks();
+    RowUsage marks = RowCell{*record.slot}.marks();
     const bool is_live = cache_->stamps.is_unchanged_since({region, piece.block}, era | asked);
     live_bytes += is_live && can_be_found ? size : 0;
     const bool is_awaited =
-        marks.hint == RowMarks::kKept ||
-        (marks.is_unread() && spares_unread && (marks.hint == RowMarks::kUnread || !ages_hints));
+        marks.hint == RowUsage::kKept ||
+        (marks.is_unread() && spares_unread && (marks.hint == RowUsage::kUnread || !ages_hints));
     if (!is_live || !may_rescue || (marks.uses == 0 && !is_awaited)) {
       wasted_bytes_ += marks.is_unread() ? piece.length : 0;
       continue;
     }
     // A row that is shorter than those that want its place loses its uses that much more slowly.
     if (marks.uses != 0 && (mix(record.hash + turn) >> 48) * usual_bytes >> 16 < size) --marks.uses;
-    if (ages_hints) marks.hint = marks.is_unread() ? RowMarks::kSpared : RowMarks::kNone;
+    if (ages_hints) marks.hint = marks.is_unread() ? RowUsage::kSpared : RowUsage::kNone;
     victim.copy_row(record, bytes);
     survivors_.push_back(
         {record.header, std::exchange(bytes, bytes + piece.length), record.hash, marks});

@@ -2,12 +2,12 @@
 // row that finds no segment free to hold is not cached.
 //
 // Segments are cleared in turn. A row that has been used since its last turn is written again, with
-// one use less. That is CLOCK, for records of any length. Hinted rows that the door would refuse go
-// into segments of their own, which are used again as soon as they have been read, so that rows
-// that are read once push nothing out.
+// one use less. That is CLOCK, for records of any length. Hinted rows that the admission filter
+// would refuse go into segments of their own, which are used again as soon as they have been read,
+// so that rows that are read once push nothing out.
 #pragma once
 
-#include "cache/row_door.h"
+#include "cache/admission_filter.h"
 #include "cache/row_segment.h"
 
 namespace ff {
@@ -45,7 +45,7 @@ class RowWriter {
     RowHeader header;
     const std::byte* bytes = nullptr;
     std::uint64_t hash = 0;
-    RowMarks marks;
+    RowUsage marks;
   };
 
   void recover();
@@ -54,7 +54,7 @@ class RowWriter {
   void fit_index(std::span<const Piece> pieces);
   void fill_pinned(PinnedBlock& block, BlockKey key, Stamp asked, const std::byte* bytes,
                    std::uint64_t unpins);
-  bool is_worth_keeping(Row& row, RowDoor& door, RowRewrites& rewrites) const;
+  bool is_worth_keeping(Row& row, AdmissionFilter& admission_filter, RowRewrites& rewrites) const;
 
   void store(std::span<const Row> rows, SegmentKind kind, std::uint32_t era);
   // Returns those that did not fit.

@@ -72,19 +72,19 @@ std::vector<ProbeSpec> add_probes(Scenario& scenario) {
   return probes;
 }
 
-std::map<ServerId, std::vector<Claim>> rival_claims(
+std::map<ServerId, std::vector<Contender>> rival_contenders(
     const Scenario& scenario, const std::function<TenantId(std::size_t tenant)>& id_of) {
-  std::map<ServerId, std::vector<Claim>> claims;
+  std::map<ServerId, std::vector<Contender>> contenders;
   for (const FlooderSpec& flooder : scenario.flooders) {
     const RegionSpec& region = scenario.regions[flooder.region];
     // Backups serve a sealed region too, so it is not on one link.
     if (region.server == kNoServer || region.sealed) continue;
-    std::vector<Claim>& rivals = claims[region.server];
-    if (std::ranges::count(rivals, id_of(flooder.tenant), &Claim::tenant) != 0) continue;
+    std::vector<Contender>& rivals = contenders[region.server];
+    if (std::ranges::count(rivals, id_of(flooder.tenant), &Contender::tenant) != 0) continue;
     rivals.push_back({id_of(flooder.tenant), scenario.tenants[flooder.tenant].weight});
   }
-  std::erase_if(claims, [](const auto& link) { return link.second.size() < 2; });
-  return claims;
+  std::erase_if(contenders, [](const auto& link) { return link.second.size() < 2; });
+  return contenders;
 }
 
 void Evidence::add_shares(const ShareErrors& errors) {

@@ -32,7 +32,7 @@ inline bool has_flooders(const PrefetchPolicy& policy) {
 }
 
 // The flooders' tenants, for each link that several of them fill.
-std::map<ServerId, std::vector<Claim>> rival_claims(
+std::map<ServerId, std::vector<Contender>> rival_contenders(
     const Scenario& scenario, const std::function<TenantId(std::size_t tenant)>& id_of);
 
 struct ProbeResult {

@@ -10,12 +10,12 @@
 namespace ff {
 namespace {
 
-using Columns = std::vector<std::vector<double>>;  // By claim, then by time.
-using ClaimIndex = absl::flat_hash_map<TenantId, std::size_t>;
+using Columns = std::vector<std::vector<double>>;  // By contender, then by time.
+using ContenderIndex = absl::flat_hash_map<TenantId, std::size_t>;
 
 // Adds one counter of each claimed tenant to its column, in blocks, at the given times.
 void accumulate(const Timeline& timeline, std::uint64_t TenantTally::*counter,
-                const std::vector<Nanos>& times, const ClaimIndex& index, Columns& columns) {
+                const std::vector<Nanos>& times, const ContenderIndex& index, Columns& columns) {
   if (timeline.empty()) return;
   const auto add = [&](const Tally& tally, std::size_t step, double part) {
     for (const TenantTally& entry : tally.tenants) {
@@ -83,11 +83,11 @@ void ShareErrors::merge(const ShareErrors& other) {
 }
 
 ShareLedger::ShareLedger(const Timeline& server, const std::vector<Timeline>& agents,
-                         const std::vector<Claim>& claims) {
+                         const std::vector<Contender>& contenders) {
   for (const Tally& tally : server) times_.push_back(tally.at);
-  ClaimIndex index;
-  for (std::size_t i = 0; i < claims.size(); ++i) index[claims[i].tenant] = i;
-  Columns got(claims.size(), std::vector<double>(times_.size()));
+  ContenderIndex index;
+  for (std::size_t i = 0; i < contenders.size(); ++i) index[contenders[i].tenant] = i;
+  Columns got(contenders.size(), std::vector<double>(times_.size()));
   Columns used = got;
   Columns arrived = got;
   accumulate(server, &TenantTally::prefetch_bytes, times_, index, got);
@@ -95,8 +95,8 @@ ShareLedger::ShareLedger(const Timeline& server, const std::vector<Timeline>& ag
     accumulate(agent, &TenantTally::used_bytes, times_, index, used);
     accumulate(agent, &TenantTally::arrived_bytes, times_, index, arrived);
   }
-  for (std::size_t i = 0; i < claims.size(); ++i) {
-    tracks_.push_back({claims[i], accuracy_over(times_, used[i], arrived[i]), std::move(got[i]),
+  for (std::size_t i = 0; i < contenders.size(); ++i) {
+    tracks_.push_back({contenders[i], accuracy_over(times_, used[i], arrived[i]), std::move(got[i]),
                        std::vector<double>(times_.size())});
   }
   apportion();
@@ -105,8 +105,9 @@ ShareLedger::ShareLedger(const Timeline& server, const std::vector<Timeline>& ag
 void ShareLedger::apportion() {
   for (std::size_t step = 1; step < times_.size(); ++step) {
     const auto entitlement = [&](const ShareTrack& track) {
-      if (times_[step - 1] < track.claim.from || times_[step] > track.claim.until) return 0.0;
-      return track.claim.weight * (track.accuracy[step - 1] + track.accuracy[step]) / 2;
+      if (times_[step - 1] < track.contender.from || times_[step] > track.contender.until)
+        return 0.0;
+      return track.contender.weight * (track.accuracy[step - 1] + track.accuracy[step]) / 2;
     };
     double all_entitled = 0;
     double all_got = 0;
@@ -128,11 +129,12 @@ ShareErrors ShareLedger::errors(Nanos from, Nanos window_ns) const {
     while (last < times_.size() && times_[last] < times_[first] + window_ns) ++last;
     if (last == times_.size()) break;
     for (const ShareTrack& track : tracks_) {
-      if (times_[first] < std::max(from, track.claim.from) || times_[last] > track.claim.until) {
+      if (times_[first] < std::max(from, track.contender.from) ||
+          times_[last] > track.contender.until) {
         continue;
       }
       errors.merge(judge(track.got[last] - track.got[first], track.due[last] - track.due[first],
-                         track.claim.tenant, times_[first]));
+                         track.contender.tenant, times_[first]));
     }
   }
   return errors;

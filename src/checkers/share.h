@@ -20,7 +20,7 @@ struct Blend {
 Blend blend_at(const Timeline& timeline, Nanos at);
 
 // A tenant, and the period in which it was backlogged.
-struct Claim {
+struct Contender {
   TenantId tenant = 0;
   double weight = 1;
   Nanos from = 0;
@@ -29,7 +29,7 @@ struct Claim {
 
 // One tenant at each of the server's samples.
 struct ShareTrack {
-  Claim claim;
+  Contender contender;
   std::vector<double> accuracy;
   std::vector<double> got;  // Prefetched blocks so far.
   std::vector<double> due;  // Its part so far of what backlogged tenants got.
@@ -51,16 +51,16 @@ struct ShareErrors {
 };
 
 // Bytes come from what the server handed to its wire, and accuracy from the uses that the agents
-// saw. A tenant may have one claim.
+// saw. A tenant may have one contender.
 class ShareLedger {
  public:
   ShareLedger(const Timeline& server, const std::vector<Timeline>& agents,
-              const std::vector<Claim>& claims);
+              const std::vector<Contender>& contenders);
 
-  // Slides a window, one sample at a time, over each claim's period from `from` on.
+  // Slides a window, one sample at a time, over each contender's period from `from` on.
   [[nodiscard]] ShareErrors errors(Nanos from = 0, Nanos window_ns = kSecond) const;
   [[nodiscard]] const std::vector<Nanos>& times() const { return times_; }
-  // In the order of the claims.
+  // In the order of the contenders.
   [[nodiscard]] const std::vector<ShareTrack>& tracks() const { return tracks_; }
 
  private:

@@ -102,7 +102,7 @@ class AgentLink {
   Reattachment::Handles handles_;
   std::vector<JobCall> declarations_;
   HandleId last_handle_ = 0;
-  std::shared_ptr<const HeirsFile> heirs_;
+  std::shared_ptr<const ChildLocksFile> heirs_;
   std::map<HandleId, MemoryMap> inherited_locks_;  // Until it has attached.
 };
 

@@ -23,11 +23,11 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       timeout_ns_(call.timeout_ms * kMillisecond),
       policy_(static_cast<ff_prefetch>(call.prefetch)),
       files_(std::move(files)),
-      heirs_(std::make_shared<HeirsFile>(std::move(files_[kHeirsFile]))),
+      heirs_(std::make_shared<ChildLocksFile>(std::move(files_[kChildLocksFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),
       channels_(files_[kRingsFile].get()),
-      desks_(files_[kDesksFile].get(), greeting.staff,
-             [this](std::uint32_t courier) { ring(kJobFiles + courier); }),
+      request_buffers_(files_[kRequestBuffersFile].get(), greeting.worker_counts,
+                       [this](std::uint32_t io_worker) { ring(kJobFiles + io_worker); }),
       cache_memory_(map_cache(earlier)),
       cache_(CacheLayout(cache_blocks_), cache_memory_->data()),
       rows_(CacheLayout(cache_blocks_), cache_memory_->data()) {
@@ -76,7 +76,7 @@ Nanos Attachment::agents_time() const {
 void Attachment::close_files() {
   const ForkGuard guard;
   channels_.forget_file();
-  desks_.forget_file();
+  request_buffers_.forget_file();
   heirs_.reset();
   for (std::size_t file = 0; file < files_.size(); ++file) close(static_cast<JobFile>(file));
   socket_->close();
@@ -131,8 +131,8 @@ std::uint32_t Attachment::take_channel() {
   fail(FF_LIMIT, "more than {} threads use one job", kMaxChannels);
 }
 
-std::uint32_t Attachment::take_desk(std::uint32_t usual) {
-  return desks_.take(member_, usual, [](const std::function<void()>& map) {
+std::uint32_t Attachment::take_request_buffer(std::uint32_t usual) {
+  return request_buffers_.take(member_, usual, [](const std::function<void()>& map) {
     const ForkGuard guard;
     map();
   });

@@ -4,9 +4,9 @@
 #include "cache/cache_reader.h"
 #include "cache/row_cache.h"
 #include "client/agent_socket.h"
-#include "client/heirs_file.h"
+#include "client/child_locks_file.h"
 #include "protocol/channel_table.h"
-#include "protocol/desks.h"
+#include "protocol/request_buffers.h"
 
 namespace ff {
 
@@ -57,7 +57,7 @@ class Attachment {
   [[nodiscard]] int beacon() const { return files_[kBeaconFile].get(); }  // Until it is retired.
   // By its beacon, or kNever once that has been closed.
   [[nodiscard]] Nanos agents_time() const;
-  [[nodiscard]] const std::shared_ptr<const HeirsFile>& heirs() const { return heirs_; }
+  [[nodiscard]] const std::shared_ptr<const ChildLocksFile>& heirs() const { return heirs_; }
 
   [[nodiscard]] JobRings& rings() const { return channels_.rings(); }
   [[nodiscard]] Channel& channel(std::uint32_t number) const { return channels_[number]; }
@@ -68,9 +68,9 @@ class Attachment {
   // Waits until the agent has counted the job's accesses so far, or has gone.
   void await_events(Nanos deadline) const;
 
-  [[nodiscard]] const Desks& desks() const { return desks_; }
-  // See Desks::take.
-  std::uint32_t take_desk(std::uint32_t usual = 0);
+  [[nodiscard]] const RequestBuffers& request_buffers() const { return request_buffers_; }
+  // See RequestBuffers::take.
+  std::uint32_t take_request_buffer(std::uint32_t usual = 0);
 
   // Each makes a system call only if that thread of the agent is not polling the job.
   void wake_demand() const { ring(rings().demand_listener, kDemandBell); }
@@ -101,10 +101,10 @@ class Attachment {
   std::atomic<bool> has_dropped_cache_ = false;
   std::atomic<bool> is_retired_ = false;
   std::vector<FileDescriptor> files_;
-  std::shared_ptr<const HeirsFile> heirs_;
+  std::shared_ptr<const ChildLocksFile> heirs_;
   MemoryMap leases_;
   ChannelTable channels_;
-  Desks desks_;
+  RequestBuffers request_buffers_;
   std::shared_ptr<const MemoryMap> cache_memory_;
   CacheReader cache_;
   RowCache rows_;

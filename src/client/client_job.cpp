@@ -163,7 +163,7 @@ std::uint64_t ClientJob::wait_ns() {
   const std::scoped_lock lock(own.mutex);
   if (own.waits_counted_at.lock() != agent) own.earlier_wait_ns = own.last_wait_ns;
   own.waits_counted_at = agent;
-  return own.last_wait_ns = own.earlier_wait_ns + agent->desks().counters().wait_ns();
+  return own.last_wait_ns = own.earlier_wait_ns + agent->request_buffers().counters().wait_ns();
 }
 
 JobReply ClientJob::ask_after_events(JobVerb verb) {

@@ -59,7 +59,7 @@ void Cursor::move_to(std::shared_ptr<Attachment> next) {
   change_channel(next->channel(number_));
   limbo_.reset();
   agent_ = std::move(next);
-  call_counts_.write_with(CountWriter::of_channel(agent_->desks().counters(), number_));
+  call_counts_.write_with(CountWriter::of_channel(agent_->request_buffers().counters(), number_));
   ++moves_;
   clock_ = AgentClock(*agent_);
   check_permit();

@@ -6,16 +6,16 @@ namespace ff {
 
 std::optional<ReadSite::Pause> HintDriver::try_step(
     absl::FunctionRef<Nanos(LeaseClock)> advance) noexcept try {
-  if (site_.agent()->is_retired() && site_.follow(0)) hints_.forget_legs();
+  if (site_.agent()->is_retired() && site_.follow(0)) hints_.forget_sub_batches();
   return site_.step([&] {
     const Nanos due = advance([&] { return site_.now(); });
     if (!hints_.is_idle()) return due;
-    site_.desk().release();
+    site_.request_buffer().release();
     return Nanos{0};
   });
 } catch (const std::exception&) {
   hints_.drop_all();
-  site_.desk().release();
+  site_.request_buffer().release();
   return std::nullopt;
 }
 
@@ -37,7 +37,8 @@ void HintDriver::overtake(const Overtaking& read) noexcept {
   hints_.overtake(read);
   const Nanos until = clock_now() + kMostOvertakingNs;
   while (hints_.is_bringing(read)) {
-    const auto pause = try_step([&](LeaseClock clock) { return hints_.advance_legs(clock); });
+    const auto pause =
+        try_step([&](LeaseClock clock) { return hints_.advance_sub_batches(clock); });
     if (!pause || !hints_.is_bringing(read)) continue;
     const Nanos left_ns = until - clock_now();
     if (left_ns <= 0) return;

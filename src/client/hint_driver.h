@@ -11,7 +11,7 @@ namespace ff {
 class HintDriver {
  public:
   HintDriver(AgentLink& link, std::shared_ptr<Attachment> agent)
-      : site_(link, std::move(agent)), hints_(inbox_, site_.desk()) {}
+      : site_(link, std::move(agent)), hints_(inbox_, site_.request_buffer()) {}
 
   [[nodiscard]] HintInbox& inbox() { return inbox_; }
   // For the prefetch thread, while the inbox has unfinished hints.

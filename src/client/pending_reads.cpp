@@ -3,8 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "client/cursor.h"
-#include "client/parcel_waits.h"
 #include "client/refusals.h"
+#include "client/request_waits.h"
 
 namespace ff {
 namespace {
@@ -30,7 +30,7 @@ PendingRead& PendingReads::begin(const std::shared_ptr<RegionHandle>& region, bo
   read.region = region;
   read.has_ended = false;
   read.patience = ReadPatience(deadline);
-  read.reading.reset(*this, site_.desk(), region->info(), is_batch);
+  read.reading.reset(*this, site_.request_buffer(), region->info(), is_batch);
   // If this agent has refused the region, its id may be another's by now.
   if (region->refusal != FF_OK) read.reading.fail(FF_NOT_FOUND);
   return read;
@@ -39,7 +39,7 @@ PendingRead& PendingReads::begin(const std::shared_ptr<RegionHandle>& region, bo
 void PendingReads::end(PendingRead& read) noexcept {
   if (!read.reading.is_done()) read.reading.cancel();
   read.has_ended = true;
-  if (--unended_ == 0) site_.desk().release();
+  if (--unended_ == 0) site_.request_buffer().release();
   for (auto next = reads_.begin(); next != reads_.end();) {
     const auto each = next++;
     if (!each->has_ended || (unended_ != 0 && !each->reading.is_done())) continue;
@@ -78,7 +78,7 @@ void PendingReads::wait(PendingRead& read, Until until) {
     Nanos due = 0;
     const auto pause = site_.step([&] {
       due = step(read);
-      return reading.has_parcels() ? due : 0;
+      return reading.has_requests() ? due : 0;
     });
     if (reading.failure().status != FF_OK) fail_with(read, reading.failure());
     if (until == Until::kDone ? reading.is_done() : !reading.is_full()) return;
@@ -94,7 +94,7 @@ void PendingReads::wait(PendingRead& read, Until until) {
     }
     if (pause) {
       pause->take(Urgency::kSingle, patience_ns);
-    } else if (!reading.has_parcels()) {
+    } else if (!reading.has_requests()) {
       await_prefetch(read, std::min(patience_ns, due - site_.now()));
     }
   }
@@ -128,7 +128,7 @@ void PendingReads::fail_with(const PendingRead& read, const ReadFailure& failure
   const RegionHandle& region = *read.region;
   fail_operation({.region = region,
                   .block = failure.block,
-                  .lacks_permit = !site_.desk().agent().has_permit(site_.now())},
+                  .lacks_permit = !site_.request_buffer().agent().has_permit(site_.now())},
                  failure.status);
 }
 

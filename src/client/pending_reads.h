@@ -1,5 +1,5 @@
 // One thread's BlockReadings in a real process: it waits for them, gives up, follows a restarted
-// agent, and names errors. They share one desk, which is held while any is under way.
+// agent, and names errors. They share one request buffer, which is held while any is under way.
 #pragma once
 
 #include <list>
@@ -15,7 +15,7 @@ struct PendingRead {
   std::shared_ptr<RegionHandle> region;
   BlockReading reading;
   ReadPatience patience;
-  bool has_ended = false;  // But its parcels have not.
+  bool has_ended = false;  // But its requests have not.
 };
 
 class PendingReads final : private BlockReader {

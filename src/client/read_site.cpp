@@ -3,12 +3,12 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
-#include "client/parcel_waits.h"
+#include "client/request_waits.h"
 
 namespace ff {
 
 void ReadSite::Pause::take(Urgency urgency, Nanos patience_ns) const {
-  await_ending(*agent, *desk, seen, urgency, std::min(most_ns, patience_ns));
+  await_ending(*agent, *request_buffer, seen, urgency, std::min(most_ns, patience_ns));
 }
 
 ReadSite::ReadSite(AgentLink& link, std::shared_ptr<Attachment> agent)
@@ -17,7 +17,7 @@ ReadSite::ReadSite(AgentLink& link, std::shared_ptr<Attachment> agent)
 }
 
 void ReadSite::look_at_agent() {
-  desks = &agent_->desks();
+  request_buffers = &agent_->request_buffers();
   leases = &agent_->leases();
   rows = &agent_->rows();
   blocks = &agent_->cache();
@@ -33,7 +33,7 @@ void ReadSite::discard(std::span<std::byte> room) const {
 Nanos ReadSite::now() { return std::min(clock_.lease_time(clock_now()), kNever / 2); }
 
 void ReadSite::move_to(std::shared_ptr<Attachment> next) {
-  desk_.release();
+  request_buffer_.release();
   agent_ = std::move(next);
   clock_ = AgentClock(*agent_);
   look_at_agent();
@@ -47,14 +47,15 @@ bool ReadSite::follow(Nanos until) {
 }
 
 std::optional<std::uint32_t> ReadSite::endings() {
-  return desk_.is_held() ? std::optional(endings_of(desk_.desk())) : std::nullopt;
+  return request_buffer_.is_held() ? std::optional(endings_of(request_buffer_.request_buffer()))
+                                   : std::nullopt;
 }
 
 std::optional<ReadSite::Pause> ReadSite::pause_until(Nanos due, std::optional<std::uint32_t> seen) {
   if (due == 0) return std::nullopt;
-  Desk& desk = desk_.desk();
+  RequestBuffer& request_buffer = request_buffer_.request_buffer();
   if (!seen) return std::nullopt;
-  return Pause{agent_.get(), &desk, *seen, due == kNever ? kNever : due - now()};
+  return Pause{agent_.get(), &request_buffer, *seen, due == kNever ? kNever : due - now()};
 }
 
 }  // namespace ff

@@ -1,19 +1,20 @@
-// Where a read meets its agent: one start of that, its clock, and a desk.
+// Where a read meets its agent: one start of that, its clock, and a request buffer.
 #pragma once
 
 #include "client/agent_clock.h"
 #include "client/agent_link.h"
-#include "reading/held_desk.h"
+#include "reading/held_request_buffer.h"
 
 namespace ff {
 
 // For one thread at a time.
 class ReadSite final : private AgentView {
  public:
-  // A wait for any of a desk's parcels. It stays valid for as long as the attachment lives.
+  // A wait for any of a request buffer's requests. It stays valid for as long as the attachment
+  // lives.
   struct Pause {
     const Attachment* agent;
-    Desk* desk;
+    RequestBuffer* request_buffer;
     std::uint32_t seen;
     Nanos most_ns;
 
@@ -23,11 +24,11 @@ class ReadSite final : private AgentView {
   ReadSite(AgentLink& link, std::shared_ptr<Attachment> agent);
   ReadSite(const ReadSite&) = delete;
   ReadSite& operator=(const ReadSite&) = delete;
-  ~ReadSite() { desk_.release(); }
+  ~ReadSite() { request_buffer_.release(); }
 
   [[nodiscard]] AgentLink& link() const { return link_; }
   [[nodiscard]] const std::shared_ptr<Attachment>& agent() const { return agent_; }
-  [[nodiscard]] HeldDesk& desk() { return desk_; }
+  [[nodiscard]] HeldRequestBuffer& request_buffer() { return request_buffer_; }
   // As a LeaseClock.
   Nanos now();
 
@@ -37,13 +38,15 @@ class ReadSite final : private AgentView {
     return pause_until(advance(), seen);
   }
 
-  // It releases the desk, so whatever used that must start again.
+  // It releases the request buffer, so whatever used that must start again.
   void move_to(std::shared_ptr<Attachment> next);
   // The same, from an agent that has gone. False if no other is ready by then.
   bool follow(Nanos until);
 
  private:
-  std::uint32_t take_desk(std::uint32_t usual) const override { return agent_->take_desk(usual); }
+  std::uint32_t take_request_buffer(std::uint32_t usual) const override {
+    return agent_->take_request_buffer(usual);
+  }
   void discard(std::span<std::byte> room) const override;
   void write_cache(absl::FunctionRef<void()> write) const override { agent_->write_cache(write); }
   bool has_hung_up() const override { return agent_->is_lost(); }
@@ -56,7 +59,7 @@ class ReadSite final : private AgentView {
   AgentLink& link_;
   std::shared_ptr<Attachment> agent_;
   AgentClock clock_;
-  HeldDesk desk_{*this};
+  HeldRequestBuffer request_buffer_{*this};
 };
 
 }  // namespace ff

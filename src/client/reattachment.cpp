@@ -48,7 +48,7 @@ bool Reattachment::take_greeting(Nanos until) {
   std::vector<FileDescriptor> files;
   const auto reply = socket_->take_reply(&files);
   if (!reply) return false;
-  if (files.size() != kJobFiles + reply->staff.size()) {
+  if (files.size() != kJobFiles + reply->worker_counts.size()) {
     fail(FF_LIMIT, "can't attach: too many open files");
   }
   attachment_ =

@@ -22,7 +22,7 @@ class RestoredTable {
   void add_state(std::string_view rule, ff_region* state, bool is_saved);
   // Makes the table and its states as large as they must be. It changes no row.
   void make_room();
-  // The first write, which makes the restore a call under way: see server/claims.h.
+  // The first write, which makes the restore a call under way: see server/open_calls.h.
   void write_head();
   // Gives the servers what they can do, and keeps the rest.
   void divide(SnapshotCall& call, std::size_t shard_count);

@@ -16,7 +16,7 @@ void RowCall::name_parts(std::span<const RowPart> parts, const RegionHandle* con
 void RowCall::start(std::span<const RowPart> parts, const RegionHandle* const* handles,
                     bool is_awaited) {
   name_parts(parts, handles);
-  reading_.start(site_.desk(), parts, is_awaited);
+  reading_.start(site_.request_buffer(), parts, is_awaited);
 }
 
 void RowCall::restart() { start(parts_, handles_, reading_.is_awaited()); }
@@ -57,7 +57,7 @@ void RowCall::fail_with(const ReadFailure& failure) {
   const bool names_block = failure.status == FF_DATA_LOST || failure.status == FF_CORRUPT;
   fail_operation({.region = region,
                   .block = names_block ? std::optional(failure.block) : std::nullopt,
-                  .lacks_permit = !site_.desk().agent().has_permit(site_.now())},
+                  .lacks_permit = !site_.request_buffer().agent().has_permit(site_.now())},
                  failure.status);
 }
 

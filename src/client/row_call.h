@@ -15,7 +15,7 @@ class RowCall {
   [[nodiscard]] RowReading& reading() { return reading_; }
 
   // There is a handle for each part. Both arrays must last until it ends. After any call
-  // has thrown, and once the reading is done, the site's desk must be released.
+  // has thrown, and once the reading is done, the site's request buffer must be released.
   void start(std::span<const RowPart> parts, const RegionHandle* const* handles, bool is_awaited);
   // After the site has moved.
   void restart();

@@ -5,8 +5,8 @@ namespace {
 
 // Later ones wait for these, unless somebody waits for them.
 constexpr int kMostReadingsAtOnce = 2;
-// It can sleep on only one desk, so it looks at the rest after an eighth of the time since anything
-// last moved.
+// It can sleep on only one request buffer, so it looks at the rest after an eighth of the time
+// since anything last moved.
 constexpr Nanos kLeastLookPeriod = 100 * kMicrosecond;
 constexpr Nanos kMostLookPeriod = 20 * kMillisecond;
 
@@ -27,7 +27,7 @@ void RowPrefetcher::hint(const std::shared_ptr<Attachment>& agent, const RowPart
     if (hints_.compare_exchange_strong(hints, made.get())) hints = made.release();
   }
   if (const std::uint64_t dropped_bytes = hints->inbox().add(part, region)) {
-    agent->desks().counts().dropped_hint_bytes += dropped_bytes;
+    agent->request_buffers().counts().dropped_hint_bytes += dropped_bytes;
   }
 }
 

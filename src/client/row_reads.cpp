@@ -28,7 +28,7 @@ bool begins_in_pin(const Cursor& cursor, const RowPart& part) {
 const AgentView& RowReads::agent() {
   ReadSite& site = call_.site();
   if (site.agent() != cursor_.attachment()) site.move_to(cursor_.attachment());
-  return site.desk().agent();
+  return site.request_buffer().agent();
 }
 
 void RowReads::read(Fetching fetching) {
@@ -52,12 +52,12 @@ bool RowReads::pool(BagReading& reading, std::span<const BagPart> bags) {
   cursor_.begin_gather();
   ReadSite& site = call_.site();
   const absl::Cleanup end = [&] {
-    site.desk().release();
+    site.request_buffer().release();
     cursor_.end_gather(reading.has_declined() ? 0 : parts_.ranges);
   };
   const auto start = [&] {
     call_.name_parts(parts_.parts, parts_.handles.data());
-    reading.start(site.desk(), bags);
+    reading.start(site.request_buffer(), bags);
   };
   note_pieces();
   ReadPatience patience(cursor_.call_deadline());
@@ -91,7 +91,7 @@ void RowReads::note_pieces() {
 }
 
 void RowReads::read_pieces(ReadPatience& patience) {
-  const absl::Cleanup release = [&] { call_.site().desk().release(); };
+  const absl::Cleanup release = [&] { call_.site().request_buffer().release(); };
   call_.start(parts_.parts, parts_.handles.data(), true);
   SinkOf<CopyRows> sink;
   while (const auto pause = call_.advance(*this, sink)) {
@@ -126,7 +126,7 @@ bool RowReads::may_hit() {
 }
 
 std::size_t RowReads::screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) {
-  const AgentView& agent = call_.site().desk().agent();
+  const AgentView& agent = call_.site().request_buffer().agent();
   const RegionHandle& region = *parts_.handles[looked_up.part];
   const RegionId id = parts_.parts[looked_up.part].region->id;
   const auto key = [&](std::size_t index) { return BlockKey{id, looked_up.pieces[index].block}; };

@@ -7,7 +7,7 @@
 namespace ff {
 namespace {
 
-// Each that has begun holds a desk, so looking at thousands must not begin them all.
+// Each that has begun holds a request buffer, so looking at thousands must not begin them all.
 constexpr std::uint64_t kMostBegunByLooks = 64;
 
 }  // namespace
@@ -16,7 +16,8 @@ void StartedReading::add(const RowPart& part, const std::shared_ptr<RegionHandle
   parts_.push_back(owned_.emplace_back(part, region).part());
   handles_.push_back(region.get());
   ranges_ += part.ids.size();
-  if (parts_.size() == 1) counts_.write_with(CountWriter(first_agent_->desks().counters()));
+  if (parts_.size() == 1)
+    counts_.write_with(CountWriter(first_agent_->request_buffers().counters()));
   counted_at_ = first_agent_;
   counts_.add_part(*region, part.bytes());
 }
@@ -111,7 +112,7 @@ Nanos StartedReading::now() { return call_->site().now(); }
 
 bool StartedReading::may_hit() {
   ReadSite& site = call_->site();
-  return site.desk().agent().has_permit(now()) && !site.agent()->has_dropped_cache();
+  return site.request_buffer().agent().has_permit(now()) && !site.agent()->has_dropped_cache();
 }
 
 std::size_t StartedReading::screen(const LookedUp& looked_up, std::span<std::uint16_t> missed) {
@@ -164,7 +165,7 @@ void StartedReading::settle(bool is_used) noexcept {
   const std::shared_ptr<Attachment> agent = bytes == 0 ? nullptr : prefetched_at_.lock();
   if (!agent) return;
   if (is_used && agent == counted_at_.lock()) counts_.add_to_parts(Count::kUsedBytes, bytes);
-  ReadCounts& counts = agent->desks().counts();
+  ReadCounts& counts = agent->request_buffers().counts();
   (is_used ? counts.used_prefetch_bytes : counts.wasted_prefetch_bytes) += bytes;
 }
 

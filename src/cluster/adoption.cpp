@@ -4,7 +4,7 @@
 #include "base/error.h"
 #include "controller_daemon/commit_log.h"
 #include "controller_daemon/etcd_client.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 
 namespace ff {
 namespace {

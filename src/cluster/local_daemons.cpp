@@ -8,7 +8,7 @@
 #include "base/parallel.h"
 #include "base/size.h"
 #include "controller_daemon/forget_call.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 #include "server_daemon/save_state.h"
 #include "server_daemon/saved_file.h"
 
@@ -124,7 +124,7 @@ void LocalDaemons::wait_for(Role role, std::size_t id, Readiness wanted) const {
 void LocalDaemons::wait_healthy() const {
   Json status;
   const Nanos timeout_ns = kStartTimeout + 20 * config_.timing.suspect_ns;
-  // Mending makes no new map, and one shard's copy may take any time.
+  // Repairing makes no new map, and one shard's copy may take any time.
   std::uint64_t most_bytes = 0;
   const auto progress = [&] {
     std::uint64_t bytes = 0;

@@ -5,7 +5,7 @@
 #include "admin/http_client.h"
 #include "base/error.h"
 #include "cluster/local_etcd.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 
 namespace ff {
 namespace {
@@ -44,7 +44,7 @@ std::optional<fs::path> find_origin(const ClusterConfig& config) {
 bool has_same_founding(const fs::path& one, const fs::path& other) {
   return std::ranges::any_of(std::array{"controller-0.mark", "credential"}, [&](const char* name) {
     const auto start_of = [&](const fs::path& folder) {
-      decltype(CommitMark::history) start{};
+      decltype(SeenCommit::history) start{};
       std::ifstream(folder / name).read(reinterpret_cast<char*>(&start), sizeof start);
       return start;
     };

@@ -142,7 +142,7 @@ class Cooler {
 
 }  // namespace
 
-void Thermometer::note(const Heartbeat& heartbeat) {
+void HeatMeter::note(const Heartbeat& heartbeat) {
   if (!(heartbeat.link_gbps > 0)) return;
   for (const auto& [shard, bytes] : heartbeat.served) {
     if (shard >= heats_.size()) continue;
@@ -151,7 +151,7 @@ void Thermometer::note(const Heartbeat& heartbeat) {
   }
 }
 
-void Thermometer::tick(std::size_t shards, Nanos now) {
+void HeatMeter::tick(std::size_t shards, Nanos now) {
   const double periods = static_cast<double>(now - std::exchange(ticked_at_, now)) / quick_ns_;
   const double quick = std::exp(-periods);
   const double slow = std::exp(-periods / kMemory);

@@ -13,10 +13,10 @@ struct ShardHeat {
 using Heats = std::vector<ShardHeat>;  // By ShardId.
 
 // Averages what the servers report.
-class Thermometer {
+class HeatMeter {
  public:
   // `quick_ns` is how long a change of traffic takes to show.
-  explicit Thermometer(Nanos quick_ns) : quick_ns_(static_cast<double>(quick_ns)) {}
+  explicit HeatMeter(Nanos quick_ns) : quick_ns_(static_cast<double>(quick_ns)) {}
 
   void note(const Heartbeat& heartbeat);
   // Call it several times in each `quick_ns`.

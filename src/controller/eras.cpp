@@ -43,13 +43,13 @@ bool has_only_deleted_regions(const Era& era, RegionId lost_below, const Cluster
 void note_holder(ShardConfig& shard, const ServerEntry& gone) {
   if (shard.eras.empty()) shard.eras.emplace_back();
   Era& present = shard.eras.back();
-  (gone.came_empty ? present.founders : present.heirs).push_back(gone.incarnation);
+  (gone.came_empty ? present.founders : present.successors).push_back(gone.incarnation);
 }
 
 void forget_holders(ShardConfig& shard) {
   if (shard.eras.size() < 2) return shard.eras.clear();
   shard.eras.back().founders.clear();
-  shard.eras.back().heirs.clear();
+  shard.eras.back().successors.clear();
 }
 
 std::vector<Era> eras_after_reset(const ShardConfig& shard, const ClusterMap& next) {
@@ -68,7 +68,7 @@ std::vector<Era> eras_after_reset(const ShardConfig& shard, const ClusterMap& ne
   while (eras.size() > std::min(kMostEndedEras, 1 + kMostNamedEras / next.shards.size())) {
     absorb(eras[2], eras[1]);
     eras[2].founders.clear();
-    eras[2].heirs.clear();
+    eras[2].successors.clear();
     eras.erase(eras.begin() + 1);
   }
   eras.push_back({.from = std::numeric_limits<RegionId>::max()});

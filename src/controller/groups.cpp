@@ -77,15 +77,15 @@ class Regrouper {
       groups_.insert(std::move(small));
       return;
     }
-    auto& [heir, members] =
+    auto& [successor, members] =
         *std::ranges::min_element(groups_, {}, [](const auto& each) { return each.second.size(); });
     if (small) members.insert(members.end(), small.mapped().begin(), small.mapped().end());
-    for (const BandId band : bands_of(id)) give(band, heir);
+    for (const BandId band : bands_of(id)) give(band, successor);
     for (ServerEntry& server : map_.servers) {
-      if (server.group == id) server.group = heir;
+      if (server.group == id) server.group = successor;
     }
     for (ShardConfig& shard : map_.shards) {
-      if (shard.group == id) shard.group = heir;
+      if (shard.group == id) shard.group = successor;
     }
   }
 

@@ -13,7 +13,7 @@ bool SendWindows::admit(LinkId link) {
 }
 
 void SendWindows::line_up(LinkId link, Peer& peer) {
-  if (peer.is_waiting && peer.bytes < kPeerBytes && !std::exchange(peer.is_in_line, true))
+  if (peer.is_waiting && peer.bytes < kPeerBytes && !std::exchange(peer.is_queued, true))
     line_.push_back(link);
 }
 
@@ -22,7 +22,7 @@ LinkId SendWindows::next_in_line() {
     const auto peer = peers_.find(line_.front());
     line_.pop_front();
     if (peer == peers_.end()) continue;
-    peer->second.is_waiting = peer->second.is_in_line = false;
+    peer->second.is_waiting = peer->second.is_queued = false;
     return peer->first;
   }
   return kNoLink;

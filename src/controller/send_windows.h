@@ -45,7 +45,7 @@ class SendWindows {
     std::uint64_t bytes = 0;           // Not known to have arrived.
     std::optional<Question> question;  // What an answer to its Ping will vouch for.
     bool is_waiting = false;
-    bool is_in_line = false;
+    bool is_queued = false;
   };
 
   [[nodiscard]] bool is_full() const { return sent_ - gone_ >= kAllBytes; }

@@ -108,7 +108,7 @@ void Sites::require_room(std::uint64_t blocks, const ClusterMap& map) const {
   const std::uint64_t room = survey(map).room_blocks;
   const std::uint64_t free = room - std::min(room, reserved_blocks());
   if (blocks <= free) return;
-  if (reserved_blocks() + blocks <= survey(map).mended_room_blocks) {
+  if (reserved_blocks() + blocks <= survey(map).repaired_room_blocks) {
     fail(FF_UNAVAILABLE, "servers are down, and the rest have no room for the region");
   }
   fail(FF_FULL, "the cluster is full: the region needs {}, and {} is free", format_room(blocks),

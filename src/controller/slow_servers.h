@@ -1,6 +1,6 @@
 // Decides which server is slow, and whether to keep it out. A slow one keeps its callers waiting
-// for most of the time, though never for long enough to be suspected: see checkups.h. A batch waits
-// for its slowest server, so one like that slows every tenant.
+// for most of the time, though never for long enough to be suspected: see health_checks.h. A batch
+// waits for its slowest server, so one like that slows every tenant.
 #pragma once
 
 #include <functional>
@@ -21,7 +21,7 @@ class SlowServers {
   // From the process that the map names.
   void on_heartbeat(const Heartbeat& heartbeat);
   void advance(const ClusterMap& map, Nanos now);
-  // The time in which it has kept a checkup waiting, and the time in which it has not.
+  // The time in which it has kept a health check waiting, and the time in which it has not.
   void note_late(ServerId id, Nanos time_ns);
   void note_prompt(ServerId id, Nanos time_ns);
 

@@ -3,7 +3,7 @@
 namespace ff {
 namespace {
 
-std::uint64_t room_once_mended(ClusterMap map) {
+std::uint64_t room_once_repaired(ClusterMap map) {
   for (ServerEntry& server : map.servers) server.up = server.incarnation != 0;
   return room_blocks(map);
 }
@@ -29,7 +29,7 @@ Survey::Survey(const ClusterMap& map)
     : cluster_id(map.cluster_id),
       epoch(map.epoch),
       room_blocks(room_during_absences(map)),
-      mended_room_blocks(room_once_mended(map)),
+      repaired_room_blocks(room_once_repaired(map)),
       groups(map.group_count()) {
   std::uint64_t usable = 0;
   for (const ServerEntry& server : map.servers) usable += stays(server) ? usable_blocks(server) : 0;

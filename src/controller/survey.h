@@ -20,7 +20,7 @@ struct Survey {
   std::uint64_t cluster_id;
   Epoch epoch;
   std::uint64_t room_blocks;
-  std::uint64_t mended_room_blocks;  // If the servers that are down came back.
+  std::uint64_t repaired_room_blocks;  // If the servers that are down came back.
   std::vector<Group> groups;
   bool is_one_sound_group = true;  // It has every shard, and all are served.
 };

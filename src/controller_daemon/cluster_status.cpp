@@ -86,7 +86,7 @@ bool hears_one_host(const ClusterMap& map, const std::vector<ServerReport>& repo
   return heard.size() == 1 && up.size() > 1;
 }
 
-// What only more room would mend.
+// What only more room would repair.
 Json describe_want_of_room(const ClusterMap& map, std::uint64_t reserved_blocks,
                            std::ptrdiff_t stuck_on_one_host, std::ptrdiff_t stuck_in_one_rack) {
   Json problems = Json::array();

@@ -2,7 +2,7 @@
 
 #include "base/pack.h"
 #include "controller/catalog_keys.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 
 namespace ff {
 namespace {

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 
 namespace ff {
 namespace {

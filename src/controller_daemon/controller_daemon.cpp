@@ -16,9 +16,9 @@
 #include "controller_daemon/cluster_status.h"
 #include "controller_daemon/forget_call.h"
 #include "controller_daemon/map_keeper.h"
-#include "controller_daemon/mark_exchange.h"
 #include "controller_daemon/reaper.h"
 #include "controller_daemon/restart_calls.h"
+#include "controller_daemon/seen_commit_exchange.h"
 #include "controller_daemon/unheard_servers.h"
 #include "daemon/daemons.h"
 #include "daemon/life_sign.h"
@@ -88,7 +88,7 @@ class ControllerDaemon {
 
   void look_around() {
     log_cut();
-    ledger_.provenance().renew_tripwire();
+    ledger_.rollback_check().renew_copy_detector();
     if (reaper_.look(clock_now())) keeper_.catalog_changed();
   }
 
@@ -265,10 +265,10 @@ class ControllerDaemon {
       if (cut.empty()) cut = hearing;
       advise(cut);
       const Nanos lately = clock_now() - config_.timing.suspect_ns;
-      for (const ServerId id : ledger_.provenance().strangers(*state.map, lately)) {
+      for (const ServerId id : ledger_.rollback_check().strangers(*state.map, lately)) {
         problems.push_back(fmt::format("server {} has another cluster's data, and is ignored", id));
       }
-      const std::string wait = ledger_.provenance().why_waiting(*state.map);
+      const std::string wait = ledger_.rollback_check().why_waiting(*state.map);
       if (reads_etcd && !wait.empty()) problem = mismatch.empty() ? wait : "";
       status = describe_cluster(state, heard, !cut.empty());
       for (Json& server : status["servers"])
@@ -366,7 +366,7 @@ class ControllerDaemon {
   const std::size_t id_;
   std::unique_ptr<Host> host_;
   Ledger ledger_;
-  MarkExchange marks_{config_, id_, ledger_};
+  SeenCommitExchange marks_{config_, id_, ledger_};
   MapKeeper keeper_;
   std::unique_ptr<Controller> controller_;
   Enforcer enforcer_;

@@ -17,9 +17,9 @@ Silence rest_of(const Reach& reach) {
 
 }  // namespace
 
-bool Enforcer::look(Pursuit& pursuit, Reach& reach) const {
+bool Enforcer::look(Confirmation& confirmation, Reach& reach) const {
   const Host::Guard guard(host_);
-  reach = pursuit.look(controller_, guard.now());
+  reach = confirmation.look(controller_, guard.now());
   return reach.in_force_at <= guard.now();
 }
 
@@ -31,14 +31,14 @@ std::optional<Silence> Enforcer::await_nodes(Concerns concerns, bool needs_map) 
     epoch = state.map->epoch;
     if (needs_map) nodes = state.catalog.nodes();
   });
-  Pursuit pursuit(std::move(concerns), epoch, std::move(nodes));
+  Confirmation confirmation(std::move(concerns), epoch, std::move(nodes));
   Reach reach;
-  const auto is_in_force = [&] { return look(pursuit, reach); };
-  const Nanos patience_ns = Pursuit::patience_ns(timing_);
+  const auto is_in_force = [&] { return look(confirmation, reach); };
+  const Nanos patience_ns = Confirmation::patience_ns(timing_);
   if (wait_until(patience_ns, is_in_force)) return std::nullopt;
   // An agent that has no link to this controller just now dials it again within a lease.
   const bool has_ended = wait_until(timing_.suspect_ns + timing_.lease_ns - patience_ns, [&] {
-    if (!pursuit.unreached().empty()) recall(pursuit);
+    if (!confirmation.unreached().empty()) recall(confirmation);
     return is_in_force();
   });
   if (has_ended) return std::nullopt;
@@ -55,10 +55,10 @@ std::optional<Silence> Enforcer::await_names(std::set<TenantId> owners) const {
   constexpr Nanos kBriefWait = 50 * kMillisecond;
   const bool is_in_a_crowd = ++waiting_looks_ > kMostPatientLooks;
   const absl::Cleanup leave = [&] { --waiting_looks_; };
-  Pursuit pursuit(std::move(concerns), 0, {});
+  Confirmation confirmation(std::move(concerns), 0, {});
   Reach reach;
   if (wait_until(is_in_a_crowd ? kBriefWait : timing_.suspect_ns + timing_.lease_ns,
-                 [&] { return look(pursuit, reach); }))
+                 [&] { return look(confirmation, reach); }))
     return std::nullopt;
   return rest_of(reach);
 }
@@ -97,16 +97,16 @@ bool Enforcer::hears_agent(NodeId node) const {
   return is_heard;
 }
 
-void Enforcer::recall(Pursuit& pursuit) const {
+void Enforcer::recall(Confirmation& confirmation) const {
   Epoch epoch = 0;
   ledger_.update([&](const Ledger::State& state, Edit& edit) {
     ClusterMap next = *state.map;
     epoch = next.epoch;
-    if (!state.leases->recall(pursuit.concerns(), pursuit.unreached(), next)) return;
+    if (!state.leases->recall(confirmation.concerns(), confirmation.unreached(), next)) return;
     Ledger::put_map(state, std::move(next), edit);
     ++epoch;
   });
-  pursuit.note_recall(epoch);
+  confirmation.note_recall(epoch);
 }
 
 void Enforcer::fail_in_doubt(NodeId silent) const {

@@ -3,7 +3,7 @@
 
 #include <atomic>
 
-#include "controller/pursuit.h"
+#include "controller/confirmation.h"
 #include "controller_daemon/ledger.h"
 #include "net/host.h"
 
@@ -44,8 +44,8 @@ class Enforcer {
 
  private:
   // Whether all is in force by now.
-  bool look(Pursuit& pursuit, Reach& reach) const;
-  void recall(Pursuit& pursuit) const;
+  bool look(Confirmation& confirmation, Reach& reach) const;
+  void recall(Confirmation& confirmation) const;
   [[noreturn]] void fail_in_doubt(NodeId silent) const;
 
   Host& host_;

@@ -53,9 +53,9 @@ void require_memory() {
   if (net::is_short_of_memory()) fail(FF_UNAVAILABLE, "the controller is short of memory");
 }
 
-void check_roll_call(bool is_needed, const MapPtr& map, Provenance& provenance,
+void check_roll_call(bool is_needed, const MapPtr& map, RollbackCheck& rollback_check,
                      const auto& read_again) {
-  if (is_needed && !provenance.check_vouched_for(map)) read_again();
+  if (is_needed && !rollback_check.check_vouched_for(map)) read_again();
 }
 
 // Nodes learn what has happened from whole commits, and must be told of each step of a region's
@@ -98,7 +98,7 @@ Ledger::Ledger(const ClusterConfig& config, std::size_t controller,
     : timeout_ns_(call_timeout_ns(config.timing)),
       check_period_ns_(2 * config.timing.lease_ns),
       on_map_(std::move(on_map)),
-      provenance_(config, controller),
+      rollback_check_(config, controller),
       etcd_(config) {
   state_.seat = seat_at(config.controllers.at(controller).listen);
 }
@@ -178,7 +178,7 @@ std::size_t Ledger::serve(const Calls& calls) {
       if (!is_own) refresh();  // A commit that succeeds shows the head as well as a read does.
       note_problem(read_problem_, "");
       at_stake = nullptr;
-      check_roll_call(needs_roll_call, state_.map, provenance_, [&] { refresh(); });
+      check_roll_call(needs_roll_call, state_.map, rollback_check_, [&] { refresh(); });
       at_stake = &read_problem_;
       const bool must_commit = has_announcement() && (is_own || !outwait_announcement());
       // This comes after the last read, since what was announced may be an intent.
@@ -348,7 +348,7 @@ std::string Ledger::read_problem() const {
 std::string Ledger::problem() const {
   const std::lock_guard lock(peek_);
   if (!read_problem_.empty()) return read_problem_;
-  if (std::string wait = state_.map ? provenance_.why_waiting(*state_.map) : ""; !wait.empty())
+  if (std::string wait = state_.map ? rollback_check_.why_waiting(*state_.map) : ""; !wait.empty())
     return wait;
   return commit_problem_.empty() ? room_problem_ : commit_problem_;
 }
@@ -359,7 +359,7 @@ LatencyBuckets Ledger::commit_times() const {
 }
 
 void Ledger::probe(Edit& edit) {
-  if (!commit_problem_.empty() || provenance_.must_list_controllers()) touch(edit);
+  if (!commit_problem_.empty() || rollback_check_.must_list_controllers()) touch(edit);
   is_room_check_due_ = clock_now() >= next_room_check_;
 }
 
@@ -383,7 +383,7 @@ bool Ledger::follow(const LogReader& log) {
   const Head head = unpack_head(log.head().value());
   const std::uint64_t digest = records_.digest_after(all);
   if (head.digest != digest) return false;
-  provenance_.check_head(
+  rollback_check_.check_head(
       head, [&] { return state_.map; }, digest);
   adopt(log.edits());
   adopt_head(log.head().value());
@@ -431,7 +431,7 @@ void Ledger::load() {
     records.for_each([&](const auto& key, const auto& value) { state->apply(key, value); });
     return state->map;
   };
-  provenance_.check_head(head ? unpack_head(*head) : Head{}, build, records.digest());
+  rollback_check_.check_head(head ? unpack_head(*head) : Head{}, build, records.digest());
   if (!head) return;
   build();
   state.value().sequence = unpack_head(*head).sequence;
@@ -449,18 +449,18 @@ void Ledger::load() {
 }
 
 void Ledger::refresh() {
-  const Provenance::Testimony testimony = provenance_.testimony();
+  const RollbackCheck::Testimony testimony = rollback_check_.testimony();
   LogReader log(etcd_, state_.sequence);
   if (!head_ || (log.read_unless({{kHeadKey, head_}}) && !follow(log)) || !audit()) load();
   on_map_(state_.map);
-  provenance_.check_testimony(testimony, state_.map, state_.catalog.next_region());
+  rollback_check_.check_testimony(testimony, state_.map, state_.catalog.next_region());
 }
 
 bool Ledger::commit(Edit edit, bool needs_roll_call) {
-  if (needs_roll_call && provenance_.must_note_full_stop(state_.map)) {
+  if (needs_roll_call && rollback_check_.must_note_full_stop(state_.map)) {
     Edit note;
     state_.catalog.note_full_stop(note);
-    if (commit(std::move(note), false)) provenance_.noted_full_stop();
+    if (commit(std::move(note), false)) rollback_check_.noted_full_stop();
     return false;
   }
   edit.erase(kHeadKey);
@@ -472,7 +472,7 @@ bool Ledger::commit(Edit edit, bool needs_roll_call) {
   }
   const bool announces = edit.contains(kAnnouncementKey);
   if (has_announcement()) edit.try_emplace(kAnnouncementKey, "0");
-  const Head head = provenance_.next_head(records_.digest_after(edit));
+  const Head head = rollback_check_.next_head(records_.digest_after(edit));
   Edit writes = records_.lay_out(edit);
   const EtcdClient::Range old_entries = log_.append(head.sequence, edit, writes);
   writes[kHeadKey] = pack_head(head);
@@ -510,7 +510,7 @@ void Ledger::State::apply(const std::string& key, const std::optional<std::strin
 
 void Ledger::adopt_head(const std::string& head) {
   head_ = head;
-  provenance_.adopt(unpack_head(head));
+  rollback_check_.adopt(unpack_head(head));
 }
 
 // Nobody may peek in between, since a large record changes only with the last.

@@ -23,8 +23,8 @@
 #include "controller/recent_names.h"
 #include "controller_daemon/commit_log.h"
 #include "controller_daemon/compactor.h"
-#include "controller_daemon/provenance.h"
 #include "controller_daemon/records.h"
+#include "controller_daemon/rollback_check.h"
 #include "controller_daemon/stored_map.h"
 
 namespace ff {
@@ -82,12 +82,12 @@ class Ledger {
   [[nodiscard]] const std::shared_ptr<CatalogFeed>& feed() const { return feed_; }
 
   // What a server remembers, etcd must know too.
-  void heard(const Heartbeat& heartbeat) { provenance_.heard(heartbeat); }
-  void heard(const Provenance::Marks& marks) { provenance_.heard(marks); }
+  void heard(const Heartbeat& heartbeat) { rollback_check_.heard(heartbeat); }
+  void heard(const RollbackCheck::Marks& marks) { rollback_check_.heard(marks); }
   void note_other_releases(std::string advice) {
-    provenance_.note_other_releases(std::move(advice));
+    rollback_check_.note_other_releases(std::move(advice));
   }
-  [[nodiscard]] const Provenance& provenance() const { return provenance_; }
+  [[nodiscard]] const RollbackCheck& rollback_check() const { return rollback_check_; }
 
   // Why the last read of etcd failed. Empty if it didn't.
   [[nodiscard]] std::string read_problem() const;
@@ -134,7 +134,7 @@ class Ledger {
   const Nanos timeout_ns_;
   const Nanos check_period_ns_;
   const std::function<void(MapPtr)> on_map_;
-  Provenance provenance_;
+  RollbackCheck rollback_check_;
   const std::shared_ptr<CatalogFeed> feed_ = std::make_shared<CatalogFeed>();
 
   std::mutex queue_mutex_;

@@ -20,7 +20,7 @@ class MapKeeper final : public MapStore {
   // The rest is thread-safe.
   void propose(MapPtr next) override;
   void heard(const Heartbeat& heartbeat) override { ledger_.heard(heartbeat); }
-  [[nodiscard]] CommitMark mark() const override { return ledger_.provenance().mark(); }
+  [[nodiscard]] SeenCommit mark() const override { return ledger_.rollback_check().mark(); }
   void seen(Epoch /*epoch*/) override { check_etcd(); }
   [[nodiscard]] std::uint64_t reserved_blocks() const override { return reserved_blocks_; }
   [[nodiscard]] std::shared_ptr<const StoreReading> reading() const override;

@@ -69,7 +69,9 @@ void replace_if_open_to_others(const fs::path& path) {
 }  // namespace
 
 LifeSign::LifeSign(const fs::path& directory, NodeId node)
-    : path_(path_of(directory, node)), tripwire_(directory, path_.stem()), token_(random_id()) {
+    : path_(path_of(directory, node)),
+      copy_detector_(directory, path_.stem()),
+      token_(random_id()) {
   fs::create_directories(path_.parent_path());
   replace_if_open_to_others(path_);
   file_ = FileDescriptor(
@@ -85,8 +87,8 @@ LifeSign::LifeSign(const fs::path& directory, NodeId node)
 FolderHistory LifeSign::history() const {
   const auto [incarnation, locked, crc] = read_content(file_);
   return {static_cast<std::uint32_t>(incarnation),
-          locked.inode != 0 && locked.differs_from(identity_of(file_)), tripwire_.check().token,
-          token_};
+          locked.inode != 0 && locked.differs_from(identity_of(file_)),
+          copy_detector_.check().token, token_};
 }
 
 void LifeSign::record(std::uint32_t incarnation) const {
@@ -95,7 +97,7 @@ void LifeSign::record(std::uint32_t incarnation) const {
   // The file only adds evidence, so a full disk must not stop the agent.
   std::ignore = pwrite(file_.get(), &content, sizeof content, 0);
   fdatasync(file_.get());
-  tripwire_.set(token_);
+  copy_detector_.set(token_);
 }
 
 Life LifeSign::of(const fs::path& directory, NodeId node, std::uint32_t incarnation) {

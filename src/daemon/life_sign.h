@@ -10,8 +10,8 @@
 #include "base/file_descriptor.h"
 #include "base/types.h"
 #include "controller/restores.h"
+#include "daemon/copy_detector.h"
 #include "daemon/pulse.h"
-#include "daemon/tripwire.h"
 
 namespace ff {
 
@@ -30,7 +30,7 @@ class LifeSign {
 
  private:
   std::filesystem::path path_;
-  Tripwire tripwire_;
+  CopyDetector copy_detector_;
   std::uint64_t token_;
   FileDescriptor file_;
   std::optional<Pulse> pulse_;  // The same news for programs, which may not open that file.

@@ -7,12 +7,12 @@
 #include <filesystem>
 #include <random>
 
+#include "mapping/arrival_watch.h"
 #include "mapping/evictor.h"
 #include "mapping/launch.h"
 #include "mapping/pager.h"
 #include "mapping/pager_version.h"
 #include "mapping/preloadable.h"
-#include "mapping/tripwire.h"
 
 namespace ff::paging {
 namespace {
@@ -30,7 +30,7 @@ std::size_t most_processes() {
   ::getrlimit(RLIMIT_NOFILE, &limit);
   const std::size_t open = std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
   const std::size_t usable = limit.rlim_cur - limit.rlim_cur / kSparePart;
-  return (usable - std::min(usable, open + Tripwire::kDescriptors)) / kForEach;
+  return (usable - std::min(usable, open + ArrivalWatch::kDescriptors)) / kForEach;
 }
 
 void check_address_limit() {

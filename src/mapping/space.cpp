@@ -70,7 +70,7 @@ bool Space::advance(Nanos now) {
   progress |= waker_.advance(now);
   progress |= arrivals_.advance(now);
   progress |= write_back_.advance();
-  progress |= heirs_.advance();
+  progress |= raw_forks_.advance();
   const auto epoch = paging_.stats.evicted_pages * kEpochsInLocal / paging_.budget.mapped_pages;
   exchange().epoch.store(epoch, std::memory_order_relaxed);
   return progress;
@@ -78,13 +78,13 @@ bool Space::advance(Nanos now) {
 
 bool Space::idle() const {
   return !has_news_ && waiting_.empty() && reads_.empty() && arrivals_.awaited() == 0 &&
-         table_.pages_in(PageState::kFilling) == 0 && write_back_.idle() && heirs_.idle();
+         table_.pages_in(PageState::kFilling) == 0 && write_back_.idle() && raw_forks_.idle();
 }
 
 void Space::abandon() {
   has_news_ = false;
   exchange().gate.open();
-  heirs_.abandon();
+  raw_forks_.abandon();
   forget_late_changes();
   waiting_.clear();
   late_zeros_ = {};

@@ -6,11 +6,11 @@
 #include "base/memory_map.h"
 #include "mapping/arrivals.h"
 #include "mapping/extents.h"
+#include "mapping/fork_order.h"
 #include "mapping/fresh_runs.h"
-#include "mapping/heirs.h"
 #include "mapping/prefetcher.h"
 #include "mapping/process_view.h"
-#include "mapping/stamps.h"
+#include "mapping/raw_forks.h"
 #include "mapping/waker.h"
 #include "mapping/write_back.h"
 
@@ -28,7 +28,7 @@ class Space final : private Residency {
   [[nodiscard]] Exchange& exchange() const;
   // -1 while it is known to be readable.
   [[nodiscard]] int fault_descriptor() const { return has_news_ ? -1 : userfault_.descriptor(); }
-  Heirs& heirs() { return heirs_; }
+  RawForks& heirs() { return raw_forks_; }
   PageTable& table() { return table_; }
   WriteBack& write_back() { return write_back_; }
   // Prefetched pages that will need room soon.
@@ -120,13 +120,13 @@ class Space final : private Residency {
   Userfault userfault_;
   Userfault brake_;
   bool reports_forks_ = brake_.protect(Place{pages_} + 1, 1, false);  // Only then is it watched.
-  Stamps stamps_{userfault_, Place{pages_} + 2};
+  ForkOrder stamps_{userfault_, Place{pages_} + 2};
   Waker waker_{userfault_};
   MemoryMap exchange_;
   FileDescriptor lifeline_;
   std::atomic<std::uint32_t> fill_cancellations_ = 0;
   PageTable table_;
-  Heirs heirs_{paging_, brake_};
+  RawForks raw_forks_{paging_, brake_};
   WriteBack write_back_;
   Arrivals arrivals_;
   ProcessView view_;

@@ -5,9 +5,9 @@
 #include <cstring>
 
 #include "mapping/areas.h"
+#include "mapping/arrival_watch.h"
 #include "mapping/readable.h"
 #include "mapping/space.h"
-#include "mapping/tripwire.h"
 
 namespace ff::paging {
 namespace {
@@ -43,7 +43,7 @@ std::size_t count_threads(std::uint32_t thread) {
 // A fault whose page has just been filled comes and goes unannounced. No page is filled while the
 // gate is closed, so each thread has one such at most, and one answer more than that is true.
 std::optional<bool> is_change_next(const Userfault& userfault, std::uint32_t thread) {
-  static Tripwire tripwire;
+  static ArrivalWatch tripwire;
   bool is_next = false;
   const auto ask = [&] {
     const FileDescriptor counts = open_fault_counts(userfault);
@@ -108,7 +108,9 @@ void Space::forget_late_changes() {
 // only if no other is made meanwhile is it certain which one that is.
 void Space::on_fork(FileDescriptor descriptor) {
   Userfault child(std::move(descriptor), userfault_.address(0));
-  const auto is_inherited = [&](const LateChange& late) { return Stamps::has(child, late.stamp); };
+  const auto is_inherited = [&](const LateChange& late) {
+    return ForkOrder::has(child, late.stamp);
+  };
   const std::size_t inherited =
       std::ranges::partition_point(late_changes_, is_inherited) - late_changes_.begin();
   for (const LateChange& change : std::span(late_changes_).subspan(inherited)) {
@@ -144,7 +146,7 @@ void Space::settle_own_fork(const Userfault& child, std::size_t inherited) {
 }
 
 void Space::provide_for(FileDescriptor child, PageTable& table, std::size_t inherited) {
-  OwedPages& owed = heirs_.add(Userfault(std::move(child), userfault_.address(0)));
+  OwedPages& owed = raw_forks_.add(Userfault(std::move(child), userfault_.address(0)));
   for (const LateChange& change : std::span(late_changes_).subspan(inherited)) {
     owed.add_all(change.lost);
   }

@@ -8,7 +8,7 @@
 #include <random>
 #include <utility>
 
-#include "mount/stamps.h"
+#include "mount/file_attributes.h"
 
 namespace ff::mount {
 namespace {

@@ -17,9 +17,9 @@
 #include <variant>
 
 #include "mount/coming_writers.h"
+#include "mount/file_attributes.h"
 #include "mount/moving_folders.h"
 #include "mount/releases.h"
-#include "mount/stamps.h"
 
 namespace ff::mount {
 
@@ -212,7 +212,7 @@ class Tree {
   // The pages of drafts that several unknown callers have opened to read and write.
   std::map<const Draft*, PagesHome::weak_type> crowded_homes_;
   std::map<std::string, Nanos> rewritten_;  // When unknown callers last began to write each path.
-  Stamps stamps_;
+  FileAttributes stamps_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };
 

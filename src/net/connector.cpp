@@ -66,9 +66,9 @@ void Connector::stop() {
 }
 
 void Connector::request(LinkId link, std::string address, std::uint64_t incarnation,
-                        std::optional<Urgency> line) {
+                        std::optional<Urgency> read_link) {
   const std::lock_guard lock(mutex_);
-  requests_.push_back({link, std::move(address), incarnation, line});
+  requests_.push_back({link, std::move(address), incarnation, read_link});
 }
 
 void Connector::run() {
@@ -123,14 +123,15 @@ Nanos Connector::dial_requested() {
 void Connector::dial_lanes(const Request& request, const SocketAddress& peer) {
   const Nonce nonce = random_nonce();
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
-    if (request.line && lane != lane_of(*request.line)) continue;
+    if (request.read_link && lane != lane_of(*request.read_link)) continue;
     Handshake& handshake = begin(dialled_);
     handshake.link = request.link;
     handshake.address = request.address;
     handshake.dialled = peer;
     handshake.hello =
         make_hello(nonce, lane, name_, request.address, request.incarnation, controllers_);
-    if (request.line) handshake.hello.line = static_cast<std::uint8_t>(*request.line) + 1;
+    if (request.read_link)
+      handshake.hello.read_link = static_cast<std::uint8_t>(*request.read_link) + 1;
     dial_peer(handshake);
   }
 }

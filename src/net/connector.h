@@ -29,7 +29,7 @@ class Connector {
   // Called on the connector's thread.
   struct Callbacks {
     // Given kNoLink if the peer dialled. Returns the link, or kNoLink if it is not wanted.
-    // A line has an urgency, and only the first socket.
+    // A read link has an urgency, and only the first socket.
     std::function<LinkId(LinkId, LaneSockets, std::optional<Urgency>)> on_linked;
     std::function<void(LinkId)> on_failed;
   };
@@ -43,7 +43,7 @@ class Connector {
   void turn_away(bool does) { is_turning_away_ = does; }
   // Makes no system call: follow it with wake().
   void request(LinkId link, std::string address, std::uint64_t incarnation,
-               std::optional<Urgency> line = {});
+               std::optional<Urgency> read_link = {});
   void wake() { poller_.interrupt(); }
   EventLog& log() { return log_; }
 
@@ -69,7 +69,7 @@ class Connector {
     LinkId link = kNoLink;
     std::string address;
     std::uint64_t incarnation = 0;
-    std::optional<Urgency> line;
+    std::optional<Urgency> read_link;
     Nanos deadline = kNever;  // For finding the address.
   };
 

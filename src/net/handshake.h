@@ -30,7 +30,7 @@ struct Greeting {
 struct Hello {
   Nonce link{};  // The same on both connections of a link, which pairs them.
   Lane lane = Lane::kDemand;
-  std::uint8_t line = 0;          // For a line: one more than its urgency.
+  std::uint8_t read_link = 0;     // For a read link: one more than its urgency.
   std::array<char, 14> caller{};  // Such as "agent 7", padded with zeros.
   Proof callee{};                 // A hash of the address that was dialled.
   std::uint64_t incarnation = 0;  // The server's that is wanted. 0: whoever has the address.
@@ -38,7 +38,7 @@ struct Hello {
   Proof proof{};
 
   [[nodiscard]] std::optional<Urgency> urgency() const {
-    return line == 0 ? std::nullopt : std::optional(static_cast<Urgency>(line - 1));
+    return read_link == 0 ? std::nullopt : std::optional(static_cast<Urgency>(read_link - 1));
   }
 };
 

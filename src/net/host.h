@@ -55,8 +55,9 @@ struct HostOptions {
   // Bulk threads then only read and write their sockets. The lane's due work goes to the first
   // planner thread, or else the demand thread.
   bool bulk_threads_only_carry = false;
-  // Another of this process, which gets the lines of demand that peers open. It must start first.
-  Host* demand_lines_to = nullptr;
+  // Another of this process, which gets the read links of demand that peers open. It must start
+  // first.
+  Host* demand_read_links_to = nullptr;
   bool only_serves_reads = false;                                   // It is that other host.
   std::array<std::string, 2> thread_names{"ff-demand", "ff-bulk"};  // By lane.
   // For the demand lane's threads, while the lock is held by one that has lost its core.

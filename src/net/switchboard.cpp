@@ -15,7 +15,7 @@ bool is_any_of(const Message& message) {
 // An idle cluster keeps sending these, so they are no reason to spin.
 bool is_upkeep(const Message& message) {
   return is_any_of<Renew, Grant, Heartbeat, MapQuery, Permit, MapUpdate, Usage, Ping, Complaint,
-                   Echo, Checkup, MapDelta>(message);
+                   Echo, HealthCheck, MapDelta>(message);
 }
 
 }  // namespace
@@ -35,11 +35,11 @@ std::optional<Nanos> Switchboard::try_lock() {
   return now_ = std::max(now_, clock_now());
 }
 
-void Switchboard::unlock(Errands& errands) {
+void Switchboard::unlock(DeferredActions& deferred_actions) {
   const auto publish = [&](std::atomic<Nanos>& due, Nanos after) {
     const Nanos before = due;
     if (after != before) due = after;
-    errands.wake_workers |= after < before;
+    deferred_actions.wake_workers |= after < before;
   };
   for (const Lane lane : {Lane::kDemand, Lane::kBulk}) {
     publish(due_[static_cast<std::size_t>(lane)],
@@ -49,19 +49,20 @@ void Switchboard::unlock(Errands& errands) {
   if (const bool is_paced = machine_ != nullptr && machine_->is_paced(); is_paced != is_paced_) {
     is_paced_ = is_paced;
   }
-  std::ranges::move(errands_.chores, std::back_inserter(errands.chores));
-  errands_.chores.clear();
-  std::ranges::move(errands_.flushes, std::back_inserter(errands.flushes));
-  errands_.flushes.clear();
-  std::ranges::move(errands_.idle_flushes, std::back_inserter(errands.idle_flushes));
-  errands_.idle_flushes.clear();
-  for (const Reason reason : errands.refusals) {
+  std::ranges::move(deferred_actions_.chores, std::back_inserter(deferred_actions.chores));
+  deferred_actions_.chores.clear();
+  std::ranges::move(deferred_actions_.flushes, std::back_inserter(deferred_actions.flushes));
+  deferred_actions_.flushes.clear();
+  std::ranges::move(deferred_actions_.idle_flushes,
+                    std::back_inserter(deferred_actions.idle_flushes));
+  deferred_actions_.idle_flushes.clear();
+  for (const Reason reason : deferred_actions.refusals) {
     connector_.log().on_sent(kNoLink, Gap{.reason = reason}, now_);
   }
-  errands.refusals.clear();
-  errands.wake_connector |= std::exchange(errands_.wake_connector, false);
-  errands.wake_connector |= connector_.log().take_news();
-  errands.moved_data |= std::exchange(errands_.moved_data, false);
+  deferred_actions.refusals.clear();
+  deferred_actions.wake_connector |= std::exchange(deferred_actions_.wake_connector, false);
+  deferred_actions.wake_connector |= connector_.log().take_news();
+  deferred_actions.moved_data |= std::exchange(deferred_actions_.moved_data, false);
   ++turn_;
   lock_.unlock();
 }
@@ -69,14 +70,14 @@ void Switchboard::unlock(Errands& errands) {
 void Switchboard::deliver(Connection& connection, const Message& message) {
   if (machine_ == nullptr || !connection.is_open) return;
   if (is_hanging_up()) return lose(connection.link);
-  errands_.moved_data |= !is_upkeep(message);
+  deferred_actions_.moved_data |= !is_upkeep(message);
   connector_.log().on_received(connection.link, message, now_);
   if (auto answer = answer_to_echo(message, now_)) {
     answer->answered_us = std::get<Echo>(message).answered_us;  // Its worker has stamped that.
     push(connection, *answer, Custody::kCopied);
     // It says when its question came, and a send would hold up the data behind that.
     return connection.lane == Lane::kBulk
-               ? errands_.idle_flushes.push_back(connection.shared_from_this())
+               ? deferred_actions_.idle_flushes.push_back(connection.shared_from_this())
                : list_for_flush(connection.shared_from_this());
   }
   machine_->on_message(connection.link, connection.lane, message, now_);
@@ -90,7 +91,7 @@ void Switchboard::advance_if_due(Lane lane) {
 
 Task* Switchboard::take_task() {
   Task* const task = machine_ != nullptr ? tasks_->take_task(now_) : nullptr;
-  errands_.moved_data |= task != nullptr;
+  deferred_actions_.moved_data |= task != nullptr;
   return task;
 }
 
@@ -104,11 +105,11 @@ void Switchboard::lose(LinkId link) {
   if (machine_ != nullptr) machine_->on_closed(link, now_);
 }
 
-Switchboard::Lanes Switchboard::find_or_add(LinkId link, std::optional<Urgency> line) {
+Switchboard::Lanes Switchboard::find_or_add(LinkId link, std::optional<Urgency> read_link) {
   if (link == kNoLink) {
     link = ++last_link_;
-    if (line) {
-      const auto only = std::make_shared<Connection>(link, lane_of(*line), true);
+    if (read_link) {
+      const auto only = std::make_shared<Connection>(link, lane_of(*read_link), true);
       return links_[link] = {only, only};
     }
     return links_[link] = {std::make_shared<Connection>(link, Lane::kDemand),
@@ -159,10 +160,10 @@ bool Switchboard::is_hanging_up() {
 }
 
 LinkId Switchboard::connect(const std::string& address, std::uint64_t incarnation,
-                            std::optional<Urgency> line) {
-  const LinkId link = find_or_add(kNoLink, line)[0]->link;
-  connector_.request(link, address, incarnation, line);
-  errands_.wake_connector = true;
+                            std::optional<Urgency> read_link) {
+  const LinkId link = find_or_add(kNoLink, read_link)[0]->link;
+  connector_.request(link, address, incarnation, read_link);
+  deferred_actions_.wake_connector = true;
   return link;
 }
 
@@ -201,17 +202,18 @@ void Switchboard::queue(LinkId link, Lane lane, const Message& message, Custody 
 void Switchboard::hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
-  errands_.chores.push_back({found->second[static_cast<std::size_t>(lane)], std::move(chore)});
-  errands_.moved_data = true;
+  deferred_actions_.chores.push_back(
+      {found->second[static_cast<std::size_t>(lane)], std::move(chore)});
+  deferred_actions_.moved_data = true;
 }
 
-void Switchboard::do_chores(Errands& errands) {
-  if (errands.chores.empty()) return;
-  net::do_chores(errands.chores, wire_, errands.refusals);
-  for (AssignedChore& each : errands.chores) {
-    if (each.connection->flush()) errands.flushes.push_back(std::move(each.connection));
+void Switchboard::do_chores(DeferredActions& deferred_actions) {
+  if (deferred_actions.chores.empty()) return;
+  net::do_chores(deferred_actions.chores, wire_, deferred_actions.refusals);
+  for (AssignedChore& each : deferred_actions.chores) {
+    if (each.connection->flush()) deferred_actions.flushes.push_back(std::move(each.connection));
   }
-  errands.chores.clear();
+  deferred_actions.chores.clear();
 }
 
 void Switchboard::push(Connection& connection, const Message& message, Custody custody) {
@@ -222,11 +224,12 @@ void Switchboard::push(Connection& connection, const Message& message, Custody c
   if (custody != Custody::kCopied && !std::exchange(connection.is_lending, true)) {
     lenders_.push_back(&connection);
   }
-  errands_.moved_data |= !is_upkeep(message);
+  deferred_actions_.moved_data |= !is_upkeep(message);
 }
 
 void Switchboard::list_for_flush(const ConnectionPtr& connection) {
-  if (std::exchange(connection->last_turn, turn_) != turn_) errands_.flushes.push_back(connection);
+  if (std::exchange(connection->last_turn, turn_) != turn_)
+    deferred_actions_.flushes.push_back(connection);
 }
 
 }  // namespace ff::net

@@ -10,7 +10,7 @@
 namespace ff::net {
 
 // What a thread has to do once it has let go of the lock.
-struct Errands {
+struct DeferredActions {
   std::vector<AssignedChore> chores;
   std::vector<ConnectionPtr> flushes;
   std::vector<ConnectionPtr> idle_flushes;  // These can wait while there is more to read.
@@ -31,9 +31,9 @@ class Switchboard {
   Nanos lock(bool urgently);
   // Urgently. Empty if the holder seems to have lost its core.
   std::optional<Nanos> try_lock();
-  void unlock(Errands& errands);
+  void unlock(DeferredActions& deferred_actions);
   // Turns the chores into flushes.
-  void do_chores(Errands& errands);
+  void do_chores(DeferredActions& deferred_actions);
   // A turn of the lock is worth a few microseconds even then: with less, demand that never lets up
   // would leave requests unread in the bulk lane's sockets.
   [[nodiscard]] bool is_wanted() const {
@@ -55,8 +55,8 @@ class Switchboard {
   // Closes the link and tells the machine, unless it is closed already.
   void lose(LinkId link);
   // The link's connections: those of a new link for kNoLink, and null if it is closed.
-  // A line has one connection for both.
-  Lanes find_or_add(LinkId link, std::optional<Urgency> line);
+  // A read link has one connection for both.
+  Lanes find_or_add(LinkId link, std::optional<Urgency> read_link);
   void close_all();
   // Closes every link, and makes no call to the machine until resume.
   void pause();
@@ -64,7 +64,7 @@ class Switchboard {
 
   // As in Network.
   LinkId connect(const std::string& address, std::uint64_t incarnation,
-                 std::optional<Urgency> line = {});
+                 std::optional<Urgency> read_link = {});
   void close(LinkId link);
   void queue(LinkId link, Lane lane, const Message& message, Custody custody);
   void hand_out(LinkId link, Lane lane, std::unique_ptr<Chore> chore);
@@ -89,7 +89,7 @@ class Switchboard {
   bool is_short_ = false;
   Nanos now_ = 0;
   std::uint64_t turn_ = 1;
-  Errands errands_;
+  DeferredActions deferred_actions_;
   std::string head_;
   absl::flat_hash_map<LinkId, Lanes> links_;
   std::vector<LinkId> lost_in_pause_;

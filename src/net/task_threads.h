@@ -6,7 +6,7 @@
 namespace ff {
 
 // Before the host starts. The threads prepare its machine's tasks, and read the bulk lanes of its
-// links. Lines stay with the bulk threads.
+// links. Read links stay with the bulk threads.
 void add_task_threads(Host& host, TaskSource& tasks, int count);
 
 }  // namespace ff

@@ -14,7 +14,7 @@ namespace {
 class TcpHost final : public Host {
  public:
   explicit TcpHost(const HostOptions& options)
-      : demand_lines_to_(dynamic_cast<TcpHost*>(options.demand_lines_to)),
+      : demand_read_links_to_(dynamic_cast<TcpHost*>(options.demand_read_links_to)),
         wire_(options, options.shares_wire_with != nullptr
                            ? &dynamic_cast<TcpHost&>(*options.shares_wire_with).wire_
                            : nullptr),
@@ -106,7 +106,7 @@ class TcpHost final : public Host {
   LinkId connect_to(const ServerEntry& server) override {
     return board_.connect(server.address, server.incarnation);
   }
-  LinkId connect_line(const ServerEntry& server, Urgency urgency) override {
+  LinkId connect_read_link(const ServerEntry& server, Urgency urgency) override {
     return board_.connect(server.address, server.incarnation, urgency);
   }
   void close(LinkId link) override { board_.close(link); }
@@ -146,7 +146,7 @@ class TcpHost final : public Host {
 
  private:
   Worker* add_worker(const Worker::Options& options) {
-    const auto wake = [this](Errands& errands) { wake_others(errands); };
+    const auto wake = [this](DeferredActions& deferred_actions) { wake_others(deferred_actions); };
     return workers_.emplace_back(std::make_unique<Worker>(options, board_, wire_, wake)).get();
   }
 
@@ -156,44 +156,46 @@ class TcpHost final : public Host {
   }
   void leave() override {
     if (Worker* worker = Worker::current(board_)) return worker->leave();
-    Errands errands;
-    board_.unlock(errands);
-    wake_others(errands);
-    board_.do_chores(errands);
-    for (const ConnectionPtr& connection : errands.flushes) {
+    DeferredActions deferred_actions;
+    board_.unlock(deferred_actions);
+    wake_others(deferred_actions);
+    board_.do_chores(deferred_actions);
+    for (const ConnectionPtr& connection : deferred_actions.flushes) {
       while (connection->flush()) {
       }
     }
   }
 
-  void wake_others(Errands& errands) {
-    if (std::exchange(errands.wake_connector, false)) connector_.wake();
-    if (!std::exchange(errands.wake_workers, false)) return;
+  void wake_others(DeferredActions& deferred_actions) {
+    if (std::exchange(deferred_actions.wake_connector, false)) connector_.wake();
+    if (!std::exchange(deferred_actions.wake_workers, false)) return;
     for (const auto& worker : workers_) worker->wake_if_work_is_due_sooner();
   }
 
-  LinkId attach(LinkId link, LaneSockets sockets, std::optional<Urgency> line) {
-    if (link == kNoLink && line && line != Urgency::kPrefetch && demand_lines_to_ != nullptr) {
-      return demand_lines_to_->attach(link, std::move(sockets), line);
+  LinkId attach(LinkId link, LaneSockets sockets, std::optional<Urgency> read_link) {
+    if (link == kNoLink && read_link && read_link != Urgency::kPrefetch &&
+        demand_read_links_to_ != nullptr) {
+      return demand_read_links_to_->attach(link, std::move(sockets), read_link);
     }
     const auto [demand, bulk] = [&] {
       const Guard guard(*this);
-      return board_.has_machine() ? board_.find_or_add(link, line) : Switchboard::Lanes{};
+      return board_.has_machine() ? board_.find_or_add(link, read_link) : Switchboard::Lanes{};
     }();
     if (!demand) return kNoLink;
-    const std::size_t turn = attached_[line]++;
+    const std::size_t turn = attached_[read_link]++;
     const auto adopt = [&](const ConnectionPtr& connection, FileDescriptor& socket) {
-      const auto& bulk_readers = line ? bulk_readers_ : link_readers_;
+      const auto& bulk_readers = read_link ? bulk_readers_ : link_readers_;
       const auto& readers = connection->lane == Lane::kDemand ? demand_readers_ : bulk_readers;
       readers[turn % readers.size()]->adopt(connection, std::move(socket));
     };
     adopt(demand, sockets[0]);
-    if (!line) adopt(bulk, sockets[1]);
+    if (!read_link) adopt(bulk, sockets[1]);
     return demand->link;
   }
 
-  std::map<std::optional<Urgency>, std::size_t> attached_;  // Links, and lines of each urgency.
-  TcpHost* const demand_lines_to_;
+  std::map<std::optional<Urgency>, std::size_t>
+      attached_;  // Links, and read links of each urgency.
+  TcpHost* const demand_read_links_to_;
   Wire wire_;
   Connector connector_;
   Switchboard board_;

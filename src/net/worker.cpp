@@ -53,7 +53,7 @@ bool is_worth_a_send(const Connection& connection) {
 }  // namespace
 
 Worker::Worker(Options options, Switchboard& board, Wire& wire,
-               std::function<void(Errands&)> wake_others)
+               std::function<void(DeferredActions&)> wake_others)
     : options_(std::move(options)),
       board_(board),
       wire_(wire),
@@ -115,11 +115,11 @@ void Worker::take_flushes() {
   {
     const std::lock_guard lock(flushes_mutex_);
     has_flushes_.store(false, std::memory_order_relaxed);
-    std::ranges::move(flushes_, std::back_inserter(errands_.flushes));
+    std::ranges::move(flushes_, std::back_inserter(deferred_actions_.flushes));
     flushes_.clear();
   }
   polling_->note_work();  // Else the demand thread would pay to wake it for each.
-  do_errands();
+  do_deferred_actions();
 }
 
 // A waker publishes its work and then reads asleep_until_. A sleeper does the opposite, so one of
@@ -135,8 +135,8 @@ void Worker::wake_if_work_is_due_sooner() {
 }
 
 void Worker::leave() {
-  board_.unlock(errands_);
-  do_errands();
+  board_.unlock(deferred_actions_);
+  do_deferred_actions();
 }
 
 void Worker::run() {
@@ -185,8 +185,8 @@ void Worker::poll_sources(Nanos& now) {
 void Worker::send_due(Nanos now) {
   if (machine_due() <= now && try_enter()) {
     advance_and_leave();
-  } else if (!errands_.flushes.empty() || taking_since_ != kNever) {
-    do_errands();
+  } else if (!deferred_actions_.flushes.empty() || taking_since_ != kNever) {
+    do_deferred_actions();
   }
 }
 
@@ -201,14 +201,15 @@ void Worker::poll(Nanos now) {
 }
 
 void Worker::flush_idly(bool is_idle, Nanos now) {
-  if (errands_.idle_flushes.empty()) idle_flushed_at_ = now;
-  if (errands_.idle_flushes.empty() || (!is_idle && now - idle_flushed_at_ < kLongestIdleFlushNs)) {
+  if (deferred_actions_.idle_flushes.empty()) idle_flushed_at_ = now;
+  if (deferred_actions_.idle_flushes.empty() ||
+      (!is_idle && now - idle_flushed_at_ < kLongestIdleFlushNs)) {
     return;
   }
-  std::ranges::move(errands_.idle_flushes, std::back_inserter(errands_.flushes));
-  errands_.idle_flushes.clear();
+  std::ranges::move(deferred_actions_.idle_flushes, std::back_inserter(deferred_actions_.flushes));
+  deferred_actions_.idle_flushes.clear();
   idle_flushed_at_ = now;
-  do_errands();
+  do_deferred_actions();
 }
 
 void Worker::take_adopted() {
@@ -220,7 +221,7 @@ void Worker::take_adopted() {
     connections_.emplace(connection.get(), connection);
     may_doze_ &= !connection->is_remote;
     connection->outbox.open(connection->socket.get());
-    errands_.flushes.push_back(connection);
+    deferred_actions_.flushes.push_back(connection);
     try {
       poller_.add(connection->socket.get(), EPOLLIN, connection.get());
     } catch (const Error& error) {  // The kernel is short of memory.
@@ -240,7 +241,7 @@ void Worker::handle(std::span<const epoll_event> events) {
     if ((event.events & EPOLLOUT) != 0) {
       poller_.change(connection->socket.get(), EPOLLIN, connection);
       connection->outbox.unblock();
-      errands_.flushes.push_back(connection->shared_from_this());
+      deferred_actions_.flushes.push_back(connection->shared_from_this());
     }
     if (event.events != EPOLLOUT) receive(*connection, &event != &events.back());
     for (int reads = 1; options_.takes_tasks && reads < kReadsForTasks; ++reads) {
@@ -319,13 +320,13 @@ void Worker::deliver(Connection& connection, std::size_t frames, bool more_follo
     for (const Message& message : messages_) {
       board_.deliver(connection, message);
       if (should_give_way()) {
-        board_.unlock(errands_);
+        board_.unlock(deferred_actions_);
         enter();
       }
     }
     const bool may_take_more = options_.takes_tasks || now - taking_since_ < kTakingNs;
     if (options_.takes_in_first && (more_follow || frames > 0) && may_take_more) {
-      board_.unlock(errands_);
+      board_.unlock(deferred_actions_);
     } else {
       advance_and_leave();
     }
@@ -346,10 +347,10 @@ void Worker::bypass_lock(Connection& connection) {
   std::erase_if(messages_, [&](const Message& message) {
     auto chore = options_.bypass(connection.link, message, clock_now());
     if (!chore) return false;
-    errands_.chores.push_back({connection.shared_from_this(), std::move(chore)});
+    deferred_actions_.chores.push_back({connection.shared_from_this(), std::move(chore)});
     return true;
   });
-  do_errands();
+  do_deferred_actions();
 }
 
 // One with a bypass might not get the lock back.
@@ -364,7 +365,7 @@ void Worker::advance_and_leave() {
   };
   advance();
   if (should_give_way()) {  // Work that stopped for the demand thread still shares one send.
-    board_.unlock(errands_);
+    board_.unlock(deferred_actions_);
     enter();
     advance();
   }
@@ -376,12 +377,12 @@ void Worker::do_tasks_and_leave(Nanos now) {
   for (const Nanos until = now + kTasksNs; now < until;) {
     Task* const task = board_.take_task();
     if (task == nullptr) break;
-    board_.unlock(errands_);
+    board_.unlock(deferred_actions_);
     if (board_.tasks_due() <= now) options_.call_for_help();
-    std::erase_if(errands_.flushes, [](const ConnectionPtr& connection) {
+    std::erase_if(deferred_actions_.flushes, [](const ConnectionPtr& connection) {
       return is_worth_a_send(*connection) && !connection->flush();
     });
-    wake_others_(errands_);
+    wake_others_(deferred_actions_);
     task->prepare();
     now = enter();
     board_.finish_task(*task);
@@ -390,10 +391,10 @@ void Worker::do_tasks_and_leave(Nanos now) {
 }
 
 // A connection that other threads keep filling gets one write a turn, so it can't trap this one.
-void Worker::do_errands() {
+void Worker::do_deferred_actions() {
   taking_since_ = kNever;
-  auto& flushes = errands_.flushes;
-  if (options_.hands_over_bulk && errands_.moved_data) {
+  auto& flushes = deferred_actions_.flushes;
+  if (options_.hands_over_bulk && deferred_actions_.moved_data) {
     std::erase_if(flushes, [](const ConnectionPtr& connection) {
       Worker* reader = connection->lane == Lane::kBulk ? connection->reader.load() : nullptr;
       if (reader != nullptr) reader->flush_soon(connection);
@@ -402,16 +403,16 @@ void Worker::do_errands() {
   }
   std::partition(flushes.begin(), flushes.end(),
                  [](const auto& each) { return each->lane == Lane::kDemand; });
-  if (std::exchange(errands_.moved_data, false)) polling_->note_work();
+  if (std::exchange(deferred_actions_.moved_data, false)) polling_->note_work();
   std::erase_if(flushes, [&](const ConnectionPtr& connection) { return !connection->flush(); });
-  wake_others_(errands_);
-  if (errands_.chores.empty()) return;
-  board_.do_chores(errands_);
+  wake_others_(deferred_actions_);
+  if (deferred_actions_.chores.empty()) return;
+  board_.do_chores(deferred_actions_);
   polling_->note_work();
-  if (errands_.refusals.empty()) return;
+  if (deferred_actions_.refusals.empty()) return;
   enter();
-  board_.unlock(errands_);
-  wake_others_(errands_);
+  board_.unlock(deferred_actions_);
+  wake_others_(deferred_actions_);
 }
 
 void Worker::end(Connection& connection) {
@@ -442,7 +443,7 @@ bool Worker::should_poll(Nanos now) {
   const bool expects_answer = std::ranges::any_of(sources_, &WorkSource::expects_answer);
   return (polling_->should_poll(now, delay_line_.next_due(), expects_answer) && !may_doze_ &&
           !waits_for_link()) ||
-         !errands_.flushes.empty();
+         !deferred_actions_.flushes.empty();
 }
 
 bool Worker::waits_for_link() const {
@@ -457,7 +458,7 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
     until = std::min(until, due - polling_->timer_margin_ns(now));
   }
   for (WorkSource* source : sources_) until = std::min(until, source->before_sleep(now));
-  if (woken_.exchange(false) || !errands_.flushes.empty()) until = now;
+  if (woken_.exchange(false) || !deferred_actions_.flushes.empty()) until = now;
   // It will soon wake anyway, and whatever comes by then is still on its way.
   const Nanos look_at = drained_at_ + options_.delay_ns;
   const bool dozes = may_doze_ && until < look_at + options_.delay_ns / 2;

@@ -31,9 +31,9 @@ class Worker {
     Nanos lease_ns = 0;
   };
 
-  // `wake_others` does the errands that concern other threads.
+  // `wake_others` does the deferred actions that concern other threads.
   Worker(Options options, Switchboard& board, Wire& wire,
-         std::function<void(Errands&)> wake_others);
+         std::function<void(DeferredActions&)> wake_others);
 
   // The worker that is the calling thread, if it is one of this switchboard's.
   static Worker* current(const Switchboard& board);
@@ -50,7 +50,7 @@ class Worker {
   void wake_if_work_is_due_sooner();
   Poller& poller() { return poller_; }
 
-  // For its own thread. leave() also does the errands.
+  // For its own thread. leave() also does the deferred actions.
   Nanos enter() { return board_.lock(options_.is_urgent); }
   void leave();
 
@@ -73,7 +73,7 @@ class Worker {
   [[nodiscard]] bool should_give_way() const;
   void advance_and_leave();
   void do_tasks_and_leave(Nanos now);
-  void do_errands();
+  void do_deferred_actions();
   void end(Connection& connection);
   void end(Connection& connection, const std::exception& error);
   void forget_ended();
@@ -86,7 +86,7 @@ class Worker {
   const Options options_;
   Switchboard& board_;
   Wire& wire_;
-  const std::function<void(Errands&)> wake_others_;
+  const std::function<void(DeferredActions&)> wake_others_;
   bool may_doze_;                  // Whether it may leave its sockets alone: see DelayLine.
   Nanos drained_at_ = 0;           // When they were last known to hold nothing more.
   bool has_filled_inbox_ = false;  // With its last read, so that socket may hold more.
@@ -100,7 +100,7 @@ class Worker {
   absl::flat_hash_map<Connection*, ConnectionPtr> connections_;
   std::vector<ConnectionPtr> ended_;  // Kept while events or held frames may point at them.
   std::vector<Message> messages_;
-  Errands errands_;
+  DeferredActions deferred_actions_;
   std::optional<Polling> polling_;  // While its thread runs.
 
   static constexpr Nanos kAwake = 0;

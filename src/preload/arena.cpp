@@ -5,10 +5,10 @@
 #include <cstring>
 
 #include "base/no_cancellation.h"
+#include "mapping/fork_order.h"
 #include "mapping/page_map.h"
 #include "mapping/pager_socket.h"
 #include "mapping/secluded.h"
-#include "mapping/stamps.h"
 #include "preload/next.h"
 
 namespace ff::paging {
@@ -20,7 +20,7 @@ constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 // The doorbell, the brake and the stamps follow the memory.
 constexpr std::size_t kStampsOffset = Arena::kBytes + 2 * kBlockBytes;
-constexpr std::size_t kStampsBytes = Stamps::kPages * kBlockBytes;
+constexpr std::size_t kStampsBytes = ForkOrder::kPages * kBlockBytes;
 
 std::byte* reserve_addresses() {
   std::byte* base = reserve_in(kArenaZone, kStampsOffset + kStampsBytes).data();

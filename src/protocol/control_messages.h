@@ -111,9 +111,9 @@ struct Holding {
   ShardId shard = 0;
   std::uint32_t blocks = 0;
   bool is_short = false;    // It had no room for a block of the shard, and has freed none since.
-  bool is_damaged = false;  // It has damaged blocks that another server may yet mend.
+  bool is_damaged = false;  // It has damaged blocks that another server may yet repair.
   bool awaits_only_absent = false;  // Of those servers, none is up.
-  bool is_corrupt = false;  // It has a damaged block that no other server and no disk could mend.
+  bool is_corrupt = false;  // It has a damaged block that no other server and no disk could repair.
 
   FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent, is_corrupt)
   bool operator==(const Holding&) const = default;
@@ -150,13 +150,13 @@ struct Recovery {
 };
 
 // From a controller to a server, which keeps the latest: the last commit to etcd that it has seen.
-struct CommitMark {
+struct SeenCommit {
   std::uint64_t history = 0;
   std::uint64_t sequence = 0;
   std::uint64_t token = 0;
   std::uint64_t author = 0;  // One more than the id of the controller that committed it, or 0.
 
-  [[nodiscard]] bool replaces(const CommitMark& other) const {
+  [[nodiscard]] bool replaces(const SeenCommit& other) const {
     return sequence != 0 && (history != other.history || sequence > other.sequence);
   }
   FF_FIELDS(history, sequence, token, author)
@@ -176,7 +176,7 @@ struct Heartbeat {
   std::vector<NodeId> leaseholders;  // A controller may not hear these agents itself.
   std::vector<ShardRegion> rewrites;
   std::vector<Recovery> recoveries;
-  CommitMark mark;
+  SeenCommit mark;
   std::vector<ShardEpoch> given_up;   // Epochs that it asks to have ended, as their primary.
   bool goes_on = false;               // It takes this back before it saves.
   std::optional<Nanos> scrub_age_ns;  // See Scrubber::age.
@@ -217,7 +217,7 @@ struct Complaint {
 // ---- Slow servers ----
 
 // From a controller to a server, which sends it back. Only a long one shows a narrow link.
-struct Checkup {
+struct HealthCheck {
   std::uint64_t id = 0;
   std::string padding;
 

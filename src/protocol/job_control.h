@@ -6,8 +6,8 @@
 
 #include "protocol/cluster_map.h"
 #include "protocol/listing.h"
-#include "protocol/parcels.h"
 #include "protocol/region.h"
+#include "protocol/requests.h"
 #include "protocol/served_map.h"
 #include "protocol/snapshot_steps.h"
 #include "protocol/sync.h"
@@ -48,7 +48,7 @@ struct AttachCall {
   FF_FIELDS(version, credential, name, cache_blocks, prefetch, timeout_ms, job, link)
 };
 
-// The descriptors that come with its reply, in order. A doorbell for each courier follows them.
+// The descriptors that come with its reply, in order. A doorbell for each I/O worker follows them.
 enum JobFile : std::uint8_t {
   kLeasesFile,
   kCacheFile,   // CacheLayout::writable_bytes.
@@ -58,8 +58,8 @@ enum JobFile : std::uint8_t {
   kPlannerBell,
   kBeaconFile,
   kRollFile,
-  kHeirsFile,
-  kDesksFile,
+  kChildLocksFile,
+  kRequestBuffersFile,
   kJobFiles
 };
 
@@ -184,7 +184,7 @@ struct JobReply {
   JobName job;
   std::uint32_t member = 0;
   std::uint32_t start = 0;  // Of the agent, since which it has counted the stats.
-  Staff staff;
+  WorkerCounts worker_counts;
   RegionInfo region;
   FetchStats stats;
   std::uint64_t predictor_ns = 0;
@@ -198,7 +198,7 @@ struct JobReply {
   std::uint64_t reserved_bytes = 0;
   std::uint64_t reservable_bytes = 0;
 
-  FF_FIELDS(status, message, job, member, start, staff, region, stats, predictor_ns,
+  FF_FIELDS(status, message, job, member, start, worker_counts, region, stats, predictor_ns,
             predictor_bytes, listed, restored, parts, snapshot, sync, receipts, reserved_bytes,
             reservable_bytes)
 };

@@ -79,12 +79,12 @@ class CountWriter {
   CountWriter() = default;
   // For any thread.
   explicit CountWriter(JobCounters& counters) : CountWriter(counters, JobCounters::kSharedStripe) {}
-  // For the one thread that has that channel, or that desk.
+  // For the one thread that has that channel, or that request buffer.
   static CountWriter of_channel(JobCounters& counters, std::uint32_t channel) {
     return {counters, 1 + 2 * channel};
   }
-  static CountWriter of_desk(JobCounters& counters, std::uint32_t desk) {
-    return {counters, 2 + 2 * desk};
+  static CountWriter of_request_buffer(JobCounters& counters, std::uint32_t request_buffer) {
+    return {counters, 2 + 2 * request_buffer};
   }
 
   [[nodiscard]] JobCounters& counters() const { return *counters_; }

@@ -14,7 +14,7 @@ inline Nanos last_word_wait_ns(const Timing& timing) {
 }
 
 // What a server tells the controllers while it saves or loads, and so has no links. They then go on
-// awaiting it: see controller/absentees.h.
+// awaiting it: see controller/awaited_servers.h.
 struct RestartNote {
   ServerId server = 0;
   // Only in the note that says that its save is on its disk.

@@ -1,7 +1,7 @@
 #include "protocol/route_table.h"
 
 #include "protocol/keepers.h"
-#include "protocol/parcels.h"
+#include "protocol/requests.h"
 
 namespace ff {
 namespace {

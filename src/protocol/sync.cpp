@@ -16,7 +16,7 @@ void await_sync(const std::function<SyncState(std::uint64_t up_to)>& ask, Nanos 
   for (Nanos pause_ns = 4 * kMillisecond; !state.is_done();
        pause_ns = std::min(pause_ns + pause_ns / 8, kLongestPauseNs)) {
     if (state.lost != 0) throw Error(FF_DATA_LOST, state.obstacle);
-    // The first failure that it sees may have been mended since.
+    // The first failure that it sees may have been repaired since.
     if (state.failures != 0 && failures != 0 && state.failures != failures) {
       throw DiskFailure(state.obstacle);
     }

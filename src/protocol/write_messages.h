@@ -20,7 +20,7 @@ struct WriteId {
   std::uint64_t id = 0;
   std::uint32_t slot = 0;
   NodeId node = 0;
-  // Its call may go on for so long after a server last heard its agent. See server/claims.h.
+  // Its call may go on for so long after a server last heard its agent. See server/open_calls.h.
   std::uint16_t claim_seconds = 0;
 
   FF_FIELDS(id, slot, node, claim_seconds)

@@ -5,21 +5,21 @@
 
 #include "cache/cache_reader.h"
 #include "cache/row_reader.h"
-#include "protocol/desks.h"
 #include "protocol/region.h"
+#include "protocol/request_buffers.h"
 
 namespace ff {
 
 struct AgentView {
-  const Desks* desks = nullptr;
+  const RequestBuffers* request_buffers = nullptr;
   const LeaseTable* leases = nullptr;
   const RowCache* rows = nullptr;
   const CacheReader* blocks = nullptr;
   MemberId member = 0;
 
-  // See Desks::take.
-  [[nodiscard]] virtual std::uint32_t take_desk(std::uint32_t usual) const = 0;
-  // Gives the pages of a desk's room back to the system.
+  // See RequestBuffers::take.
+  [[nodiscard]] virtual std::uint32_t take_request_buffer(std::uint32_t usual) const = 0;
+  // Gives the pages of a request buffer's room back to the system.
   virtual void discard(std::span<std::byte> room) const = 0;
   // Calls `write`, unless the cache has gone with its agent.
   virtual void write_cache(absl::FunctionRef<void()> write) const = 0;

@@ -9,11 +9,11 @@ namespace {
 constexpr int kMostLooks = 4;
 // A server's message of sums must save so many blocks' bytes, which is about what it costs.
 constexpr std::size_t kLeastSavedBlocks = 1;
-// Misses are sent before all have been looked up only if they fill so many legs, as rows.
-constexpr std::size_t kLegsPerSending = 2;
+// Misses are sent before all have been looked up only if they fill so many sub-batches, as rows.
+constexpr std::size_t kSubBatchesPerSending = 2;
 // If most of so many misses have their whole blocks cached, the job reads the table by blocks.
 constexpr std::size_t kSampledMisses = 4;
-// Another reading's parcels may end after this one has looked.
+// Another reading's requests may end after this one has looked.
 constexpr Nanos kStalledPause = kMillisecond;
 
 // In place of a row that has missed.
@@ -21,8 +21,8 @@ alignas(kCacheLine) constexpr std::array<std::byte, kBlockBytes> kNoRow{};
 
 }  // namespace
 
-void BagReading::start(HeldDesk& desk, std::span<const BagPart> parts) {
-  desk_ = &desk;
+void BagReading::start(HeldRequestBuffer& request_buffer, std::span<const BagPart> parts) {
+  request_buffer_ = &request_buffer;
   parts_ = parts;
   stage_ = Stage::kLookingUp;
   looks_ = 0;
@@ -33,7 +33,7 @@ void BagReading::start(HeldDesk& desk, std::span<const BagPart> parts) {
   wanting_.clear();
   flying_.clear();
   asked_.clear();
-  sums_.reset(desk);
+  sums_.reset(request_buffer);
   sent_ = 0;
   missed_pieces_ = flying_bytes_ = bytes_to_cache_ = arrived_bytes_ = 0;
   ++round_;
@@ -64,7 +64,7 @@ ReadFailure BagReading::lacking(ff_status status) const {
 // The longest tables have most of the misses, so those travel while the others are looked up.
 // Each sending costs every server a wake-up, so the next waits until it has as much as all before.
 void BagReading::look_up(ReadingDriver& driver) {
-  const AgentView& agent = desk_->agent();
+  const AgentView& agent = request_buffer_->agent();
   turns_.resize(parts_.size());
   std::iota(turns_.begin(), turns_.end(), 0);
   std::ranges::sort(turns_, std::greater(),
@@ -86,8 +86,8 @@ void BagReading::look_up(ReadingDriver& driver) {
     saved_bytes += plan(part, table, now);
     missed_bytes += table.missed.size() * part.rows.row_bytes;
     reads += table.pieces.size();
-    const std::size_t worthwhile_bytes =
-        std::max(kLegsPerSending * desk_->leg_bytes(asked_.size()), sent_bytes);
+    const std::size_t worthwhile_bytes = std::max(
+        kSubBatchesPerSending * request_buffer_->sub_batch_bytes(asked_.size()), sent_bytes);
     if (turn != turns_.size() && missed_bytes < worthwhile_bytes) continue;
     const bool takes_sums = saved_bytes >= asked_.size() * kLeastSavedBlocks * agent.block_bytes();
     const bool is_all = asked == 0 && turn == turns_.size();
@@ -97,15 +97,15 @@ void BagReading::look_up(ReadingDriver& driver) {
     }
     sent_bytes += missed_bytes;
     missed_bytes = saved_bytes = 0;
-    desk_->post_together([&] {
+    request_buffer_->post_together([&] {
       sums_.ask();
-      send_legs(driver);
+      send_sub_batches(driver);
     });
   }
   stage_ = Stage::kConfirming;
   for (const std::uint32_t at : turns_) add_hits(parts_[at], tables_[at]);
-  agent.desks->counts().reads += reads;
-  agent.desks->counts().misses += missed_pieces_;
+  agent.request_buffers->counts().reads += reads;
+  agent.request_buffers->counts().misses += missed_pieces_;
 }
 
 void BagReading::cut(const BagPart& part, Table& table) {
@@ -123,7 +123,7 @@ void BagReading::cut(const BagPart& part, Table& table) {
 }
 
 void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
-  const AgentView& agent = desk_->agent();
+  const AgentView& agent = request_buffer_->agent();
   const RegionInfo& region = *part.rows.region;
   const std::span<const Piece> pieces = table.pieces;
   RowLookup& lookup = table.lookup.emplace(*agent.rows, region.id, region.sealed_epoch == 0);
@@ -134,8 +134,8 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
   if (!may_hit) {
     for (RowPlace& place : table.places) place.forget();
   } else if (const std::size_t bytes = lookup.find(pieces, places, RowLookup::Purpose::kRead)) {
-    agent.desks->counts().used_prefetch_bytes += bytes;
-    desk_->counts().add_to_region(region.id, Count::kUsedBytes, bytes);
+    agent.request_buffers->counts().used_prefetch_bytes += bytes;
+    request_buffer_->counts().add_to_region(region.id, Count::kUsedBytes, bytes);
   }
   Piece* const missed = missed_.data();
   std::uint32_t* const miss_of = table.miss_of.data();
@@ -153,7 +153,7 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
 
 // Once something has been asked for, only a pin is worth asking for it twice.
 bool BagReading::belongs_in_blocks(const BagPart& part, const Table& table) const {
-  const AgentView& agent = desk_->agent();
+  const AgentView& agent = request_buffer_->agent();
   if (table.missed.empty() || part.rows.is_uncached) return false;
   if (table.lookup->is_pinned()) return true;
   if (agent.blocks->is_empty() || !singles_.empty() || !sums_.is_done()) return false;
@@ -188,7 +188,7 @@ void BagReading::add_hits(const BagPart& part, Table& table) {
 // The cache moves the rows that are read most, so the bags of one that has gone are looked up
 // again.
 void BagReading::confirm_hits(ReadingDriver& driver) {
-  const AgentView& agent = desk_->agent();
+  const AgentView& agent = request_buffer_->agent();
   const bool is_last_look = ++looks_ == kMostLooks;
   const Nanos now = driver.now();
   stage_ = Stage::kFetching;
@@ -261,54 +261,55 @@ Nanos BagReading::fetch(ReadingDriver& driver) {
                want(singles_.size() - 1, bag);
              });
   Nanos due = kNever;
-  send_legs(driver);
-  for (auto leg = flying_.begin(); leg != flying_.end(); ++leg) {
-    due = std::min(due, advance(**leg, driver));
+  send_sub_batches(driver);
+  for (auto sub_batch = flying_.begin(); sub_batch != flying_.end(); ++sub_batch) {
+    due = std::min(due, advance(**sub_batch, driver));
     if (failure_.status != FF_OK) break;
-    if (!(*leg)->is_done()) continue;
-    flying_bytes_ -= (*leg)->bytes();
-    spare_legs_.push_back(std::move(*leg));
-    flying_.erase(leg);
-    return 0;  // The next leg leaves before more answers are added up.
+    if (!(*sub_batch)->is_done()) continue;
+    flying_bytes_ -= (*sub_batch)->bytes();
+    spare_sub_batches_.push_back(std::move(*sub_batch));
+    flying_.erase(sub_batch);
+    return 0;  // The next sub-batch leaves before more answers are added up.
   }
   if (failure_.status != FF_OK || (flying_.empty() && sums_.is_done())) {
     stage_ = Stage::kDone;
     return 0;
   }
   if (bytes_to_cache_ != 0) {  // It would wait otherwise.
-    desk_->make_room_in_cache(std::exchange(bytes_to_cache_, 0));
+    request_buffer_->make_room_in_cache(std::exchange(bytes_to_cache_, 0));
     return 0;
   }
   return sums_.is_stalled() ? std::min(due, driver.now() + kStalledPause) : due;
 }
 
 // A Fetch's first `advance` only asks, so nothing is delivered here.
-void BagReading::send_legs(ReadingDriver& driver) {
+void BagReading::send_sub_batches(ReadingDriver& driver) {
   while (sent_ != singles_.size()) {
-    const std::size_t window_bytes = desk_->widest_window_bytes();
+    const std::size_t window_bytes = request_buffer_->widest_window_bytes();
     const std::size_t usual_bytes = std::min(window_bytes, Fetch::kMostBytes) / 2;
     if (!flying_.empty() && flying_bytes_ + usual_bytes > window_bytes) return;
-    if (spare_legs_.empty()) spare_legs_.push_back(std::make_unique<Fetch>());
-    Fetch& leg = *flying_.emplace_back(std::move(spare_legs_.back()));
-    spare_legs_.pop_back();
-    leg.reset(*desk_, urgency_);
+    if (spare_sub_batches_.empty()) spare_sub_batches_.push_back(std::make_unique<Fetch>());
+    Fetch& sub_batch = *flying_.emplace_back(std::move(spare_sub_batches_.back()));
+    spare_sub_batches_.pop_back();
+    sub_batch.reset(*request_buffer_, urgency_);
     // A small rest is not worth messages of its own.
     const std::size_t rest_bytes = (singles_.size() - sent_) * singles_[sent_].piece.length;
     const std::size_t bytes = rest_bytes < usual_bytes * 3 / 2 ? usual_bytes * 3 / 2 : usual_bytes;
-    for (; sent_ != singles_.size() && leg.bytes() < bytes && leg.size() < Fetch::kMostPieces;
+    for (; sent_ != singles_.size() && sub_batch.bytes() < bytes &&
+           sub_batch.size() < Fetch::kMostPieces;
          ++sent_) {
       const Single& single = singles_[sent_];
-      leg.add(*parts_[single.part].rows.region, single.piece, sent_, !single.is_cached);
+      sub_batch.add(*parts_[single.part].rows.region, single.piece, sent_, !single.is_cached);
     }
-    flying_bytes_ += leg.bytes();
-    advance(leg, driver);
+    flying_bytes_ += sub_batch.bytes();
+    advance(sub_batch, driver);
   }
 }
 
-Nanos BagReading::advance(Fetch& leg, ReadingDriver& driver) {
-  const Nanos due =
-      leg.advance([&] { return driver.now(); }, [&](const Delivery& delivery) { take(delivery); });
-  if (const ReadFailure& piece = leg.failure(); piece.status != FF_OK) {
+Nanos BagReading::advance(Fetch& sub_batch, ReadingDriver& driver) {
+  const Nanos due = sub_batch.advance([&] { return driver.now(); },
+                                      [&](const Delivery& delivery) { take(delivery); });
+  if (const ReadFailure& piece = sub_batch.failure(); piece.status != FF_OK) {
     failure_ = {piece.status, singles_[piece.tag].part, piece.block};
   }
   return due;
@@ -326,7 +327,7 @@ void BagReading::take(const Delivery& delivery) {
   }
   arrived_bytes_ += delivery.size;
   if (delivery.asked) bytes_to_cache_ -= std::min(bytes_to_cache_, delivery.size);
-  desk_->cache(delivery, RowWriter::Arrival::kChosen);
+  request_buffer_->cache(delivery, RowWriter::Arrival::kChosen);
 }
 
 }  // namespace ff

@@ -23,9 +23,9 @@ struct BagPart {
 class BagReading {
  public:
   // The parts must last until it is done. If it is left before that, or has failed or declined, the
-  // desk must be released.
-  void start(HeldDesk& desk, std::span<const BagPart> parts);
-  // Returns when it is next due, if no parcel ends before that. 0: at once.
+  // request buffer must be released.
+  void start(HeldRequestBuffer& request_buffer, std::span<const BagPart> parts);
+  // Returns when it is next due, if no request ends before that. 0: at once.
   Nanos advance(ReadingDriver& driver);
 
   [[nodiscard]] bool is_done() const { return stage_ == Stage::kDone || has_declined(); }
@@ -101,8 +101,8 @@ class BagReading {
     wanting_.push_back({bag, std::exchange(singles_[single].first_bag, next)});
   }
   Nanos fetch(ReadingDriver& driver);
-  void send_legs(ReadingDriver& driver);
-  Nanos advance(Fetch& leg, ReadingDriver& driver);
+  void send_sub_batches(ReadingDriver& driver);
+  Nanos advance(Fetch& sub_batch, ReadingDriver& driver);
   void take(const Delivery& delivery);
 
   // bag_reading_plans.cpp
@@ -113,7 +113,7 @@ class BagReading {
   void choose_copies(Table& table);
   void order(std::uint32_t number, Table& table, bool takes_sums);
 
-  HeldDesk* desk_ = nullptr;
+  HeldRequestBuffer* request_buffer_ = nullptr;
   std::span<const BagPart> parts_;
   Stage stage_ = Stage::kDone;
   int looks_ = 0;
@@ -123,9 +123,9 @@ class BagReading {
 
   std::vector<Single> singles_;
   std::vector<Wanting> wanting_;
-  std::uint32_t sent_ = 0;  // The singles before this one have been given to legs.
+  std::uint32_t sent_ = 0;  // The singles before this one have been given to sub-batches.
   std::vector<std::unique_ptr<Fetch>> flying_;
-  std::vector<std::unique_ptr<Fetch>> spare_legs_;
+  std::vector<std::unique_ptr<Fetch>> spare_sub_batches_;
   SumFetch sums_;
 
   std::size_t missed_pieces_ = 0;

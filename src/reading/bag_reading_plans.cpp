@@ -18,8 +18,8 @@ void BagReading::list_misses(const BagPart& part, Table& table) {
   table.uses.clear();
   if (misses == 0) return;
   if (!part.rows.is_uncached) {
-    desk_->choose(part.rows.region->id, table.missed, part.lists.has_long_bags(),
-                  table.is_cached.data());
+    request_buffer_->choose(part.rows.region->id, table.missed, part.lists.has_long_bags(),
+                            table.is_cached.data());
   }
   const BagLists lists = table.lists;
   if (listed_.size() <= lists.starts[lists.bags]) listed_.resize(lists.starts[lists.bags] + 1);
@@ -45,7 +45,7 @@ const BagReading::Way& BagReading::way_to(const RegionInfo& region, std::uint32_
   Way& way = ways_[shard][region.sealed_epoch != 0 ? 1 : 0];
   if (way.round == round_) [[likely]]
     return way;
-  const LeaseTable& leases = *desk_->agent().leases;
+  const LeaseTable& leases = *request_buffer_->agent().leases;
   if (region.sealed_epoch == 0) {
     const auto [server, lessors] = leases.route(shard, now);
     way = {round_, server, server, lessors};
@@ -68,7 +68,8 @@ std::size_t BagReading::plan(const BagPart& part, Table& table, Nanos now) {
   for (const RowUse& use : table.uses) ++counts_[use.row];
   table.lessors.resize(misses);
   copies_.assign(misses, {});
-  ways_.resize(std::max<std::size_t>(ways_.size(), desk_->agent().leases->routes.shard_count()));
+  ways_.resize(
+      std::max<std::size_t>(ways_.size(), request_buffer_->agent().leases->routes.shard_count()));
   for (std::size_t miss = 0; miss < misses; ++miss) {
     if (table.is_cached[miss] != 0 || counts_[miss] == 0 || counts_[miss] > kMostSummedUses)
       continue;

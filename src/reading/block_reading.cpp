@@ -3,8 +3,8 @@
 namespace ff {
 namespace {
 
-constexpr std::size_t kMostLegBlocks = 4 * kExtentBlocks;
-constexpr std::size_t kLegsAhead = 4;
+constexpr std::size_t kMostSubBatchBlocks = 4 * kExtentBlocks;
+constexpr std::size_t kSubBatchesAhead = 4;
 // A prefetch's time is a mean over messages of all lengths, so it is often off by a whole miss.
 constexpr Nanos kMostMissesFromDue = 2;
 // A batch's late prefetches have become demand at their servers. It fetches them again only if none
@@ -13,17 +13,17 @@ constexpr Nanos kBatchPatienceMisses = 8;
 
 }  // namespace
 
-void BlockReading::reset(BlockReader& reader, HeldDesk& desk, const RegionInfo& region,
-                         bool is_batch) {
+void BlockReading::reset(BlockReader& reader, HeldRequestBuffer& request_buffer,
+                         const RegionInfo& region, bool is_batch) {
   reader_ = &reader;
-  desk_ = &desk;
+  request_buffer_ = &request_buffer;
   region_ = &region;
   is_batch_ = is_batch;
   is_flushed_ = false;
   offers_ = true;
-  leg_blocks_ = kExtentBlocks;
-  most_blocks_ = kLegsAhead * leg_blocks_;
-  blocks_ = blocks_come_ = legs_under_way_ = 0;
+  sub_batch_blocks_ = kExtentBlocks;
+  most_blocks_ = kSubBatchesAhead * sub_batch_blocks_;
+  blocks_ = blocks_come_ = sub_batches_under_way_ = 0;
   failure_ = {};
   unasked_.clear();
   repeated_.clear();
@@ -76,23 +76,25 @@ void BlockReading::watch(Nanos now) {
 Nanos BlockReading::advance(LeaseClock clock) {
   const Nanos now = watched_.empty() && unasked_.empty() ? 0 : reader_->now();
   watch(now);
-  while (unasked_.size() >= (is_flushed_ || (is_full() && !has_parcels()) ? 1 : leg_blocks_))
-    start_leg(now);
+  while (unasked_.size() >= (is_flushed_ || (is_full() && !has_requests()) ? 1 : sub_batch_blocks_))
+    start_sub_batch(now);
 
   Nanos due = kNever;
-  for (std::size_t at = 0; at < legs_under_way_;) {
-    Leg& leg = *legs_[at];
-    due = std::min(due, leg.fetch.advance(clock, [&](const Delivery& each) { take(leg, each); }));
-    if (leg.fetch.failure().status != FF_OK && failure_.status == FF_OK) {
-      failure_ = leg.fetch.failure();
+  for (std::size_t at = 0; at < sub_batches_under_way_;) {
+    SubBatch& sub_batch = *sub_batches_[at];
+    due = std::min(
+        due, sub_batch.fetch.advance(clock, [&](const Delivery& each) { take(sub_batch, each); }));
+    if (sub_batch.fetch.failure().status != FF_OK && failure_.status == FF_OK) {
+      failure_ = sub_batch.fetch.failure();
       cancel();
     }
-    if (!leg.fetch.is_done()) {
+    if (!sub_batch.fetch.is_done()) {
       ++at;
       continue;
     }
     // The others keep their order, so one that waits for this one's room has yet to be advanced.
-    std::rotate(legs_.begin() + at, legs_.begin() + at + 1, legs_.begin() + legs_under_way_--);
+    std::rotate(sub_batches_.begin() + at, sub_batches_.begin() + at + 1,
+                sub_batches_.begin() + sub_batches_under_way_--);
   }
   if (!repeated_.empty() && blocks_ == repeated_.size()) {
     watched_.assign(repeated_.begin(), repeated_.end());
@@ -102,33 +104,36 @@ Nanos BlockReading::advance(LeaseClock clock) {
   return watched_.empty() ? due : std::min(due, clock() + watch_until_ - now);
 }
 
-// The first legs are short, so that the servers start early.
-void BlockReading::start_leg(Nanos now) {
-  if (legs_under_way_ == legs_.size()) legs_.push_back(std::make_unique<Leg>());
-  Leg& leg = *legs_[legs_under_way_];
-  const auto end = unasked_.begin() + std::min(unasked_.size(), leg_blocks_);
-  leg.misses.assign(unasked_.begin(), end);
-  leg.begun_at = now;
-  const bool is_single = !has_parcels() && is_flushed_ && !is_long_batch(leg.misses.size());
-  leg.fetch.reset(*desk_, is_single ? Urgency::kSingle : Urgency::kBatch);
-  if (region_->sealed_epoch != 0) leg.fetch.take_relays();
-  for (std::uint32_t tag = 0; const Miss& miss : leg.misses) {
-    leg.fetch.add(*region_, desk_->agent().whole_block(miss.place.key.block), tag++);
+// The first sub-batches are short, so that the servers start early.
+void BlockReading::start_sub_batch(Nanos now) {
+  if (sub_batches_under_way_ == sub_batches_.size())
+    sub_batches_.push_back(std::make_unique<SubBatch>());
+  SubBatch& sub_batch = *sub_batches_[sub_batches_under_way_];
+  const auto end = unasked_.begin() + std::min(unasked_.size(), sub_batch_blocks_);
+  sub_batch.misses.assign(unasked_.begin(), end);
+  sub_batch.begun_at = now;
+  const bool is_single = !has_requests() && is_flushed_ && !is_long_batch(sub_batch.misses.size());
+  sub_batch.fetch.reset(*request_buffer_, is_single ? Urgency::kSingle : Urgency::kBatch);
+  if (region_->sealed_epoch != 0) sub_batch.fetch.take_relays();
+  for (std::uint32_t tag = 0; const Miss& miss : sub_batch.misses) {
+    sub_batch.fetch.add(*region_, request_buffer_->agent().whole_block(miss.place.key.block),
+                        tag++);
   }
   unasked_.erase(unasked_.begin(), end);
-  ++legs_under_way_;
+  ++sub_batches_under_way_;
   if (is_single) return;
-  most_blocks_ = std::max(desk_->window_bytes() / kBlockBytes, most_blocks_);
-  leg_blocks_ = std::clamp<std::size_t>(most_blocks_ / kLegsAhead / kExtentBlocks * kExtentBlocks,
-                                        kExtentBlocks, std::min(2 * leg_blocks_, kMostLegBlocks));
+  most_blocks_ = std::max(request_buffer_->window_bytes() / kBlockBytes, most_blocks_);
+  sub_batch_blocks_ =
+      std::clamp<std::size_t>(most_blocks_ / kSubBatchesAhead / kExtentBlocks * kExtentBlocks,
+                              kExtentBlocks, std::min(2 * sub_batch_blocks_, kMostSubBatchBlocks));
 }
 
-void BlockReading::take(Leg& leg, const Delivery& delivery) {
-  const AgentView& agent = desk_->agent();
+void BlockReading::take(SubBatch& sub_batch, const Delivery& delivery) {
+  const AgentView& agent = request_buffer_->agent();
   std::size_t at = 0;
   const auto copy_out = [&](std::optional<Stamp> asked) {
     for (; at < delivery.tags.size(); ++at) {
-      auto& [place, out] = leg.misses[delivery.tags[at]];
+      auto& [place, out] = sub_batch.misses[delivery.tags[at]];
       const Bytes block(delivery.bytes + at * agent.block_bytes(), agent.block_bytes());
       std::memcpy(std::exchange(out, nullptr), &block[place.offset], place.size);
       if (!asked ||
@@ -140,7 +145,7 @@ void BlockReading::take(Leg& leg, const Delivery& delivery) {
   };
   agent.write_cache([&] { copy_out(offers_ ? delivery.asked : std::nullopt); });
   copy_out(std::nullopt);
-  if (leg.misses.size() == 1) reader_->miss_time.add(reader_->now() - leg.begun_at);
+  if (sub_batch.misses.size() == 1) reader_->miss_time.add(reader_->now() - sub_batch.begun_at);
 }
 
 void BlockReading::note_come() {
@@ -154,9 +159,9 @@ void BlockReading::cancel() {
       if (std::exchange(miss.out, nullptr) != nullptr) cache().intake().unmark(miss.place.key);
     }
   };
-  for (const auto& leg : std::span(legs_).first(legs_under_way_)) {
-    leg->fetch.cancel();
-    unmark(leg->misses);
+  for (const auto& sub_batch : std::span(sub_batches_).first(sub_batches_under_way_)) {
+    sub_batch->fetch.cancel();
+    unmark(sub_batch->misses);
   }
   unmark(unasked_);
   unasked_.clear();
@@ -174,8 +179,9 @@ void BlockReading::start_over(const RegionInfo& region) {
   region_ = &region;
   unasked_.insert(unasked_.end(), repeated_.begin(), repeated_.end());
   unasked_.insert(unasked_.end(), watched_.begin(), watched_.end());
-  for (const auto& leg : std::span(legs_).first(std::exchange(legs_under_way_, 0))) {
-    std::ranges::copy_if(leg->misses, std::back_inserter(unasked_), &Miss::out);
+  for (const auto& sub_batch :
+       std::span(sub_batches_).first(std::exchange(sub_batches_under_way_, 0))) {
+    std::ranges::copy_if(sub_batch->misses, std::back_inserter(unasked_), &Miss::out);
   }
   repeated_.clear();
   watched_.clear();
@@ -183,7 +189,7 @@ void BlockReading::start_over(const RegionInfo& region) {
 }
 
 ReadFailure BlockReading::lacking(ff_status status) const {
-  if (has_parcels()) return legs_.front()->fetch.lacking(status);
+  if (has_requests()) return sub_batches_.front()->fetch.lacking(status);
   const Miss& miss = !watched_.empty()   ? watched_.front()
                      : !unasked_.empty() ? unasked_.front()
                                          : repeated_.at(0);

@@ -49,27 +49,28 @@ class BlockReader {
 
 class BlockReading {
  public:
-  // All three must last until it is done, or the desk has been released.
-  void reset(BlockReader& reader, HeldDesk& desk, const RegionInfo& region, bool is_batch);
+  // All three must last until it is done, or the request buffer has been released.
+  void reset(BlockReader& reader, HeldRequestBuffer& request_buffer, const RegionInfo& region,
+             bool is_batch);
   void add(const CacheReader::Place& place, std::byte* out);
   // What it fetches is not offered to the cache.
   void pass_cache_by() { offers_ = false; }
   // No more are added for now, so the last need not wait for company.
   void flush() { is_flushed_ = true; }
 
-  // Does all that can be done now. Returns when it is next due by `clock`, if no parcel ends and no
-  // prefetch arrives before that.
+  // Does all that can be done now. Returns when it is next due by `clock`, if no request ends and
+  // no prefetch arrives before that.
   Nanos advance(LeaseClock clock);
-  // Nothing more is written. It is done once `advance` has seen its parcels end.
+  // Nothing more is written. It is done once `advance` has seen its requests end.
   void cancel();
-  // Its desk has been released, and now belongs to another start of the agent.
+  // Its request buffer has been released, and now belongs to another start of the agent.
   void start_over(const RegionInfo& region);
   void fail(ff_status status);
 
-  [[nodiscard]] bool is_done() const { return blocks_ == 0 && legs_under_way_ == 0; }
+  [[nodiscard]] bool is_done() const { return blocks_ == 0 && sub_batches_under_way_ == 0; }
   // Whether more should be added only once some have come.
   [[nodiscard]] bool is_full() const { return blocks_ >= most_blocks_; }
-  [[nodiscard]] bool has_parcels() const { return legs_under_way_ != 0; }
+  [[nodiscard]] bool has_requests() const { return sub_batches_under_way_ != 0; }
   // Whether the prefetch that it needs next is still on its way.
   [[nodiscard]] bool awaits_prefetch() const {
     return !watched_.empty() && cache().due_time(watched_.front().place.key);
@@ -84,26 +85,26 @@ class BlockReading {
     CacheReader::Place place;
     std::byte* out = nullptr;  // Null once it has come.
   };
-  struct Leg {
+  struct SubBatch {
     Fetch fetch;
     std::vector<Miss> misses;
     Nanos begun_at = 0;
   };
 
-  [[nodiscard]] const CacheReader& cache() const { return *desk_->agent().blocks; }
+  [[nodiscard]] const CacheReader& cache() const { return *request_buffer_->agent().blocks; }
   [[nodiscard]] Nanos patience_for(Nanos due_in_ns) const;
   void watch(Nanos now);
-  void start_leg(Nanos now);
-  void take(Leg& leg, const Delivery& delivery);
+  void start_sub_batch(Nanos now);
+  void take(SubBatch& sub_batch, const Delivery& delivery);
   void note_come();
 
   BlockReader* reader_ = nullptr;
-  HeldDesk* desk_ = nullptr;
+  HeldRequestBuffer* request_buffer_ = nullptr;
   const RegionInfo* region_ = nullptr;
   bool is_batch_ = false;
   bool is_flushed_ = false;
   bool offers_ = true;
-  std::size_t leg_blocks_ = 0;
+  std::size_t sub_batch_blocks_ = 0;
   std::size_t most_blocks_ = 0;
   std::size_t blocks_ = 0;  // That have not come.
   std::size_t blocks_come_ = 0;
@@ -113,8 +114,8 @@ class BlockReading {
   std::vector<Miss> repeated_;  // They were being fetched already, most likely for this batch.
   std::deque<Miss> watched_;    // They are being prefetched.
   Nanos watch_until_ = 0;
-  std::vector<std::unique_ptr<Leg>> legs_;  // The rest are kept for their memory.
-  std::size_t legs_under_way_ = 0;
+  std::vector<std::unique_ptr<SubBatch>> sub_batches_;  // The rest are kept for their memory.
+  std::size_t sub_batches_under_way_ = 0;
 };
 
 }  // namespace ff

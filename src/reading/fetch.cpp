@@ -3,13 +3,14 @@
 namespace ff {
 namespace {
 
-// A full desk gets room as parcels end, but another Fetch may take them in after this one's turn.
-constexpr Nanos kFullDeskPause = kMillisecond;
+// A full request buffer gets room as requests end, but another Fetch may take them in after this
+// one's turn.
+constexpr Nanos kFullRequestBufferPause = kMillisecond;
 
 }  // namespace
 
-void Fetch::reset(HeldDesk& desk, Urgency urgency, Need need) {
-  desk_ = &desk;
+void Fetch::reset(HeldRequestBuffer& request_buffer, Urgency urgency, Need need) {
+  request_buffer_ = &request_buffer;
   urgency_ = urgency;
   need_ = need;
   has_begun_ = is_cancelled_ = takes_relays_ = false;
@@ -23,11 +24,12 @@ void Fetch::reset(HeldDesk& desk, Urgency urgency, Need need) {
 }
 
 Nanos Fetch::advance(LeaseClock clock, Recipient recipient) {
-  if (!has_begun_ && !begin()) return clock() + kFullDeskPause;
+  if (!has_begun_ && !begin()) return clock() + kFullRequestBufferPause;
   // Backwards, since a step takes out its own span, and appends any that follow from it.
   for (std::size_t at = spans_.size(); at-- > 0;) {
-    const std::uint32_t parcel = spans_[at].parcel;
-    if (parcel == kNoParcel || !desk_->desk_->parcels[parcel].has_ended()) continue;
+    const std::uint32_t request = spans_[at].request;
+    if (request == kNoRequest || !request_buffer_->request_buffer_->requests[request].has_ended())
+      continue;
     const Span span = std::exchange(spans_[at], spans_.back());
     spans_.pop_back();
     take(span, clock, recipient);
@@ -35,19 +37,20 @@ Nanos Fetch::advance(LeaseClock clock, Recipient recipient) {
   Nanos due = kNever;
   std::optional<Nanos> now;
   for (std::size_t at = spans_.size(); at-- > 0;) {
-    if (spans_[at].parcel != kNoParcel) continue;
+    if (spans_[at].request != kNoRequest) continue;
     if (!now) now = clock();
-    if (!is_cancelled_ && (spans_[at].time > *now || !desk_->has_free_parcel())) continue;
+    if (!is_cancelled_ && (spans_[at].time > *now || !request_buffer_->has_free_request()))
+      continue;
     const Span span = std::exchange(spans_[at], spans_.back());
     spans_.pop_back();
     if (!is_cancelled_) ask(span, *now);
   }
   for (const Span& span : spans_) {
-    if (span.parcel != kNoParcel || !now) continue;
-    due = std::min(due, span.time > *now ? span.time : *now + kFullDeskPause);
+    if (span.request != kNoRequest || !now) continue;
+    due = std::min(due, span.time > *now ? span.time : *now + kFullRequestBufferPause);
   }
   if (spans_.empty() && room_at_) {
-    desk_->free_room(*room_at_);
+    request_buffer_->free_room(*room_at_);
     room_at_.reset();
   }
   return due;
@@ -58,10 +61,11 @@ std::size_t Fetch::promote() {
   urgency_ = Urgency::kBatch;
   std::size_t late_bytes = 0;
   for (Span& span : spans_) {
-    if (span.parcel == kNoParcel) {
+    if (span.request == kNoRequest) {
       span.time = 0;
-    } else if (!desk_->desk_->parcels[span.parcel].has_ended() &&
-               !desk_->agent().desks->promote(desk_->number_, span.parcel)) {
+    } else if (!request_buffer_->request_buffer_->requests[span.request].has_ended() &&
+               !request_buffer_->agent().request_buffers->promote(request_buffer_->number_,
+                                                                  span.request)) {
       late_bytes += span.bytes;
     }
   }
@@ -72,7 +76,8 @@ void Fetch::cancel() {
   has_begun_ = true;
   if (std::exchange(is_cancelled_, true)) return;
   for (const Span& span : spans_) {
-    if (span.parcel != kNoParcel) desk_->agent().desks->cancel(desk_->number_, span.parcel);
+    if (span.request != kNoRequest)
+      request_buffer_->agent().request_buffers->cancel(request_buffer_->number_, span.request);
   }
 }
 

@@ -1,14 +1,14 @@
-// Brings a set of pieces from their servers. It routes them, posts a parcel for each server, checks
-// what comes back, and asks again for the rest. Rows, blocks and hints all travel this way.
+// Brings a set of pieces from their servers. It routes them, posts a request for each server,
+// checks what comes back, and asks again for the rest. Rows, blocks and hints all travel this way.
 //
-// It keeps no deadline: whoever drives it gives up by releasing the desk, or by `cancel`.
+// It keeps no deadline: whoever drives it gives up by releasing the request buffer, or by `cancel`.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include "protocol/region.h"
-#include "reading/held_desk.h"
+#include "reading/held_request_buffer.h"
 
 namespace ff {
 
@@ -38,15 +38,15 @@ struct ReadFailure {
 
 class Fetch {
  public:
-  // So that one always fits an empty desk.
+  // So that one always fits an empty request buffer.
   static constexpr std::size_t kMostPieces = 16384;
   static constexpr std::size_t kMostBytes = std::size_t{1} << 20;
 
   // Whether pieces are asked for until they come, or are dropped when they meet trouble.
   enum class Need : std::uint8_t { kRequired, kOptional };
 
-  // It must be done, or its desk must have been released.
-  void reset(HeldDesk& desk, Urgency urgency, Need need = Need::kRequired);
+  // It must be done, or its request buffer must have been released.
+  void reset(HeldRequestBuffer& request_buffer, Urgency urgency, Need need = Need::kRequired);
   // Before the first `advance`. The region must last until it is done. No server tells the node
   // when an uncached piece changes, and its delivery says that it must not be cached.
   void add(const RegionInfo& region, Piece piece, std::uint32_t tag, bool is_uncached = false) {
@@ -65,11 +65,11 @@ class Fetch {
   // Lets a crowded server send it to relays. All its pieces must be whole sealed blocks.
   void take_relays() { takes_relays_ = true; }
 
-  // Does all that can be done now. Returns when it is next due, if no parcel ends before that.
+  // Does all that can be done now. Returns when it is next due, if no request ends before that.
   Nanos advance(LeaseClock clock, Recipient recipient);
   // Somebody now waits for this prefetch. Returns the bytes that are under way as a prefetch.
   std::size_t promote();
-  // Nothing more is delivered or asked for. It is done once `advance` has seen its parcels end.
+  // Nothing more is delivered or asked for. It is done once `advance` has seen its requests end.
   void cancel();
 
   [[nodiscard]] bool is_done() const { return has_begun_ && spans_.empty(); }
@@ -86,7 +86,7 @@ class Fetch {
   [[nodiscard]] ReadFailure lacking(ff_status status) const;
 
  private:
-  static constexpr std::uint32_t kNoParcel = kDeskParcels;
+  static constexpr std::uint32_t kNoRequest = kRequestsPerBuffer;
 
   struct Entry {
     Piece piece;
@@ -113,7 +113,7 @@ class Fetch {
     std::uint32_t end = 0;
     std::uint32_t answer_at = 0;
     std::uint32_t bytes = 0;
-    std::uint32_t parcel = kNoParcel;
+    std::uint32_t request = kNoRequest;
     Troubles troubles;
     Nanos time = 0;  // When it was posted, or else when it is due to be.
     Stamp asked{};
@@ -123,7 +123,7 @@ class Fetch {
     return std::span(entries_).subspan(span.begin, span.end - span.begin);
   }
   [[nodiscard]] std::byte* room(std::uint32_t offset) const {
-    return desk_->desk_->room.data() + offset;
+    return request_buffer_->request_buffer_->room.data() + offset;
   }
 
   // fetch_asking.cpp
@@ -137,14 +137,14 @@ class Fetch {
   void count_for(ServerId server, std::uint64_t round);
   void route_to_relay(Entry& entry, const Troubles& troubles, Nanos now);
   void sort_by_server(const Span& span);
-  // Posts as many of the span's first entries as one parcel takes, and returns the rest.
-  Span post(Span span, std::uint32_t parcel);
+  // Posts as many of the span's first entries as one request takes, and returns the rest.
+  Span post(Span span, std::uint32_t request);
   void ask_later(Span span, Nanos now);
 
   // fetch_answers.cpp
   void take(Span span, LeaseClock clock, Recipient recipient);
-  void take_around_gaps(Span span, const ParcelEnd& end, const std::byte* gaps, bool was_prefetched,
-                        Nanos now, Recipient recipient);
+  void take_around_gaps(Span span, const RequestEnd& end, const std::byte* gaps,
+                        bool was_prefetched, Nanos now, Recipient recipient);
   bool matches_sum(const Span& span, const std::byte* gaps, std::uint32_t sum);
   bool has_leases(const Span& span, LeaseClock clock);
   void deliver(std::span<const Entry> entries, std::uint32_t answer_at, std::optional<Stamp> asked,
@@ -152,11 +152,11 @@ class Fetch {
   // False if the piece is not to be asked for again.
   bool meet_refusal(const Entry& entry, Reason reason, const Troubles& before, Troubles& after);
   // True if the piece may be asked for elsewhere at once.
-  bool meet_crowd(const Entry& entry, Reason reason, const ParcelEnd& end, const Troubles& before,
+  bool meet_crowd(const Entry& entry, Reason reason, const RequestEnd& end, const Troubles& before,
                   Troubles& after, Nanos now);
   void fail_at(const Entry& entry, ff_status status);
 
-  HeldDesk* desk_ = nullptr;
+  HeldRequestBuffer* request_buffer_ = nullptr;
   Urgency urgency_ = Urgency::kSingle;
   Need need_ = Need::kRequired;
   bool has_begun_ = true;

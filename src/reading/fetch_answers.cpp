@@ -1,4 +1,4 @@
-// The part of Fetch that checks what a parcel has brought, and decides what becomes of the rest.
+// The part of Fetch that checks what a request has brought, and decides what becomes of the rest.
 #include "reading/fetch.h"
 
 namespace ff {
@@ -7,18 +7,18 @@ namespace {
 constexpr int kMostReroutes = 8;
 // A server says when it has no sound copy. This ends a read whose answers are damaged on the way.
 constexpr int kMostDamagedAnswers = 8;
-// An answer lies in the cache of its courier's core.
+// An answer lies in the cache of its I/O worker's core.
 constexpr std::size_t kLookAheadBytes = 2048;
 
 }  // namespace
 
 void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
-  const AgentView& agent = desk_->agent();
-  const Parcel& parcel = desk_->desk_->parcels[span.parcel];
-  const ParcelEnd end = parcel.end;
-  const bool was_prefetched = parcel.head.urgency == Urgency::kPrefetch;
-  const std::byte* const gaps = end.has_gaps ? room(parcel.head.gaps_at) : nullptr;
-  desk_->free_parcel(span.parcel);
+  const AgentView& agent = request_buffer_->agent();
+  const Request& request = request_buffer_->request_buffer_->requests[span.request];
+  const RequestEnd end = request.end;
+  const bool was_prefetched = request.head.urgency == Urgency::kPrefetch;
+  const std::byte* const gaps = end.has_gaps ? room(request.head.gaps_at) : nullptr;
+  request_buffer_->free_request(span.request);
   if (is_cancelled_) return;
   const std::span<Entry> entries = entries_of(span);
   Troubles& troubles = span.troubles;
@@ -41,9 +41,9 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
     return fail_at(refused != entries.end() ? *refused : entries.front(), end.status);
   }
   if (!matches_sum(span, gaps, end.sum)) {
-    ++agent.desks->counts().corrupt_answers;
+    ++agent.request_buffers->counts().corrupt_answers;
     if (++troubles.damaged_answers == kMostDamagedAnswers) return fail_at(entries[0], FF_CORRUPT);
-    // The first time it asks the same copy, which thereby finds its damage and has it mended.
+    // The first time it asks the same copy, which thereby finds its damage and has it repaired.
     if (troubles.damaged_answers > 1) troubles.shunned = entries.front().server;
     return ask_later(span, clock());
   }
@@ -55,7 +55,7 @@ void Fetch::take(Span span, LeaseClock clock, Recipient recipient) {
   take_around_gaps(span, end, gaps, was_prefetched, clock(), recipient);
 }
 
-void Fetch::take_around_gaps(Span span, const ParcelEnd& end, const std::byte* gaps,
+void Fetch::take_around_gaps(Span span, const RequestEnd& end, const std::byte* gaps,
                              bool was_prefetched, Nanos now, Recipient recipient) {
   const std::span<Entry> entries = entries_of(span);
   Span rest = span;
@@ -88,25 +88,26 @@ void Fetch::take_around_gaps(Span span, const ParcelEnd& end, const std::byte* g
   }
   if (rest.end == rest.begin) return;
   if (needs_pause) return ask_later(rest, now);
-  rest.parcel = kNoParcel;
+  rest.request = kNoRequest;
   spans_.push_back(rest);
 }
 
-bool Fetch::meet_crowd(const Entry& entry, Reason reason, const ParcelEnd& end,
+bool Fetch::meet_crowd(const Entry& entry, Reason reason, const RequestEnd& end,
                        const Troubles& before, Troubles& after, Nanos now) {
   const BlockKey key{regions_[entry.region]->id, entry.piece.block};
   if (reason == Reason::kCrowded) {
-    desk_->crowds_.on_crowded(key, entry.place, {end.place, end.offers_spot}, urgency_, now);
+    request_buffer_->crowds_.on_crowded(key, entry.place, {end.place, end.offers_spot}, urgency_,
+                                        now);
     return true;
   }
   if (entry.place == kRootPlace) return false;
-  desk_->crowds_.leave(key);
+  request_buffer_->crowds_.leave(key);
   after.relays_left = before.relays_left + 1;
   return true;
 }
 
 bool Fetch::matches_sum(const Span& span, const std::byte* gaps, std::uint32_t sum) {
-  const std::size_t block_bytes = desk_->agent().block_bytes();
+  const std::size_t block_bytes = request_buffer_->agent().block_bytes();
   const std::byte* bytes = room(span.answer_at);
   const std::byte* const end = bytes + span.bytes;
   for (const std::byte* expected = bytes; const Entry& entry : entries_of(span)) {
@@ -127,7 +128,7 @@ bool Fetch::matches_sum(const Span& span, const std::byte* gaps, std::uint32_t s
 bool Fetch::has_leases(const Span& span, LeaseClock clock) {
   if (std::ranges::all_of(regions_, &RegionInfo::sealed_epoch)) return true;
   const Nanos now = clock();
-  const AgentView& agent = desk_->agent();
+  const AgentView& agent = request_buffer_->agent();
   return std::ranges::all_of(entries_of(span), [&](const Entry& entry) {
     return agent.leases->covers(entry.lessors, now);
   });
@@ -135,13 +136,13 @@ bool Fetch::has_leases(const Span& span, LeaseClock clock) {
 
 void Fetch::deliver(std::span<const Entry> entries, std::uint32_t answer_at,
                     std::optional<Stamp> asked, bool was_prefetched, Recipient recipient) {
-  if (desk_->arrived_tags_.size() < entries.size()) {
-    desk_->arrived_pieces_.resize(entries.size());
-    desk_->arrived_tags_.resize(entries.size());
+  if (request_buffer_->arrived_tags_.size() < entries.size()) {
+    request_buffer_->arrived_pieces_.resize(entries.size());
+    request_buffer_->arrived_tags_.resize(entries.size());
   }
-  Piece* const pieces = desk_->arrived_pieces_.data();
-  std::uint32_t* const tags = desk_->arrived_tags_.data();
-  const CountWriter counts = desk_->counts();
+  Piece* const pieces = request_buffer_->arrived_pieces_.data();
+  std::uint32_t* const tags = request_buffer_->arrived_tags_.data();
+  const CountWriter counts = request_buffer_->counts();
   while (!entries.empty()) {
     const std::uint16_t region = entries.front().region;
     const std::byte* const bytes = room(answer_at);
@@ -171,7 +172,7 @@ bool Fetch::meet_refusal(const Entry& entry, Reason reason, const Troubles& befo
     case Reason::kDropped:
       return need_ == Need::kRequired;
     case Reason::kRetry:
-      after.shunned = entry.server;  // It may have restarted, or be mending the block.
+      after.shunned = entry.server;  // It may have restarted, or be repairing the block.
       return true;
     case Reason::kLost:
     case Reason::kCorrupt:

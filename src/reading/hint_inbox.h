@@ -8,7 +8,7 @@
 #include <memory>
 #include <mutex>
 
-#include "reading/held_desk.h"
+#include "reading/held_request_buffer.h"
 #include "reading/row_parts.h"
 
 namespace ff {

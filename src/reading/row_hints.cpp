@@ -7,16 +7,17 @@ namespace {
 
 constexpr std::size_t kHintedAtOnce = 256;
 constexpr std::uint32_t kRememberedMisses = 16384;
-// A window has so many samples, and so many legs or more.
+// A window has so many samples, and so many sub-batches or more.
 constexpr std::size_t kWindowSamples = 128;
-constexpr std::size_t kWindowLegs = 4;
+constexpr std::size_t kWindowSubBatches = 4;
 // A full window is looked at again after an eighth of the time since a row was last seen read.
 constexpr Nanos kLeastLookPeriod = 100 * kMicrosecond;
 constexpr Nanos kMostLookPeriod = 2 * kMillisecond;
 
 }  // namespace
 
-RowHints::RowHints(HintInbox& inbox, HeldDesk& desk) : inbox_(inbox), desk_(desk) {}
+RowHints::RowHints(HintInbox& inbox, HeldRequestBuffer& request_buffer)
+    : inbox_(inbox), request_buffer_(request_buffer) {}
 
 Nanos RowHints::advance(LeaseClock clock) {
   if (inbox_.has_new()) {
@@ -24,18 +25,20 @@ Nanos RowHints::advance(LeaseClock clock) {
     if (std::exchange(is_heedless_, false)) drop_before(~std::uint64_t{0});
     inbox_.take_new();
   }
-  Nanos due = advance_legs(clock);
+  Nanos due = advance_sub_batches(clock);
   if (inbox_.oldest() != nullptr) {
-    const std::size_t window = desk_.agent().rows->hint_window_bytes();
-    const std::size_t bytes = std::min(desk_.leg_bytes(servers_), window / kWindowLegs + 1);
+    const std::size_t window = request_buffer_.agent().rows->hint_window_bytes();
+    const std::size_t bytes =
+        std::min(request_buffer_.sub_batch_bytes(servers_), window / kWindowSubBatches + 1);
     const auto is_far_ahead = [&] { return flying_bytes_ + unread_bytes_ >= window; };
     if (is_far_ahead()) follow_reader(clock());
     if (is_far_ahead()) {
       due = std::min(due, next_look_);
     } else if (flying_.empty() ||
-               (flying_bytes_ + bytes <= desk_.window_bytes() && desk_.has_free_parcel() &&
+               (flying_bytes_ + bytes <= request_buffer_.window_bytes() &&
+                request_buffer_.has_free_request() &&
                 misses_.has_room(kRememberedMisses / 4, flying_.front().first_miss))) {
-      start_leg(bytes, clock);
+      start_sub_batch(bytes, clock);
       due = 0;
     }
   }
@@ -47,24 +50,24 @@ void RowHints::publish_progress() {
   inbox_.note_progress(flying_.empty() ? position_ : flying_.front().first_position, position_);
 }
 
-Nanos RowHints::advance_legs(LeaseClock clock) {
+Nanos RowHints::advance_sub_batches(LeaseClock clock) {
   Nanos due = kNever;
   for (auto next = flying_.begin(); next != flying_.end();) {
-    const auto leg = next++;
-    Fetch& fetch = leg->fetch;
+    const auto sub_batch = next++;
+    Fetch& fetch = sub_batch->fetch;
     due = std::min(due, fetch.advance(clock, [&](const Delivery& rows) { keep(rows, clock); }));
     if (!fetch.is_done()) continue;
     for (std::uint32_t miss = 0; miss < fetch.size(); ++miss) {
-      misses_[leg->first_miss + miss].repeats = Misses::kDelivered;
+      misses_[sub_batch->first_miss + miss].repeats = Misses::kDelivered;
     }
     flying_bytes_ -= fetch.bytes();
-    ReadCounts& counts = desk_.agent().desks->counts();
+    ReadCounts& counts = request_buffer_.agent().request_buffers->counts();
     if (fetch.unasked_bytes() != 0) counts.dropped_hint_bytes += fetch.unasked_bytes();
-    if (const auto wasted = desk_.agent().rows->take_wasted_bytes()) {
+    if (const auto wasted = request_buffer_.agent().rows->take_wasted_bytes()) {
       counts.wasted_prefetch_bytes += wasted;
     }
-    leg->owners.clear();
-    spare_legs_.splice(spare_legs_.begin(), flying_, leg);
+    sub_batch->owners.clear();
+    spare_sub_batches_.splice(spare_sub_batches_.begin(), flying_, sub_batch);
   }
   publish_progress();
   return due;
@@ -73,8 +76,9 @@ Nanos RowHints::advance_legs(LeaseClock clock) {
 void RowHints::keep(const Delivery& delivery, LeaseClock clock) {
   if (!delivery.asked) return;
   const RegionInfo& region = delivery.region;
-  desk_.cache(delivery, RowWriter::Arrival::kHinted);
-  const std::size_t sample_bytes = desk_.agent().rows->hint_window_bytes() / kWindowSamples;
+  request_buffer_.cache(delivery, RowWriter::Arrival::kHinted);
+  const std::size_t sample_bytes =
+      request_buffer_.agent().rows->hint_window_bytes() / kWindowSamples;
   for (const Piece piece : delivery.pieces) {
     // Samples at even gaps could all miss a reader that skips rows in a pattern.
     const std::uint64_t chance = mix(std::uint64_t{piece.block} << 16 | piece.offset);
@@ -93,11 +97,12 @@ void RowHints::follow_reader(Nanos now) {
   bool has_expired = false;
   for (std::size_t at = unread_.size(); at-- > 0;) {
     Sample& sample = unread_[at];
-    const RowPlace place = desk_.agent().peek(sample.region, sample.is_leased, sample.piece);
+    const RowPlace place =
+        request_buffer_.agent().peek(sample.region, sample.is_leased, sample.piece);
     if (!place.is_unread()) {
       used_at_ = now;
       if (place.is_found())
-        passed = std::max(passed, at - std::min(at, kWindowSamples / kWindowLegs));
+        passed = std::max(passed, at - std::min(at, kWindowSamples / kWindowSubBatches));
     } else if (now - sample.arrived >= kUseWindow) {
       has_expired = true;
     } else if (at >= passed) {
@@ -110,31 +115,32 @@ void RowHints::follow_reader(Nanos now) {
   next_look_ = now + std::clamp((now - used_at_) / 8, kLeastLookPeriod, kMostLookPeriod);
 }
 
-void RowHints::start_leg(std::size_t bytes, LeaseClock clock) {
+void RowHints::start_sub_batch(std::size_t bytes, LeaseClock clock) {
   if (flying_.empty()) misses_.reset(kRememberedMisses, kRememberedMisses);
-  if (spare_legs_.empty()) spare_legs_.emplace_back();
-  flying_.splice(flying_.end(), spare_legs_, spare_legs_.begin());
-  Leg& leg = flying_.back();
-  leg.first_position = position_;
-  leg.first_miss = misses_.count();
-  leg.fetch.reset(desk_, Urgency::kPrefetch, Fetch::Need::kOptional);
-  while (inbox_.oldest() != nullptr && leg.fetch.bytes() < bytes &&
-         position_ - leg.first_position < kRememberedMisses &&
+  if (spare_sub_batches_.empty()) spare_sub_batches_.emplace_back();
+  flying_.splice(flying_.end(), spare_sub_batches_, spare_sub_batches_.begin());
+  SubBatch& sub_batch = flying_.back();
+  sub_batch.first_position = position_;
+  sub_batch.first_miss = misses_.count();
+  sub_batch.fetch.reset(request_buffer_, Urgency::kPrefetch, Fetch::Need::kOptional);
+  while (inbox_.oldest() != nullptr && sub_batch.fetch.bytes() < bytes &&
+         position_ - sub_batch.first_position < kRememberedMisses &&
          misses_.has_room(kHintedAtOnce, flying_.front().first_miss)) {
-    look_up(leg, bytes - leg.fetch.bytes());
+    look_up(sub_batch, bytes - sub_batch.fetch.bytes());
   }
-  leg.end_position = position_;
-  flying_bytes_ += leg.fetch.bytes();
-  leg.fetch.advance(clock, [&](const Delivery& rows) { keep(rows, clock); });
-  servers_ = leg.fetch.servers();
+  sub_batch.end_position = position_;
+  flying_bytes_ += sub_batch.fetch.bytes();
+  sub_batch.fetch.advance(clock, [&](const Delivery& rows) { keep(rows, clock); });
+  servers_ = sub_batch.fetch.servers();
 }
 
 // About so many bytes of the oldest hint.
-void RowHints::look_up(Leg& leg, std::size_t bytes) {
-  const AgentView& agent = desk_.agent();
+void RowHints::look_up(SubBatch& sub_batch, std::size_t bytes) {
+  const AgentView& agent = request_buffer_.agent();
   const OwnedPart& rows = inbox_.oldest()->rows;
   const RegionInfo& region = *rows.part().region;
-  if (leg.owners.empty() || leg.owners.back() != rows.owner()) leg.owners.push_back(rows.owner());
+  if (sub_batch.owners.empty() || sub_batch.owners.back() != rows.owner())
+    sub_batch.owners.push_back(rows.owner());
   Cutter& cutter = cutter_ ? *cutter_ : cutter_.emplace(rows.part(), agent.block_bytes());
   RowLookup lookup(*agent.rows, region.id, region.sealed_epoch == 0);
   const bool has_short_rows = rows.part().stops == nullptr && !lookup.is_pinned();
@@ -156,7 +162,7 @@ void RowHints::look_up(Leg& leg, std::size_t bytes) {
     const Misses::Miss* const earlier = misses_.find(region.id, piece);
     if (earlier != nullptr && earlier->repeats != Misses::kDelivered) continue;
     misses_.add(region.id, piece, {}, 0);
-    leg.fetch.add(region, piece, 0);
+    sub_batch.fetch.add(region, piece, 0);
   }
   move_to(cutter.ranges_done());
 }
@@ -175,8 +181,9 @@ void RowHints::drop_before(std::uint64_t position) {
     const RowPart& part = hint.rows.part();
     const std::size_t first = position_ - hint.position;
     const std::size_t end = std::min(position, hint.end()) - hint.position;
-    desk_.agent().desks->counts().dropped_hint_bytes += part.slice(first, end - first).bytes();
-    cutter_.emplace(part, desk_.agent().block_bytes()).skip_to(end);
+    request_buffer_.agent().request_buffers->counts().dropped_hint_bytes +=
+        part.slice(first, end - first).bytes();
+    cutter_.emplace(part, request_buffer_.agent().block_bytes()).skip_to(end);
     move_to(end);
   }
 }
@@ -184,23 +191,25 @@ void RowHints::drop_before(std::uint64_t position) {
 void RowHints::overtake(const Overtaking& read) {
   inbox_.take_new();
   std::size_t late_bytes = 0;
-  for (Leg& leg : flying_) late_bytes += leg.meets(read) ? leg.fetch.promote() : 0;
-  desk_.agent().desks->counts().late_prefetch_bytes += late_bytes;
+  for (SubBatch& sub_batch : flying_)
+    late_bytes += sub_batch.meets(read) ? sub_batch.fetch.promote() : 0;
+  request_buffer_.agent().request_buffers->counts().late_prefetch_bytes += late_bytes;
   drop_before(read.end);
   publish_progress();
 }
 
 bool RowHints::is_bringing(const Overtaking& read) const {
-  return std::ranges::any_of(flying_, [&](const Leg& leg) { return leg.meets(read); });
+  return std::ranges::any_of(flying_,
+                             [&](const SubBatch& sub_batch) { return sub_batch.meets(read); });
 }
 
 void RowHints::drop_all() {
   inbox_.take_new();
   drop_before(~std::uint64_t{0});
-  forget_legs();
+  forget_sub_batches();
 }
 
-void RowHints::forget_legs() {
+void RowHints::forget_sub_batches() {
   flying_.clear();
   unread_.clear();
   flying_bytes_ = unread_bytes_ = 0;

@@ -20,24 +20,24 @@ inline constexpr Nanos kMostOvertakingNs = 50 * kMillisecond;
 // For one thread at a time.
 class RowHints {
  public:
-  RowHints(HintInbox& inbox, HeldDesk& desk);
+  RowHints(HintInbox& inbox, HeldRequestBuffer& request_buffer);
 
-  // Returns when it is next due, if no parcel ends and no hint comes before that.
+  // Returns when it is next due, if no request ends and no hint comes before that.
   Nanos advance(LeaseClock clock);
   // Drops the hints that the read has come to, and promotes those that are under way.
   void overtake(const Overtaking& read);
   // The read should wait until this is false, and then finds those rows in the cache.
   [[nodiscard]] bool is_bringing(const Overtaking& read) const;
   // The part of `advance` that takes in answers.
-  Nanos advance_legs(LeaseClock clock);
-  // For a desk that is released. The second drops the hints that wait too.
-  void forget_legs();
+  Nanos advance_sub_batches(LeaseClock clock);
+  // For a request buffer that is released. The second drops the hints that wait too.
+  void forget_sub_batches();
   void drop_all();
 
   [[nodiscard]] bool is_idle() const { return flying_.empty() && inbox_.oldest() == nullptr; }
 
  private:
-  struct Leg {
+  struct SubBatch {
     std::uint64_t first_position = 0;
     std::uint64_t end_position = 0;
     std::uint32_t first_miss = 0;
@@ -59,22 +59,22 @@ class RowHints {
 
   void keep(const Delivery& delivery, LeaseClock clock);
   void follow_reader(Nanos now);
-  void start_leg(std::size_t bytes, LeaseClock clock);
-  void look_up(Leg& leg, std::size_t bytes);
+  void start_sub_batch(std::size_t bytes, LeaseClock clock);
+  void look_up(SubBatch& sub_batch, std::size_t bytes);
   // Moves on to the oldest hint's range with this index, which may be its end.
   void move_to(std::size_t range);
   void drop_before(std::uint64_t position);
   void publish_progress();
 
   HintInbox& inbox_;
-  HeldDesk& desk_;
+  HeldRequestBuffer& request_buffer_;
   std::optional<Cutter> cutter_;  // Of the oldest hint.
   std::uint64_t position_ = 0;    // Of the next range to look up.
   Misses misses_;
-  std::list<Leg> flying_;
-  std::list<Leg> spare_legs_;
+  std::list<SubBatch> flying_;
+  std::list<SubBatch> spare_sub_batches_;
   std::size_t flying_bytes_ = 0;
-  std::size_t servers_ = 1;  // That the last leg went to.
+  std::size_t servers_ = 1;  // That the last sub-batch went to.
 
   std::vector<Sample> unread_;  // The oldest is first.
   std::size_t unread_bytes_ = 0;

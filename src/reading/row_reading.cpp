@@ -32,8 +32,9 @@ void note_misses(const AgentView& agent, const RowPart& part, std::span<const Pi
 
 }  // namespace
 
-void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_awaited) {
-  desk_ = &desk;
+void RowReading::start(HeldRequestBuffer& request_buffer, std::span<const RowPart> parts,
+                       bool is_awaited) {
+  request_buffer_ = &request_buffer;
   parts_ = parts;
   is_awaited_ = is_awaited;
   failure_ = {};
@@ -50,7 +51,7 @@ void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_a
     most_pieces += part.ids.size() * (2 + part.row_bytes / kBlockBytes);
     if (part.stops != nullptr) most_pieces += kPiecesAtOnce;
   }
-  const std::size_t remembered = desk.agent().cache_bytes() / kCacheBytesPerMiss;
+  const std::size_t remembered = request_buffer.agent().cache_bytes() / kCacheBytesPerMiss;
   misses_.reset(std::clamp(std::bit_floor(remembered), 2 * kPiecesAtOnce, kMostMisses),
                 most_pieces);
   if (const std::size_t size = std::min(most_pieces + 2, kPiecesAtOnce); pieces_.size() < size) {
@@ -60,7 +61,7 @@ void RowReading::start(HeldDesk& desk, std::span<const RowPart> parts, bool is_a
     pieces_.resize(size);
   }
   part_ = 0;
-  if (!parts.empty()) cutter_ = Cutter(parts.front(), desk.agent().block_bytes());
+  if (!parts.empty()) cutter_ = Cutter(parts.front(), request_buffer.agent().block_bytes());
   pass_finished_parts();
 }
 
@@ -70,13 +71,13 @@ Nanos RowReading::advance(ReadingDriver& driver, RowSink& sink) {
   } else if (may_look_up()) {
     look_up_more(driver, sink);
   }
-  send_legs(driver, sink, !may_look_up());
+  send_sub_batches(driver, sink, !may_look_up());
   for (const Run& run : runs_) {
     sink.take_hits(run.lookup, pieces_of(run), &places_[run.begin], &excerpts_[run.begin]);
   }
   // Answers wait until the hits are confirmed, since caching them could push those out.
   if (!runs_.empty()) return 0;
-  const Nanos due = advance_legs(driver, sink);
+  const Nanos due = advance_sub_batches(driver, sink);
   if (is_done()) report_counts(driver);
   return may_look_up() ? 0 : due;
 }
@@ -84,8 +85,9 @@ Nanos RowReading::advance(ReadingDriver& driver, RowSink& sink) {
 void RowReading::promote() {
   if (std::exchange(is_awaited_, true)) return;
   std::size_t late_bytes = 0;
-  for (const auto& leg : flying_) late_bytes += leg->fetch.promote();
-  if (late_bytes != 0) desk_->agent().desks->counts().late_prefetch_bytes += late_bytes;
+  for (const auto& sub_batch : flying_) late_bytes += sub_batch->fetch.promote();
+  if (late_bytes != 0)
+    request_buffer_->agent().request_buffers->counts().late_prefetch_bytes += late_bytes;
 }
 
 ReadFailure RowReading::lacking(ff_status status) {
@@ -102,7 +104,7 @@ Urgency RowReading::urgency() const {
 
 // The agent counts a watched call's reads by their events.
 void RowReading::report_counts(const ReadingDriver& driver) {
-  ReadCounts& counts = desk_->agent().desks->counts();
+  ReadCounts& counts = request_buffer_->agent().request_buffers->counts();
   if (used_hint_bytes_ != 0) counts.used_prefetch_bytes += std::exchange(used_hint_bytes_, 0);
   if (driver.watches_hits()) return;
   if (missed_pieces_ == 0 && unreported_reads_ < kReadsPerReport) return;
@@ -120,7 +122,7 @@ bool RowReading::may_look_up() const {
 void RowReading::pass_finished_parts() {
   while (!is_all_looked_up() && cutter_.is_done() && ++part_ != parts_.size()) {
     passed_ranges_ += parts_[part_ - 1].ids.size();
-    cutter_ = Cutter(parts_[part_], desk_->agent().block_bytes());
+    cutter_ = Cutter(parts_[part_], request_buffer_->agent().block_bytes());
   }
 }
 
@@ -129,7 +131,7 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
   std::size_t pinned_runs = 0;
   for (std::uint32_t begin = 0; begin + 2 <= pieces_.size() && !is_all_looked_up();) {
     const RegionInfo& region = *parts_[part_].region;
-    const RowLookup lookup(*desk_->agent().rows, region.id, region.sealed_epoch == 0);
+    const RowLookup lookup(*request_buffer_->agent().rows, region.id, region.sealed_epoch == 0);
     if (lookup.is_pinned() && sink.is_memory() && take_pinned(driver, lookup)) {
       pass_finished_parts();
       if (++pinned_runs == kPiecesAtOnce / kRunPieces) return;
@@ -143,23 +145,24 @@ void RowReading::look_up_more(ReadingDriver& driver, RowSink& sink) {
     const std::size_t missed = find(run);
     const LookedUp looked_up{run.part, pieces_of(run), &excerpts_[begin], &places_[begin],
                              run.lookup.is_pinned()};
-    note_misses(desk_->agent(), parts_[run.part], pieces_of(run), std::span(missed_).first(missed));
+    note_misses(request_buffer_->agent(), parts_[run.part], pieces_of(run),
+                std::span(missed_).first(missed));
     const std::size_t left = driver.screen(looked_up, std::span(missed_).first(missed));
     add_misses(run, left, sink);
     if (missed != count) runs_.push_back(run);
     if (!driver.watches_hits()) unreported_reads_ += count - missed + left;
     begin += count;
-    send_legs(driver, sink, false);
+    send_sub_batches(driver, sink, false);
     // The window is full, so the network is idle from when its answers come until they are taken.
-    if (!flying_.empty() && unsent_bytes_ >= desk_->leg_bytes(servers_)) return;
+    if (!flying_.empty() && unsent_bytes_ >= request_buffer_->sub_batch_bytes(servers_)) return;
   }
 }
 
 bool RowReading::take_pinned(ReadingDriver& driver, const RowLookup& lookup) {
   const RowPart next = cutter_.next(2 * kRunPieces);
   if (next.region->sealed_epoch == 0 || driver.watches_hits()) return false;
-  const Copied copied = copy_pinned(*desk_->agent().rows, lookup.pinned(), lookup.dropped(), next,
-                                    CopyRows::address_of(next.at));
+  const Copied copied = copy_pinned(*request_buffer_->agent().rows, lookup.pinned(),
+                                    lookup.dropped(), next, CopyRows::address_of(next.at));
   if (copied.ranges == 0 || !lookup.is_undisturbed() || !driver.may_hit()) return false;
   cutter_.pass(copied.ranges, copied.bytes);
   unreported_reads_ += copied.ranges;
@@ -171,7 +174,7 @@ std::size_t RowReading::find(Run& run) {
   if (const std::size_t bytes =
           run.lookup.find(pieces_of(run), places, RowLookup::Purpose::kRead)) {
     used_hint_bytes_ += bytes;
-    desk_->counts().add_to_region(parts_[run.part].region->id, Count::kUsedBytes, bytes);
+    request_buffer_->counts().add_to_region(parts_[run.part].region->id, Count::kUsedBytes, bytes);
   }
   std::uint16_t* const missed = missed_.data();
   std::size_t count = 0;
@@ -196,7 +199,7 @@ void RowReading::add_misses(const Run& run, std::size_t count, RowSink& sink) {
     Excerpt excerpt = excerpts_[run.begin + index];
     if (run.lookup.is_pinned(piece.block) && !parts_[run.part].is_uncached) {
       excerpt.skip += piece.offset;
-      piece = desk_->agent().whole_block(piece.block);
+      piece = request_buffer_->agent().whole_block(piece.block);
     }
     if (Misses::Miss* earlier = misses_.find(region, piece)) {
       if (earlier->repeats != Misses::kDelivered) {
@@ -217,7 +220,7 @@ void RowReading::add_misses(const Run& run, std::size_t count, RowSink& sink) {
 
 // The cache moves the rows that are read most, so one that has gone is looked for once more.
 void RowReading::confirm_hits(ReadingDriver& driver, RowSink& sink) {
-  const AgentView& agent = desk_->agent();
+  const AgentView& agent = request_buffer_->agent();
   const bool is_last_look = std::exchange(is_second_look_, true);
   std::optional<Nanos> now;
   for (Run& run : runs_) {
@@ -250,41 +253,42 @@ void RowReading::confirm_hits(ReadingDriver& driver, RowSink& sink) {
   std::erase_if(runs_, [](const Run& run) { return run.begin == run.end; });
 }
 
-// ---- Legs ----
+// ---- SubBatches ----
 
-void RowReading::send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all) {
+void RowReading::send_sub_batches(ReadingDriver& driver, RowSink& sink, bool sends_all) {
   while (unsent_bytes_ != 0 && failure_.status == FF_OK) {
-    const std::size_t usual_bytes = desk_->leg_bytes(servers_);
+    const std::size_t usual_bytes = request_buffer_->sub_batch_bytes(servers_);
     if (!sends_all && unsent_bytes_ < usual_bytes) return;
     // A small rest is not worth messages of its own.
     const std::size_t bytes = unsent_bytes_ < usual_bytes * 3 / 2 ? unsent_bytes_ : usual_bytes;
-    if (flying_bytes_ + usual_bytes > desk_->window_bytes()) return;
-    if (spare_legs_.empty()) spare_legs_.push_back(std::make_unique<Leg>());
-    Leg& leg = *flying_.emplace_back(std::move(spare_legs_.back()));
-    spare_legs_.pop_back();
-    leg.first_miss = sent_;
-    leg.fetch.reset(*desk_, urgency());
-    for (; leg.fetch.bytes() < bytes && leg.fetch.size() < Fetch::kMostPieces; ++sent_) {
+    if (flying_bytes_ + usual_bytes > request_buffer_->window_bytes()) return;
+    if (spare_sub_batches_.empty()) spare_sub_batches_.push_back(std::make_unique<SubBatch>());
+    SubBatch& sub_batch = *flying_.emplace_back(std::move(spare_sub_batches_.back()));
+    spare_sub_batches_.pop_back();
+    sub_batch.first_miss = sent_;
+    sub_batch.fetch.reset(*request_buffer_, urgency());
+    for (; sub_batch.fetch.bytes() < bytes && sub_batch.fetch.size() < Fetch::kMostPieces;
+         ++sent_) {
       const RowPart& part = parts_[misses_[sent_].part];
-      leg.fetch.add(*part.region, misses_[sent_].piece, sent_, part.is_uncached);
+      sub_batch.fetch.add(*part.region, misses_[sent_].piece, sent_, part.is_uncached);
     }
-    unsent_bytes_ -= leg.fetch.bytes();
-    flying_bytes_ += leg.fetch.bytes();
-    advance(leg, driver, sink);
-    servers_ = leg.fetch.servers();
+    unsent_bytes_ -= sub_batch.fetch.bytes();
+    flying_bytes_ += sub_batch.fetch.bytes();
+    advance(sub_batch, driver, sink);
+    servers_ = sub_batch.fetch.servers();
   }
 }
 
-Nanos RowReading::advance(Leg& leg, ReadingDriver& driver, RowSink& sink) {
-  const Nanos due = leg.fetch.advance([&] { return driver.now(); },
-                                      [&](const Delivery& delivery) {
-                                        sink.take_answers(delivery, misses_);
-                                        arrived_bytes_ += delivery.size;
-                                        if (delivery.was_prefetched)
-                                          prefetched_bytes_ += delivery.size;
-                                        desk_->cache(delivery, RowWriter::Arrival::kDemanded);
-                                      });
-  if (const ReadFailure& piece = leg.fetch.failure(); piece.status != FF_OK) {
+Nanos RowReading::advance(SubBatch& sub_batch, ReadingDriver& driver, RowSink& sink) {
+  const Nanos due =
+      sub_batch.fetch.advance([&] { return driver.now(); },
+                              [&](const Delivery& delivery) {
+                                sink.take_answers(delivery, misses_);
+                                arrived_bytes_ += delivery.size;
+                                if (delivery.was_prefetched) prefetched_bytes_ += delivery.size;
+                                request_buffer_->cache(delivery, RowWriter::Arrival::kDemanded);
+                              });
+  if (const ReadFailure& piece = sub_batch.fetch.failure(); piece.status != FF_OK) {
     failure_ = {piece.status, misses_[piece.tag].part, piece.block};
   }
   return due;
@@ -297,22 +301,23 @@ std::size_t RowReading::bytes_to_come() const {
   return unsent_bytes_ + flying_bytes_ + unknown;
 }
 
-Nanos RowReading::advance_legs(ReadingDriver& driver, RowSink& sink) {
+Nanos RowReading::advance_sub_batches(ReadingDriver& driver, RowSink& sink) {
   Nanos due = kNever;
-  for (auto leg = flying_.begin(); leg != flying_.end() && failure_.status == FF_OK;) {
-    due = std::min(due, advance(**leg, driver, sink));
-    if (!(*leg)->fetch.is_done()) {
-      ++leg;
+  for (auto sub_batch = flying_.begin(); sub_batch != flying_.end() && failure_.status == FF_OK;) {
+    due = std::min(due, advance(**sub_batch, driver, sink));
+    if (!(*sub_batch)->fetch.is_done()) {
+      ++sub_batch;
       continue;
     }
-    retried_pieces_ += (*leg)->fetch.retried_pieces();
-    flying_bytes_ -= (*leg)->fetch.bytes();
-    spare_legs_.push_back(std::move(*leg));
-    leg = flying_.erase(leg);
+    retried_pieces_ += (*sub_batch)->fetch.retried_pieces();
+    flying_bytes_ -= (*sub_batch)->fetch.bytes();
+    spare_sub_batches_.push_back(std::move(*sub_batch));
+    sub_batch = flying_.erase(sub_batch);
     if (is_awaited_ && !is_all_looked_up() && 2 * cutter_.ranges_done() < parts_[part_].ids.size())
-      desk_->widen_for(arrived_bytes_);
-    if (is_awaited_ && bytes_to_come() >= kLongReadBytes) desk_->widen_for(bytes_to_come());
-    if (unsent_bytes_ != 0) return 0;  // The next leg leaves before more answers are copied.
+      request_buffer_->widen_for(arrived_bytes_);
+    if (is_awaited_ && bytes_to_come() >= kLongReadBytes)
+      request_buffer_->widen_for(bytes_to_come());
+    if (unsent_bytes_ != 0) return 0;  // The next sub-batch leaves before more answers are copied.
   }
   return due;
 }

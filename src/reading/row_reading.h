@@ -1,8 +1,8 @@
 // One call's read of many ranges of many regions.
 //
 // It looks a few thousand pieces up at a time, and sends for the misses before it copies the hits.
-// Misses leave in *legs*, each one Fetch, so that the first answers are checked and copied while
-// later ones travel. It does no I/O and reads no clock, and the simulator runs it too.
+// Misses leave in *sub-batches*, each one Fetch, so that the first answers are checked and copied
+// while later ones travel. It does no I/O and reads no clock, and the simulator runs it too.
 #pragma once
 
 #include <memory>
@@ -51,9 +51,9 @@ class ReadingDriver {
 class RowReading {
  public:
   // The parts and their ids must last until it is done. If it is left before that, or has failed,
-  // the desk must be released.
-  void start(HeldDesk& desk, std::span<const RowPart> parts, bool is_awaited);
-  // Returns when it is next due, if no parcel ends before that. 0: at once.
+  // the request buffer must be released.
+  void start(HeldRequestBuffer& request_buffer, std::span<const RowPart> parts, bool is_awaited);
+  // Returns when it is next due, if no request ends before that. 0: at once.
   Nanos advance(ReadingDriver& driver, RowSink& sink);
   // Somebody waits for it from now on, so it is no prefetch any more.
   void promote();
@@ -69,7 +69,7 @@ class RowReading {
   [[nodiscard]] ReadFailure lacking(ff_status status);
 
   [[nodiscard]] bool is_awaited() const { return is_awaited_; }
-  // Of the parcels that it would now post.
+  // Of the requests that it would now post.
   [[nodiscard]] Urgency urgency() const;
   [[nodiscard]] std::size_t missed_pieces() const { return missed_pieces_; }
   [[nodiscard]] bool has_unconfirmed_hits() const { return !runs_.empty(); }
@@ -85,7 +85,7 @@ class RowReading {
     std::uint32_t end;
     RowLookup lookup;
   };
-  struct Leg {
+  struct SubBatch {
     std::uint32_t first_miss = 0;
     Fetch fetch;
   };
@@ -105,13 +105,13 @@ class RowReading {
   void add_misses(const Run& run, std::size_t count, RowSink& sink);
   void confirm_hits(ReadingDriver& driver, RowSink& sink);
 
-  void send_legs(ReadingDriver& driver, RowSink& sink, bool sends_all);
-  Nanos advance(Leg& leg, ReadingDriver& driver, RowSink& sink);
+  void send_sub_batches(ReadingDriver& driver, RowSink& sink, bool sends_all);
+  Nanos advance(SubBatch& sub_batch, ReadingDriver& driver, RowSink& sink);
   [[nodiscard]] std::size_t bytes_to_come() const;
-  Nanos advance_legs(ReadingDriver& driver, RowSink& sink);
+  Nanos advance_sub_batches(ReadingDriver& driver, RowSink& sink);
   void report_counts(const ReadingDriver& driver);
 
-  HeldDesk* desk_ = nullptr;
+  HeldRequestBuffer* request_buffer_ = nullptr;
   std::span<const RowPart> parts_;
   bool is_awaited_ = true;
   ReadFailure failure_;
@@ -129,10 +129,10 @@ class RowReading {
   bool is_second_look_ = false;
 
   Misses misses_;
-  std::uint32_t sent_ = 0;                    // The misses before this one have been given to legs.
-  std::vector<std::unique_ptr<Leg>> flying_;  // The oldest is first.
-  std::vector<std::unique_ptr<Leg>> spare_legs_;
-  std::size_t servers_ = 1;  // That the last leg went to.
+  std::uint32_t sent_ = 0;  // The misses before this one have been given to sub-batches.
+  std::vector<std::unique_ptr<SubBatch>> flying_;  // The oldest is first.
+  std::vector<std::unique_ptr<SubBatch>> spare_sub_batches_;
+  std::size_t servers_ = 1;  // That the last sub-batch went to.
 
   std::size_t missed_pieces_ = 0;
   std::size_t refused_hits_ = 0;

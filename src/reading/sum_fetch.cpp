@@ -5,7 +5,7 @@ namespace {
 
 // A shorter message costs its two ends more in system calls than in bytes.
 constexpr std::size_t kLeastFlightBytes = 8 * kBlockBytes;
-// An answer lies in the cache of its courier's core.
+// An answer lies in the cache of its I/O worker's core.
 constexpr std::size_t kAnswerAheadBytes = 2048;
 
 bool has_come(const std::byte* gaps, std::size_t piece) {
@@ -14,8 +14,8 @@ bool has_come(const std::byte* gaps, std::size_t piece) {
 
 }  // namespace
 
-void SumFetch::reset(HeldDesk& desk) {
-  desk_ = &desk;
+void SumFetch::reset(HeldRequestBuffer& request_buffer) {
+  request_buffer_ = &request_buffer;
   tables_.clear();
   for (Queue& queue : queues_) {
     queue.sums.clear();
@@ -28,17 +28,17 @@ void SumFetch::reset(HeldDesk& desk) {
 }
 
 void SumFetch::ask() {
-  while (!servers_.empty() && desk_->has_free_parcel()) {
-    const std::size_t window_bytes = desk_->widest_window_bytes();
+  while (!servers_.empty() && request_buffer_->has_free_request()) {
+    const std::size_t window_bytes = request_buffer_->widest_window_bytes();
     if (flying_bytes_ >= window_bytes) return;
     const ServerId server = servers_[turn_ %= servers_.size()];
     Queue& queue = queues_[server];
     Flight flight =
         next_flight(server, std::max(window_bytes / (2 * servers_.size()), kLeastFlightBytes));
-    const auto room_at = desk_->reserve(flight.bytes());
+    const auto room_at = request_buffer_->reserve(flight.bytes());
     if (!room_at) return;
     flight.room_at = *room_at;
-    flight.parcel = desk_->take_parcel();
+    flight.request = request_buffer_->take_request();
     post(flights_.emplace_back(flight));
     flying_bytes_ += flight.bytes();
     queue.posted_members += flight.members;
@@ -53,9 +53,9 @@ void SumFetch::ask() {
 
 SumFetch::Flight SumFetch::next_flight(ServerId server, std::size_t most_bytes) const {
   const Queue& queue = queues_[server];
-  most_bytes =
-      std::min<std::size_t>({most_bytes, most_answer_bytes(Urgency::kBatch),
-                             desk_->agent().leases->routes.advised_bytes(Urgency::kBatch)});
+  most_bytes = std::min<std::size_t>(
+      {most_bytes, most_answer_bytes(Urgency::kBatch),
+       request_buffer_->agent().leases->routes.advised_bytes(Urgency::kBatch)});
   const auto rest = std::span(queue.sums).subspan(queue.posted_sums);
   Flight flight{.server = server,
                 .first_sum = static_cast<std::uint32_t>(queue.posted_sums),
@@ -77,9 +77,9 @@ SumFetch::Flight SumFetch::next_flight(ServerId server, std::size_t most_bytes) 
 }
 
 void SumFetch::post(const Flight& flight) {
-  Desk& desk = desk_->desk();
-  auto* part = reinterpret_cast<ParcelPart*>(&desk.room[flight.parts_at()]) - 1;
-  auto* routed = reinterpret_cast<RoutedPiece*>(&desk.room[flight.pieces_at()]);
+  RequestBuffer& request_buffer = request_buffer_->request_buffer();
+  auto* part = reinterpret_cast<RequestPart*>(&request_buffer.room[flight.parts_at()]) - 1;
+  auto* routed = reinterpret_cast<RoutedPiece*>(&request_buffer.room[flight.pieces_at()]);
   const Member* member = members_of(flight).data();
   for (std::uint32_t last_table = ~0U; const Sum& sum : sums_of(flight)) {
     if (std::exchange(last_table, sum.table) != sum.table) {
@@ -94,21 +94,21 @@ void SumFetch::post(const Flight& flight) {
                    piece.length, static_cast<ShardId>(member->lessors.shard)};
     }
   }
-  desk.parcels[flight.parcel].head = {.server = flight.server,
-                                      .urgency = Urgency::kBatch,
-                                      .parts = flight.parts,
-                                      .parts_at = flight.parts_at(),
-                                      .pieces = flight.members,
-                                      .pieces_at = flight.pieces_at(),
-                                      .answer_bytes = flight.answer_bytes,
-                                      .answer_at = flight.room_at,
-                                      .gaps_at = flight.gaps_at()};
-  desk_->post(flight.parcel);
+  request_buffer.requests[flight.request].head = {.server = flight.server,
+                                                  .urgency = Urgency::kBatch,
+                                                  .parts = flight.parts,
+                                                  .parts_at = flight.parts_at(),
+                                                  .pieces = flight.members,
+                                                  .pieces_at = flight.pieces_at(),
+                                                  .answer_bytes = flight.answer_bytes,
+                                                  .answer_at = flight.room_at,
+                                                  .gaps_at = flight.gaps_at()};
+  request_buffer_->post(flight.request);
 }
 
 void SumFetch::take(LeaseClock clock, LeftOut left_out) {
   for (std::size_t at = 0; at < flights_.size();) {
-    if (!desk_->desk().parcels[flights_[at].parcel].has_ended()) {
+    if (!request_buffer_->request_buffer().requests[flights_[at].request].has_ended()) {
       ++at;
       continue;
     }
@@ -117,17 +117,17 @@ void SumFetch::take(LeaseClock clock, LeftOut left_out) {
     flying_bytes_ -= flight.bytes();
     ask();  // The next leave before this one is added up.
     take(flight, clock, left_out);
-    desk_->free_parcel(flight.parcel);
-    desk_->free_room(flight.room_at);
+    request_buffer_->free_request(flight.request);
+    request_buffer_->free_room(flight.room_at);
   }
   ask();
 }
 
 // As for any piece, only leases show that the server was still the primary.
-bool SumFetch::is_good(const Flight& flight, const ParcelEnd& end, const std::byte* gaps,
+bool SumFetch::is_good(const Flight& flight, const RequestEnd& end, const std::byte* gaps,
                        LeaseClock clock) const {
-  const AgentView& agent = desk_->agent();
-  const std::byte* bytes = &desk_->desk().room[flight.room_at];
+  const AgentView& agent = request_buffer_->agent();
+  const std::byte* bytes = &request_buffer_->request_buffer().room[flight.room_at];
   std::uint32_t check = end.sum;
   for (std::size_t next = 0; const Sum& sum : sums_of(flight)) {
     expect_bytes({bytes + kAnswerAheadBytes, bytes_of(sum)});
@@ -138,7 +138,7 @@ bool SumFetch::is_good(const Flight& flight, const ParcelEnd& end, const std::by
     check -= own.of({std::exchange(bytes, bytes + bytes_of(sum)), bytes_of(sum)});
   }
   if (check != 0) {
-    ++agent.desks->counts().corrupt_answers;
+    ++agent.request_buffers->counts().corrupt_answers;
     return false;
   }
   const Nanos now = clock();
@@ -149,11 +149,11 @@ bool SumFetch::is_good(const Flight& flight, const ParcelEnd& end, const std::by
 }
 
 void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
-  Desk& desk = desk_->desk();
-  const ParcelEnd end = desk.parcels[flight.parcel].end;
-  const std::byte* const gaps = end.has_gaps ? &desk.room[flight.gaps_at()] : nullptr;
+  RequestBuffer& request_buffer = request_buffer_->request_buffer();
+  const RequestEnd end = request_buffer.requests[flight.request].end;
+  const std::byte* const gaps = end.has_gaps ? &request_buffer.room[flight.gaps_at()] : nullptr;
   const bool is_usable = end.status == FF_OK && is_good(flight, end, gaps, clock);
-  const std::byte* bytes = &desk.room[flight.room_at];
+  const std::byte* bytes = &request_buffer.room[flight.room_at];
   for (std::size_t next = 0, uncounted_bytes = 0; const Sum& sum : sums_of(flight)) {
     std::uint32_t rows = sum.rows;
     for (std::size_t at = next; at < next + sum.rows && (gaps != nullptr || !is_usable); ++at) {
@@ -169,8 +169,9 @@ void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
       summed_rows_ += rows;
     }
     if (&sum == &sums_of(flight).back() || (&sum)[1].table != sum.table) {
-      desk_->counts().note_fetched(tables_[sum.table].region, flight.server,
-                                   std::exchange(uncounted_bytes, 0), /*is_prefetch=*/false);
+      request_buffer_->counts().note_fetched(tables_[sum.table].region, flight.server,
+                                             std::exchange(uncounted_bytes, 0),
+                                             /*is_prefetch=*/false);
     }
     next += sum.rows;
     bytes += bytes_of(sum);

@@ -1,5 +1,5 @@
 // Asks servers for sums of rows, once. A row that is not in a good sum, for whatever reason, is
-// handed back to be read by itself. So Fetch alone waits, asks again and has damage mended.
+// handed back to be read by itself. So Fetch alone waits, asks again and has damage repaired.
 #pragma once
 
 #include "protocol/bag_sums.h"
@@ -21,8 +21,8 @@ class SumFetch {
   };
   using LeftOut = absl::FunctionRef<void(std::uint32_t table, std::uint32_t bag, Piece piece)>;
 
-  // It must be done, or its desk must have been released.
-  void reset(HeldDesk& desk);
+  // It must be done, or its request buffer must have been released.
+  void reset(HeldRequestBuffer& request_buffer);
   // Tables are numbered as they come.
   void add_table(const Table& table) { tables_.push_back(table); }
   // Adds a row to the sum of that bag at that server. All of a table's come together, bag after
@@ -39,13 +39,13 @@ class SumFetch {
     queue.members.push_back(member);
   }
 
-  // Posts what the desk has room for.
+  // Posts what the request buffer has room for.
   void ask();
   // Takes the answers that have come.
   void take(LeaseClock clock, LeftOut left_out);
 
   [[nodiscard]] bool is_done() const { return servers_.empty() && flights_.empty(); }
-  // Whether only the desk's other parcels, by ending, can make room for its own.
+  // Whether only the request buffer's other requests, by ending, can make room for its own.
   [[nodiscard]] bool is_stalled() const { return !servers_.empty() && flights_.empty(); }
   [[nodiscard]] std::size_t arrived_bytes() const { return arrived_bytes_; }
   [[nodiscard]] std::size_t summed_rows() const { return summed_rows_; }
@@ -72,12 +72,12 @@ class SumFetch {
     std::uint32_t answer_bytes = 0;
     std::uint32_t parts = 0;
     std::uint32_t room_at = 0;
-    std::uint32_t parcel = 0;
+    std::uint32_t request = 0;
 
     // Its room has the answer, the parts, the pieces and their gaps' marks.
     [[nodiscard]] std::uint32_t parts_at() const { return room_at + answer_bytes; }
     [[nodiscard]] std::uint32_t pieces_at() const {
-      return parts_at() + parts * sizeof(ParcelPart);
+      return parts_at() + parts * sizeof(RequestPart);
     }
     [[nodiscard]] std::uint32_t gaps_at() const {
       return pieces_at() + members * sizeof(RoutedPiece);
@@ -97,11 +97,11 @@ class SumFetch {
   [[nodiscard]] Flight next_flight(ServerId server, std::size_t most_bytes) const;
   void post(const Flight& flight);
   // `gaps` may be null.
-  [[nodiscard]] bool is_good(const Flight& flight, const ParcelEnd& end, const std::byte* gaps,
+  [[nodiscard]] bool is_good(const Flight& flight, const RequestEnd& end, const std::byte* gaps,
                              LeaseClock clock) const;
   void take(const Flight& flight, LeaseClock clock, LeftOut left_out);
 
-  HeldDesk* desk_ = nullptr;
+  HeldRequestBuffer* request_buffer_ = nullptr;
   std::vector<Table> tables_;
   std::vector<Queue> queues_;      // By server.
   std::vector<ServerId> servers_;  // Those with sums to post, which take turns.

@@ -5,13 +5,13 @@
 #include <set>
 
 #include "server/forwarded_steps.h"
-#include "server/mender.h"
+#include "server/repairer.h"
 
 namespace ff {
 
 class Backup {
  public:
-  Backup(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
+  Backup(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {}
 
   void on_patches(LinkId link, Lane lane, const ReplicatePatches& message, Nanos now);
   // Takes the patches that have been prepared, in their link's order, and releases their tasks.
@@ -65,7 +65,7 @@ class Backup {
   void retry_later(Filling& filling, Nanos now);
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   std::map<ShardId, Filling> fillings_;
   std::set<LinkId> told_nearly_full_;
   PreparedWrite prepared_{replica_.reads};  // Under the lock.

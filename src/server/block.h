@@ -48,7 +48,7 @@ struct Block {
   bool is_damaged : 1 = false;       // It is known to fail its checksum.
   bool is_refused : 1 = false;       // The backup has turned down its unfinished write.
   bool was_unseen : 1 = false;       // This backup has said so: see Replicated.
-  bool is_owed : 1 = false;          // It lacks the state of a step: see Arrears.
+  bool is_owed : 1 = false;          // It lacks the state of a step: see OverdueDebts.
   bool is_draining : 1 = false;      // No step may owe to it until `unpaid_steps` is 0.
   std::uint8_t unpaid_steps = 0;     // See UnpaidSteps.
 

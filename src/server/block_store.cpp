@@ -36,7 +36,7 @@ Block& BlockStore::at(ShardId shard, BlockKey key) {
   if (Block* block = find(shard, key)) return *block;
   const BlockKey start = extent_of(key);
   Extent& extent = extents_.take();
-  open(shard).extents->add(start, extent, grace_);
+  open(shard).extents->add(start, extent, reclaimer_);
   if (inherit_) inherit_(sharers_of_missing(start), key.region, extent);
   shards_[shard].starts.insert(start);
   auto& shards = regions_[key.region];
@@ -160,7 +160,7 @@ void BlockStore::release_replaced(FramePool::Id frame) {
   if (frame == FramePool::kZeros) return;
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (!frames_.is_frozen(frame)) return frames_.release(frame);
-  grace_.retire([this, frame] { frames_.release(frame); });
+  reclaimer_.retire([this, frame] { frames_.release(frame); });
 }
 
 void BlockStore::note_next_version(Block& block, const BlockHead& head, WriteLog::Record& record) {
@@ -249,7 +249,7 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   if (copy.version == block.version()) {
     if (!copy.doubtful) block.settle();
-    mend(shard, copy);
+    repair(shard, copy);
     for (const WriteId& write : copy.writes) log_.claims().note(write, copy.key.region);
   }
   return copy.version <= block.version() || replace(shard, copy);
@@ -268,7 +268,7 @@ bool BlockStore::replace(ShardId shard, const BlockCopy& copy) {
   return true;
 }
 
-void BlockStore::mend(ShardId shard, const BlockCopy& copy) {
+void BlockStore::repair(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   if (!block.written() || copy.version != block.version() ||
       (!block.is_damaged && checksum(copy.key, frames_.at(block.frame)) == block.crc) ||
@@ -306,7 +306,7 @@ void BlockStore::drop_deleted_regions(const ClusterMap& map) {
 }
 
 void BlockStore::sweep() {
-  grace_.collect();
+  reclaimer_.collect();
   if (awaits_readers_) return;
   const auto taken = std::make_shared<std::vector<Extent*>>();
   for (int step = 0; step < kSweepExtents && is_sweeping(); ++step) {
@@ -322,7 +322,7 @@ void BlockStore::sweep() {
     if (extent != nullptr) taken->push_back(extent);
   }
   awaits_readers_ = true;
-  grace_.retire([this, taken] {
+  reclaimer_.retire([this, taken] {
     for (Extent* extent : *taken) release(*extent);
     awaits_readers_ = false;
   });

@@ -5,11 +5,11 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include "server/copy_on_write.h"
 #include "server/debts.h"
 #include "server/extent_index.h"
 #include "server/extent_pool.h"
 #include "server/frame_share.h"
-#include "server/region_marks.h"
 #include "server/write_log.h"
 
 namespace ff {
@@ -45,7 +45,7 @@ class BlockStore {
 
   // ---- For readers without the lock ----
 
-  Grace& grace() { return grace_; }
+  EpochReclaimer& grace() { return reclaimer_; }
   SectorSums& sums() { return sums_; }
   // A read must not make the store grow, so those of missing extents are noted by a hash. The
   // reader then looks for the extent again.
@@ -88,7 +88,7 @@ class BlockStore {
   // The same, whatever its version.
   bool replace(ShardId shard, const BlockCopy& copy);
   // Takes the copy only in place of a damaged one of the same version.
-  void mend(ShardId shard, const BlockCopy& copy);
+  void repair(ShardId shard, const BlockCopy& copy);
 
   // These leave the freeing to `sweep`, since a full server's blocks take seconds to free. A
   // deleted region must not be asked for again.
@@ -116,7 +116,7 @@ class BlockStore {
   [[nodiscard]] std::span<const ShardId> shards_of(RegionId region) const;
 
   WriteLog& log() { return log_; }
-  RegionMarks& marks() { return marks_; }
+  CopyOnWrite& marks() { return marks_; }
   BlockDebts& debts() { return debts_; }
   FramePool& frames() { return frames_; }
   [[nodiscard]] const FramePool& frames() const { return frames_; }
@@ -163,13 +163,13 @@ class BlockStore {
   static Extent* take_extent(Shard& shard, RegionId first, RegionId last);
   void release(Extent& extent);
 
-  Grace grace_;
+  EpochReclaimer reclaimer_;
   FramePool frames_;
   SectorSums sums_;
   ExtentPool extents_;
   std::array<std::atomic<Sharers>, 1024> sharers_of_missing_;
   Inherit inherit_;
-  RegionMarks marks_;
+  CopyOnWrite marks_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
   std::size_t holds_ = 0;

@@ -236,12 +236,12 @@ void Commits::send_wholes(ServerId backup, Nanos now) {
     if (entry == nullptr) continue;
     const BlockKey key{commits_[shipment.commit].region, entry->number};
     // The backup's own copy may be the sound one.
-    if (mender_.objection_to(entry->shard, key, *entry->block)) {
-      if (mender_.is_mending(entry->shard)) {
+    if (repairer_.objection_to(entry->shard, key, *entry->block)) {
+      if (repairer_.is_repairing(entry->shard)) {
         outlet.wholes.push_front(std::move(shipment));
         return pause(backup, now);
       }
-      mender_.give_up_epoch(entry->shard);
+      repairer_.give_up_epoch(entry->shard);
       continue;
     }
     BlockCopy copy = replica_.store.copy_with_writes(entry->shard, key, *entry->block);

@@ -10,7 +10,7 @@
 #include <deque>
 
 #include "server/forwarded_steps.h"
-#include "server/mender.h"
+#include "server/repairer.h"
 #include "server/unpaid_steps.h"
 
 namespace ff {
@@ -49,8 +49,8 @@ class Commits {
   // Told of an awaited block that has been settled or abandoned.
   using Wake = std::function<void(BlockKey, Block&)>;
 
-  Commits(Replica& replica, Mender& mender, Wake wake)
-      : replica_(replica), mender_(mender), wake_(std::move(wake)), commits_(1) {}
+  Commits(Replica& replica, Repairer& repairer, Wake wake)
+      : replica_(replica), repairer_(repairer), wake_(std::move(wake)), commits_(1) {}
 
   [[nodiscard]] bool has_room() const;
   // Whether so many patches are on their way to it that batches should wait.
@@ -115,7 +115,7 @@ class Commits {
 
     auto operator<=>(const Seed&) const = default;
   };
-  // A seed in line, or on its way.
+  // A seed in the queue, or on its way.
   struct Sowing {
     Seed seed;
     bool is_urgent = false;
@@ -131,7 +131,7 @@ class Commits {
     LinkId link = kNoLink;
     std::vector<std::uint32_t> entries;
     std::size_t patch_bytes = 0;
-    std::vector<Sowing> seeds;  // Only one while it is in line.
+    std::vector<Sowing> seeds;  // Only one while it is in the queue.
   };
   // What the commit that is being made has for one backup, on one lane.
   struct Draft {
@@ -160,7 +160,7 @@ class Commits {
   void queue_seed(ServerId backup, const Sowing& sowing);
   // The block, if it still needs the seed. Else that ends.
   const Block* to_be_seeded(const Seed& seed);
-  // Sends the first in line, and those behind it that can share its message.
+  // Sends the first in the queue, and those behind it that can share its message.
   void send_seeds(ServerId backup, Nanos now);
   void send_bare(Shipment shipment, std::vector<Version> bases, Bytes patches, Nanos now);
   void on_seeded(ServerId backup, Sowing sowing, bool is_taken, bool is_unseen);
@@ -178,7 +178,7 @@ class Commits {
   void settle(CommitId id, Entry& first);
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   Wake wake_;
   std::deque<Commit> commits_;  // By id.
   std::vector<CommitId> free_;

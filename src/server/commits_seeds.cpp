@@ -1,7 +1,7 @@
-// A damaged block can be mended only from a server that is known to have all that was acknowledged
-// in its version's epoch. So a primary gives a block its first version of an epoch only once the
-// backup is such a server. If that is in doubt, the backup is first sent the block as it stands,
-// under the present epoch: a seed. No cache or reader need know of that.
+// A damaged block can be repaired only from a server that is known to have all that was
+// acknowledged in its version's epoch. So a primary gives a block its first version of an epoch
+// only once the backup is such a server. If that is in doubt, the backup is first sent the block as
+// it stands, under the present epoch: a seed. No cache or reader need know of that.
 #include "server/bare_seed.h"
 #include "server/commits.h"
 
@@ -38,8 +38,8 @@ void Commits::seed(ShardId shard, BlockKey key, SeedFor purpose, Nanos now) {
 }
 
 void Commits::queue_seed(ServerId backup, const Sowing& sowing) {
-  std::deque<Shipment>& line = outlets_[backup].wholes;
-  line.insert(sowing.is_urgent ? line.begin() : line.end(), {.seeds = {sowing}});
+  std::deque<Shipment>& queue = outlets_[backup].wholes;
+  queue.insert(sowing.is_urgent ? queue.begin() : queue.end(), {.seeds = {sowing}});
 }
 
 const Block* Commits::to_be_seeded(const Seed& seed) {
@@ -47,7 +47,7 @@ const Block* Commits::to_be_seeded(const Seed& seed) {
   Block& block = replica_.store.at(seed.shard, seed.key);
   const bool is_due = seeds_.at(seed) ? block.epoch != seed.epoch && block.commit == kNoCommit
                                       : needs_seed(seed.shard, seed.key, block);
-  if (is_due && mender_.is_sound(seed.shard, seed.key, block)) return &block;
+  if (is_due && repairer_.is_sound(seed.shard, seed.key, block)) return &block;
   end_seed(seed);
   return nullptr;
 }
@@ -56,13 +56,13 @@ void Commits::send_seeds(ServerId backup, Nanos now) {
   Shipment shipment{.backup = backup, .is_whole = true};
   std::vector<Version> bases;
   std::vector<BareSeed> bare;
-  std::deque<Shipment>& line = outlets_[backup].wholes;
-  while (!line.empty() && !line.front().seeds.empty() && bare.size() < kBareSeedsAtOnce) {
-    Sowing sowing = line.front().seeds.front();
+  std::deque<Shipment>& queue = outlets_[backup].wholes;
+  while (!queue.empty() && !queue.front().seeds.empty() && bare.size() < kBareSeedsAtOnce) {
+    Sowing sowing = queue.front().seeds.front();
     const Seed seed = sowing.seed;
     const Block* block = to_be_seeded(seed);
     if (block == nullptr) {
-      line.pop_front();
+      queue.pop_front();
       continue;
     }
     sowing.sequence = block->sequence;
@@ -70,7 +70,7 @@ void Commits::send_seeds(ServerId backup, Nanos now) {
     const bool can_share = sowing.is_bare && block->written();
     if (!bare.empty() && (!can_share || seed.key.region != shipment.seeds[0].seed.key.region))
       break;
-    line.pop_front();
+    queue.pop_front();
     shipment.seeds.push_back(sowing);
     const BlockHead head{seed.key.block, seed.epoch, seed.shard};
     if (can_share) {
@@ -107,7 +107,7 @@ void Commits::on_seeded(ServerId backup, Sowing sowing, bool is_taken, bool is_u
   const Seed seed = sowing.seed;
   if (!seeds_.contains(seed)) return;
   Block& block = replica_.store.at(seed.shard, seed.key);
-  // It has been mended or written whole meanwhile, or a commit is seeding it.
+  // It has been repaired or written whole meanwhile, or a commit is seeding it.
   if (block.sequence != sowing.sequence || block.commit != kNoCommit) {
     return queue_seed(backup, sowing);
   }

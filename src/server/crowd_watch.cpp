@@ -20,8 +20,8 @@ static_assert(kExtentBlocks <= 32, "Heat has a bit for each");
 constexpr Nanos kMostReadsAhead = 1024;
 // So many nodes that each wait for a block fill a quarter of a relay's link.
 constexpr std::uint32_t kGroupNodes = 8;
-// A reader that is sent away loses a round trip or more. In a shorter line it is better off here.
-constexpr std::size_t kLongLineBlocks = 8;
+// A reader that is sent away loses a round trip or more. In a shorter queue it is better off here.
+constexpr std::size_t kLongQueueBlocks = 8;
 constexpr std::size_t kHeats = 256;
 constexpr std::size_t kSpots = 1024;
 // What an idle link carries at once.
@@ -93,7 +93,7 @@ std::optional<std::uint64_t> CrowdWatch::group_for(const Reads& reads, Nanos now
       has_begun || (heat->quiet_at - now > kCrowdReads * kWarmParts * block_ns_ &&
                     std::popcount(heat->askers) >= kCrowdBits);
   if (!is_crowded) return std::nullopt;
-  if (reads.are_single ? !is_line_long() : !has_begun && !is_link_full(now)) return std::nullopt;
+  if (reads.are_single ? !is_queue_long() : !has_begun && !is_link_full(now)) return std::nullopt;
   if (std::exchange(heat->last_sent_away, reads.asker) != reads.asker) ++heat->sent_away;
   return (heat->sent_away - 1) / kGroupNodes;
 }
@@ -117,7 +117,7 @@ CrowdWatch::Heat* CrowdWatch::warm(const Reads& reads, Nanos now) {
   return &heat;
 }
 
-bool CrowdWatch::is_line_long() const { return scheduler_.waiting_demand() >= kLongLineBlocks; }
+bool CrowdWatch::is_queue_long() const { return scheduler_.waiting_demand() >= kLongQueueBlocks; }
 
 bool CrowdWatch::is_link_full(Nanos now) const {
   const Nanos room_at = scheduler_.bulk_due();

@@ -50,7 +50,7 @@ class CrowdWatch {
   std::optional<std::uint64_t> group_for(const Reads& reads, Nanos now);
   // Null if a warmer extent has its entry.
   Heat* warm(const Reads& reads, Nanos now);
-  [[nodiscard]] bool is_line_long() const;
+  [[nodiscard]] bool is_queue_long() const;
   [[nodiscard]] bool is_link_full(Nanos now) const;
 
   const LinkScheduler& scheduler_;

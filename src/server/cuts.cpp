@@ -51,7 +51,7 @@ bool Cuts::leads_all(const Cut& order, Nanos now) const {
 
 void Cuts::begin_mark(State& cut, bool is_new_round, Nanos now) {
   for (const RegionId region : cut.order.marked) {
-    RegionMarks::Mark& mark = replica_.store.marks().at(region, cut.order.id);
+    CopyOnWrite::Mark& mark = replica_.store.marks().at(region, cut.order.id);
     mark = {cut.order.shards, mark.changes};
   }
   cut.is_marking = cut.holds_writers = true;
@@ -66,7 +66,7 @@ void Cuts::begin_mark(State& cut, bool is_new_round, Nanos now) {
 
 void Cuts::ask_claimants(const State& cut) {
   std::optional<NodeId> asked;
-  for (const Claims::Claim& claim : cut.awaited) {
+  for (const OpenCalls::Claim& claim : cut.awaited) {
     if (std::exchange(asked, claim.last.node) == claim.last.node) continue;
     replica_.network.send(
         replica_.sessions.link_of(claim.last.node), Lane::kDemand,
@@ -75,13 +75,14 @@ void Cuts::ask_claimants(const State& cut) {
 }
 
 void Cuts::mark_if_drained(State& cut, Nanos now) {
-  const Claims& claims = replica_.store.log().claims();
-  std::erase_if(cut.awaited, [&](const Claims::Claim& each) { return !claims.stands(each, now); });
+  const OpenCalls& claims = replica_.store.log().claims();
+  std::erase_if(cut.awaited,
+                [&](const OpenCalls::Claim& each) { return !claims.stands(each, now); });
   if (!cut.awaited.empty() || !std::exchange(cut.is_marking, false)) return;
   CutReport report{cut.order.id, cut.order.turn, FF_OK};
   report.is_clear = claims.on(cut.order.marked, now).empty();
   for (const RegionId region : cut.order.marked) {
-    RegionMarks::Mark& mark = replica_.store.marks().at(region, cut.order.id);
+    CopyOnWrite::Mark& mark = replica_.store.marks().at(region, cut.order.id);
     mark.keeps_images = report.is_clear;
     report.count += mark.changes;
   }
@@ -101,14 +102,14 @@ void Cuts::note_debts(const Cut& order) {
   });
 }
 
-bool Cuts::pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark) {
+bool Cuts::pay_into_images(const RegionCopy& copy, CopyOnWrite::Mark& mark) {
   for (Bytes debts = mark.debts; const auto debt = take_debt(debts);) {
     if (!debt->is_intact()) return false;
     Bytes rest = debt->bytes();
     const auto pay = [&](std::uint32_t block, std::size_t offset, std::size_t length) {
       const Bytes bytes = std::exchange(rest, rest.subspan(length)).first(length);
       const BlockKey key{copy.source, block};
-      RegionMarks::Image* image =
+      CopyOnWrite::Image* image =
           image_of(copy.target.shard_of(block, replica_.map().shards.size()), key, mark);
       if (image == nullptr || offset + length > image->data.size()) return;
       image->crc ^= checksum(key, image->data);  // So a damaged image stays damaged.
@@ -120,7 +121,7 @@ bool Cuts::pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark) {
   return true;
 }
 
-RegionMarks::Image* Cuts::image_of(ShardId shard, BlockKey key, RegionMarks::Mark& mark) {
+CopyOnWrite::Image* Cuts::image_of(ShardId shard, BlockKey key, CopyOnWrite::Mark& mark) {
   if (!std::ranges::binary_search(mark.shards, shard)) return nullptr;
   const Block* block = replica_.store.find(shard, key);
   if (block != nullptr) mark.undo(key.block, replica_.store.frames().at(block->frame));

@@ -9,8 +9,8 @@ namespace ff {
 
 class Cuts {
  public:
-  Cuts(Replica& replica, Mender& mender, PrimaryWrites& writes, SumsAhead& sums_ahead)
-      : replica_(replica), copier_(replica, mender, writes, sums_ahead) {}
+  Cuts(Replica& replica, Repairer& repairer, PrimaryWrites& writes, SumsAhead& sums_ahead)
+      : replica_(replica), copier_(replica, repairer, writes, sums_ahead) {}
 
   void on_cut(LinkId link, const Cut& order, Nanos now);
   void on_calls_ended(const CallsEnded& ended, Nanos now);
@@ -29,7 +29,7 @@ class Cuts {
     LinkId link = kNoLink;
     Cut order;  // The last kMark or kCopy.
     Nanos asked_at = 0;
-    std::vector<Claims::Claim> awaited;
+    std::vector<OpenCalls::Claim> awaited;
     bool is_marking = false;
     bool holds_writers = false;
   };
@@ -42,8 +42,8 @@ class Cuts {
   void mark_drained(Nanos now);
   void note_debts(const Cut& order);
   // False if one is damaged.
-  bool pay_into_images(const RegionCopy& copy, RegionMarks::Mark& mark);
-  RegionMarks::Image* image_of(ShardId shard, BlockKey key, RegionMarks::Mark& mark);
+  bool pay_into_images(const RegionCopy& copy, CopyOnWrite::Mark& mark);
+  CopyOnWrite::Image* image_of(ShardId shard, BlockKey key, CopyOnWrite::Mark& mark);
   void let_writers_go(State& cut, Nanos now);
   void report_progress(const State& cut);
   Table::iterator end(Table::iterator cut, ff_status status, Nanos now);

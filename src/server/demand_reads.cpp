@@ -9,9 +9,9 @@ DemandReads::DemandReads(ReadAccess& access, Network& network, SharedWire& wire,
     : access_(access),
       network_(network),
       wire_(wire),
-      scheduler_(make_link_scheduler(access.options.link,
-                                     {&wire, SharedWire::Side::kDemandReads,
-                                      [this](LinkId /*link*/) { return wire_.bystander.line(); }})),
+      scheduler_(make_link_scheduler(
+          access.options.link, {&wire, SharedWire::Side::kDemandReads,
+                                [this](LinkId /*link*/) { return wire_.bystander.read_link(); }})),
       queue_(access, network, *scheduler_, counts),
       is_apart_(is_apart) {}
 
@@ -47,7 +47,7 @@ std::unique_ptr<Chore> DemandReads::bypass(LinkId link, const Message& message, 
 
 // Maps come to the server's machine, which has another lock.
 void DemandReads::follow_weights() {
-  const Grace::Visit visit = access_.store.grace().visit();
+  const EpochReclaimer::Visit visit = access_.store.grace().visit();
   const ClusterMap& map = *access_.view().map;
   if (std::exchange(seen_epoch_, map.epoch) == map.epoch || map.weights == weights_) return;
   weights_ = map.weights;

@@ -11,7 +11,7 @@ ExtentIndex::Slot& ExtentIndex::slot_of(BlockKey start, Table& table) {
   return table[at];
 }
 
-void ExtentIndex::add(BlockKey start, Extent& extent, Grace& grace) {
+void ExtentIndex::add(BlockKey start, Extent& extent, EpochReclaimer& grace) {
   if (2 * used_slots_ >= table_->size()) rebuild(grace);
   Slot& slot = slot_of(start, *table_);
   if (slot.key.exchange(start.bits()) == kFree) ++used_slots_;
@@ -24,7 +24,7 @@ Extent& ExtentIndex::extract(BlockKey start) {
   return *slot_of(start, *table_).extent.exchange(nullptr);
 }
 
-void ExtentIndex::rebuild(Grace& grace) {
+void ExtentIndex::rebuild(EpochReclaimer& grace) {
   auto next = std::make_shared<Table>(std::bit_ceil(3 * extents_ + kLeastSlots));
   for (const Slot& old : *table_) {
     if (old.extent == nullptr) continue;

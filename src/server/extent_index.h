@@ -5,12 +5,13 @@
 
 #include "base/expect.h"
 #include "server/block.h"
-#include "server/grace.h"
+#include "server/epoch_reclaimer.h"
 
 namespace ff {
 
 // A table with open addressing. A slot never changes its key, so an erased one stays in use until
-// the table is replaced. Searches need a Grace::Visit. Extents are named by their first blocks.
+// the table is replaced. Searches need an EpochReclaimer::Visit. Extents are named by their first
+// blocks.
 class ExtentIndex {
  public:
   void expect(BlockKey start) const {
@@ -29,7 +30,7 @@ class ExtentIndex {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
 
   // It must not be there yet.
-  void add(BlockKey start, Extent& extent, Grace& grace);
+  void add(BlockKey start, Extent& extent, EpochReclaimer& grace);
   // Readers may still be in it.
   Extent& extract(BlockKey start);
   void close() { is_closed_ = true; }
@@ -50,7 +51,7 @@ class ExtentIndex {
   }
   // The key's slot, or else the free one where it belongs.
   static Slot& slot_of(BlockKey start, Table& table);
-  void rebuild(Grace& grace);
+  void rebuild(EpochReclaimer& grace);
 
   std::shared_ptr<Table> table_ = std::make_shared<Table>(kLeastSlots);
   std::atomic<const Table*> current_ = table_.get();

@@ -67,7 +67,7 @@ bool LateWrites::awaits_turn(Writer& writer, const BlockHead& head, std::uint64_
   const BlockKey key{writer.region, head.block};
   if (!may_be_late(writer, head) && !holds_.contains(key)) return false;
   std::vector<Hold>& holds = holds_[key];
-  const bool is_behind = lines_up(writer, holds);
+  const bool is_behind = enqueues(writer, holds);
   auto own = std::ranges::find(holds, writer.task, &Hold::task);
   if (own == holds.end()) {
     if (!writer.overwrites || (!is_behind && !may_be_late(writer, head))) return is_behind;
@@ -83,7 +83,7 @@ bool LateWrites::awaits_turn(Writer& writer, const BlockHead& head, std::uint64_
 }
 
 // It waits only for messages that came before it, so no two wait for each other.
-bool LateWrites::lines_up(const Writer& writer, std::vector<Hold>& holds) {
+bool LateWrites::enqueues(const Writer& writer, std::vector<Hold>& holds) {
   // NOLINTNEXTLINE(modernize-loop-convert): the fuzzers' Clang 14 can't compile std::views.
   for (auto each = holds.rbegin(); each != holds.rend(); ++each) {
     Hold& hold = *each;

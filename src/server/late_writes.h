@@ -86,7 +86,7 @@ class LateWrites {
   }
   bool awaits_turn(Writer& writer, const BlockHead& head, std::uint64_t next_task);
   // Whether it must wait for one of these holds.
-  static bool lines_up(const Writer& writer, std::vector<Hold>& holds);
+  static bool enqueues(const Writer& writer, std::vector<Hold>& holds);
   void end_hold(Writer& writer, std::uint32_t block);
 
   Wake wake_;

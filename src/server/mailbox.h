@@ -10,7 +10,7 @@
 namespace ff {
 
 // Any thread may post, and one at a time may take.
-template <typename Letter>
+template <typename MailItem>
 class Mailbox {
  public:
   Mailbox() = default;
@@ -21,27 +21,27 @@ class Mailbox {
   // Before any thread posts. `ring` wakes the taker.
   void set_bell(std::function<void()> ring) { ring_ = std::move(ring); }
 
-  void post(Letter letter) {
-    Node* node = std::make_unique<Node>(Node{std::move(letter), newest_}).release();
+  void post(MailItem mail_item) {
+    Node* node = std::make_unique<Node>(Node{std::move(mail_item), newest_}).release();
     while (!newest_.compare_exchange_weak(node->earlier, node)) {
     }
     if (ring_) ring_();
   }
   [[nodiscard]] bool empty() const { return newest_ == nullptr; }
   // Oldest first.
-  std::vector<Letter> take_all() {
-    std::vector<Letter> letters;
+  std::vector<MailItem> take_all() {
+    std::vector<MailItem> mail_items;
     for (Node* next = empty() ? nullptr : newest_.exchange(nullptr); next != nullptr;) {
       const std::unique_ptr<Node> node(std::exchange(next, next->earlier));
-      letters.push_back(std::move(node->letter));
+      mail_items.push_back(std::move(node->mail_item));
     }
-    std::ranges::reverse(letters);
-    return letters;
+    std::ranges::reverse(mail_items);
+    return mail_items;
   }
 
  private:
   struct Node {
-    Letter letter;
+    MailItem mail_item;
     Node* earlier;
   };
 

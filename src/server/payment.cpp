@@ -9,7 +9,7 @@ struct Item {
   BlockHead owner;
 };
 
-// They were when the payment began. But a mend replaces a block's debts, and those are due only
+// They were when the payment began. But a repair replaces a block's debts, and those are due only
 // once it has been committed again.
 bool are_due(const BlockDebts& debts, RegionId table, const PaidBlock& block) {
   const BlockKey key{table, block.head.block};

@@ -59,7 +59,8 @@ class PreparedWrite {
   void assign(Terms terms, Bytes patches, std::size_t most_blocks = SIZE_MAX, Bytes forms = {});
   // For what steps will make, in place of the one that `take_made` took.
   void set_buffer(std::vector<std::byte> buffer) { made_ = std::move(buffer); }
-  // It needs the machine's lock, or else a Grace::Visit that lasts while the items are used.
+  // It needs the machine's lock, or else an EpochReclaimer::Visit that lasts while the items are
+  // used.
   void prepare();
 
   // ---- After that, under the machine's lock ----

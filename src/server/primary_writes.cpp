@@ -19,7 +19,7 @@ constexpr std::size_t kBlocksAtOnce = 512;
 // primary is heard again.
 bool counts_on_a_save(const ShardConfig& shard) {
   return !shard.eras.empty() &&
-         !(shard.eras.back().founders.empty() && shard.eras.back().heirs.empty());
+         !(shard.eras.back().founders.empty() && shard.eras.back().successors.empty());
 }
 
 // Whether its backups can take its steps themselves.
@@ -263,7 +263,7 @@ bool PrimaryWrites::defer(std::uint64_t task, Staged& staged, Block& block,
     return true;
   }
   if (!must_wait(block, patches, staged.write)) return false;
-  if (is_first) line_up(task, {staged.write.region, patches.head.block}, block);
+  if (is_first) enqueue(task, {staged.write.region, patches.head.block}, block);
   return true;
 }
 
@@ -295,7 +295,7 @@ void PrimaryWrites::on_check(LinkId link, const WriteCheck& answer, Nanos now) {
   conclude(now);
 }
 
-void PrimaryWrites::line_up(std::uint64_t task, BlockKey key, Block& block) {
+void PrimaryWrites::enqueue(std::uint64_t task, BlockKey key, Block& block) {
   block.is_awaited = true;
   waiting_[key].push_back({{.kind = TransferKind::kWrite, .task = task}});
 }
@@ -337,8 +337,8 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, PreparedWri
     }
     item.given.append_to(deferred);
   }
-  if (awaited.second != nullptr) line_up(task, awaited.first, *awaited.second);
-  if (!staged.payment || staged.payment->step != 0)  // Arrears don't know their tenant.
+  if (awaited.second != nullptr) enqueue(task, awaited.first, *awaited.second);
+  if (!staged.payment || staged.payment->step != 0)  // OverdueDebts don't know their tenant.
     replica_.counters.tenants[write.tenant].written_blocks += record.blocks.size() - noted;
   set_left(staged, std::move(deferred));
 }
@@ -426,12 +426,12 @@ std::optional<Reason> PrimaryWrites::make_version(Lane lane, WriteLog::Record& r
     return block.written() ? Reason::kRetry : Reason::kFull;
   }
   if (is_unseeded) {
-    const Version provisional = mender_.provisional_version(base);
+    const Version provisional = repairer_.provisional_version(base);
     block.epoch = provisional.epoch;
     block.sequence = provisional.sequence;
     block.doubtful = true;
     commits_.add_unchanged(block, head);
-    mender_.note_passed_on(head.shard, key);
+    repairer_.note_passed_on(head.shard, key);
   } else {
     if (!debts.empty()) {
       store.debts().add(head.shard, key, debts);
@@ -451,7 +451,7 @@ std::optional<Reason> PrimaryWrites::objection_to(BlockKey key, const BlockHead&
     return is_lost ? std::optional(Reason::kLost) : std::nullopt;
   }
   const bool checks = always_checks || block.is_damaged || block.epoch != head.epoch;
-  return checks ? mender_.objection_to(head.shard, key, block) : std::nullopt;
+  return checks ? repairer_.objection_to(head.shard, key, block) : std::nullopt;
 }
 
 bool PrimaryWrites::commit_again(BlockKey key, ShardId shard, Block& block, Nanos now) {
@@ -483,18 +483,19 @@ bool PrimaryWrites::await_commit(const Transfer& read, BlockKey key, ShardId sha
   return true;
 }
 
-void PrimaryWrites::on_mend(Mend mend, Nanos now) {
-  Block* block = mender_.target_of(mend);
+void PrimaryWrites::on_repair(Repair repair, Nanos now) {
+  Block* block = repairer_.target_of(repair);
   if (block == nullptr) return;
-  const bool is_from_copy = mend.full_epoch == mend.epoch;
-  if (!is_from_copy && !commits_.has_room()) return mender_.ask_again(mend.shard, mend.block.key);
-  if (block->commit != kNoCommit) commits_.bring_up_to_date(mend.block, *block, buffer_);
-  if (!mender_.take(mend, *block)) return;
-  arrears_.note(mend.shard, mend.block.key);
+  const bool is_from_copy = repair.full_epoch == repair.epoch;
+  if (!is_from_copy && !commits_.has_room())
+    return repairer_.ask_again(repair.shard, repair.block.key);
+  if (block->commit != kNoCommit) commits_.bring_up_to_date(repair.block, *block, buffer_);
+  if (!repairer_.take(repair, *block)) return;
+  overdue_debts_.note(repair.shard, repair.block.key);
   if (is_from_copy && !block->doubtful) return;
   // The backup may have the damage too.
-  if (block->commit != kNoCommit || commit_again(mend.block.key, mend.shard, *block, now)) {
-    mender_.note_passed_on(mend.shard, mend.block.key);
+  if (block->commit != kNoCommit || commit_again(repair.block.key, repair.shard, *block, now)) {
+    repairer_.note_passed_on(repair.shard, repair.block.key);
   }
   conclude(now);
 }
@@ -508,8 +509,8 @@ bool PrimaryWrites::on_salvage(const Salvage& salvage, Nanos now) {
   if (!can_commit(shard, epoch, now)) return false;
   Block& block = replica_.store.at(shard, key);
   if (!block.written() && !salvaging_.store(salvage)) return false;
-  arrears_.note(shard, key);
-  if (block.doubtful && block.commit == kNoCommit && !mender_.objection_to(shard, key, block)) {
+  overdue_debts_.note(shard, key);
+  if (block.doubtful && block.commit == kNoCommit && !repairer_.objection_to(shard, key, block)) {
     commit_again(key, shard, block, now);
     conclude(now);
   }
@@ -546,7 +547,7 @@ void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
     if (commit.task == 0) return;
     staged_.at(commit.task).answer.refusals.push_back({entry.number, Reason::kInDoubt});
   });
-  arrears_.on_map(old);
+  overdue_debts_.on_map(old);
   unpaid_.on_map();
   late_.on_map(old, replica_.map(), now);
   conclude(now);
@@ -554,9 +555,9 @@ void PrimaryWrites::on_map(const ClusterMap& old, Nanos now) {
 
 void PrimaryWrites::wake(BlockKey key, Block& block) {
   block.is_awaited = false;
-  if (!block.doubtful && arrears_.has(key)) {
+  if (!block.doubtful && overdue_debts_.has(key)) {
     replica_.store.debts().make_due(key, block.sequence);
-    arrears_.look_again(key);
+    overdue_debts_.look_again(key);
   }
   const auto waiters = waiting_.extract(key);
   if (!waiters) return;
@@ -567,12 +568,12 @@ void PrimaryWrites::wake(BlockKey key, Block& block) {
 }
 
 bool PrimaryWrites::wake_backed_up() {
-  const auto line = std::ranges::find_if(
+  const auto queue = std::ranges::find_if(
       backed_up_, [&](const auto& each) { return !commits_.is_backed_up(each.first); });
-  if (line == backed_up_.end()) return false;
-  woken_writes_.push_back(line->second.front());
-  line->second.pop_front();
-  if (line->second.empty()) backed_up_.erase(line);
+  if (queue == backed_up_.end()) return false;
+  woken_writes_.push_back(queue->second.front());
+  queue->second.pop_front();
+  if (queue->second.empty()) backed_up_.erase(queue);
   return true;
 }
 
@@ -649,9 +650,9 @@ void PrimaryWrites::review_soon(Nanos now) {
 }
 
 void PrimaryWrites::advance(Nanos now) {
-  for (const auto& [shard, key] : mender_.take_stalled()) {
+  for (const auto& [shard, key] : repairer_.take_stalled()) {
     Block& block = replica_.store.at(shard, key);
-    if (block.commit != kNoCommit || !mender_.is_sound(shard, key, block)) continue;
+    if (block.commit != kNoCommit || !repairer_.is_sound(shard, key, block)) continue;
     commit_again(key, shard, block, now);
     conclude(now);
   }
@@ -659,12 +660,12 @@ void PrimaryWrites::advance(Nanos now) {
     commits_.advance(now);
     conclude(now);
   }
-  if (now >= arrears_.next_due()) pay_arrears(now);
+  if (now >= overdue_debts_.next_due()) pay_arrears(now);
   if (now < next_review_) return;
   next_review_ = kNever;
   review_writes(now);
   conclude(now);
-  review_lines();
+  review_queues();
   bags_.forget_unused_since(now - replica_.options.timing.lease_ns);
   commits_.forget_vectors_unused_since(now - replica_.options.timing.lease_ns);
   if (!staged_.empty() || !waiting_.empty() || !bags_.empty()) review_soon(now);
@@ -692,21 +693,21 @@ void PrimaryWrites::review_writes(Nanos now) {
 }
 
 // Referrals has given up on a read before its place goes.
-void PrimaryWrites::review_lines() {
+void PrimaryWrites::review_queues() {
   const auto has_ended = [&](std::uint64_t task) { return !staged_.contains(task); };
-  for (auto& [key, line] : waiting_) {
+  for (auto& [key, queue] : waiting_) {
     std::vector<Waiter> rest;
-    for (const Waiter& waiter : line) {
+    for (const Waiter& waiter : queue) {
       if (is_write(waiter.transfer)) {
         if (!has_ended(waiter.transfer.task)) rest.push_back(waiter);
       } else if (!waiter.is_old) {
         rest.push_back({waiter.transfer, true});
       }
     }
-    line = std::move(rest);
+    queue = std::move(rest);
   }
   for (auto& [backup, tasks] : backed_up_) std::erase_if(tasks, has_ended);
-  std::erase_if(backed_up_, [](const auto& line) { return line.second.empty(); });
+  std::erase_if(backed_up_, [](const auto& queue) { return queue.second.empty(); });
 }
 
 }  // namespace ff

@@ -3,9 +3,9 @@
 // wait for them. Nothing waits here for longer than its agent does.
 #pragma once
 
-#include "server/arrears.h"
 #include "server/commits.h"
 #include "server/late_writes.h"
+#include "server/overdue_debts.h"
 #include "server/payment.h"
 #include "server/salvaging.h"
 #include "server/stepper.h"
@@ -20,12 +20,12 @@ class PrimaryWrites {
   // Serves a read again that has waited for a block.
   using Resume = std::function<void(const Transfer&, Nanos)>;
 
-  PrimaryWrites(Replica& replica, Mender& mender, Salvaging& salvaging, Resume resume)
+  PrimaryWrites(Replica& replica, Repairer& repairer, Salvaging& salvaging, Resume resume)
       : replica_(replica),
-        mender_(mender),
+        repairer_(repairer),
         salvaging_(salvaging),
         resume_(std::move(resume)),
-        commits_(replica, mender, std::bind_front(&PrimaryWrites::wake, this)) {}
+        commits_(replica, repairer, std::bind_front(&PrimaryWrites::wake, this)) {}
 
   void on_write(LinkId link, Lane lane, const Write& write, Nanos now);
   void on_gradients(LinkId link, const BagGradients& gradients, Nanos now) {
@@ -60,10 +60,10 @@ class PrimaryWrites {
   }
 
   void on_check(LinkId link, const WriteCheck& answer, Nanos now);
-  // See Arrears.
-  void ask_for_shapes(LinkId link) { arrears_.ask_for_shapes(link); }
-  void on_state_shape(const StateShape& answer) { arrears_.on_state_shape(answer); }
-  void on_mend(Mend mend, Nanos now);
+  // See OverdueDebts.
+  void ask_for_shapes(LinkId link) { overdue_debts_.ask_for_shapes(link); }
+  void on_state_shape(const StateShape& answer) { overdue_debts_.on_state_shape(answer); }
+  void on_repair(Repair repair, Nanos now);
   // True once both copies have the block, or a later one.
   bool on_salvage(const Salvage& salvage, Nanos now);
   void on_replicated(const Replicated& reply, Nanos now);
@@ -73,7 +73,7 @@ class PrimaryWrites {
 
   void advance(Nanos now);
   [[nodiscard]] Nanos next_due() const {
-    return std::min({commits_.next_due(), next_review_, arrears_.next_due()});
+    return std::min({commits_.next_due(), next_review_, overdue_debts_.next_due()});
   }
   // Whether a step is owed to this block of a state by one that can't be settled, since no copy of
   // it is sound.
@@ -128,13 +128,13 @@ class PrimaryWrites {
   void launch(Staged& staged, std::vector<std::byte> patches, Nanos now);
   // Those that must wait become the write's `left`.
   void apply_blocks(std::uint64_t task, Staged& staged, PreparedWrite& prepared, Nanos now);
-  // False if the block can be patched now. Else the write lines up, if it is its first such block.
+  // False if the block can be patched now. Else the write queues, if it is its first such block.
   bool defer(std::uint64_t task, Staged& staged, Block& block, const BlockPatches& patches,
              bool is_first);
   // The same, if the step that has just been refused can be taken once its state has drained.
   bool awaits_state(std::uint64_t task, const Write& write, bool is_first);
   void ask_about_writer(Staged& staged, Nanos now);
-  void line_up(std::uint64_t task, BlockKey key, Block& block);
+  void enqueue(std::uint64_t task, BlockKey key, Block& block);
   // Empty unless it is refused.
   std::optional<Reason> apply_block(Staged& staged, WriteLog::Record& record, Block& block,
                                     PreparedWrite& prepared, PreparedWrite::Item& item);
@@ -164,8 +164,8 @@ class PrimaryWrites {
   void end_payment(const Staged& ended);
   void pay_arrears(Nanos now);
   // Else it sets about making them so.
-  bool are_due(const Arrears::Account& account, Nanos now);
-  void stage_arrears(const Arrears::Account& account, Epoch epoch);
+  bool are_due(const OverdueDebts::Account& account, Nanos now);
+  void stage_arrears(const OverdueDebts::Account& account, Epoch epoch);
   void answer_if_done(std::uint64_t task);
   void wake(BlockKey key, Block& block);
   // Answers for the commits that have ended, and goes on with whatever waited for them.
@@ -177,16 +177,16 @@ class PrimaryWrites {
   void review_soon(Nanos now);
   // Ends the waits that nobody may be waiting for any more.
   void review_writes(Nanos now);
-  void review_lines();
+  void review_queues();
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   Salvaging& salvaging_;
   Resume resume_;
   Commits commits_;
-  Stepper stepper_{replica_, mender_};
+  Stepper stepper_{replica_, repairer_};
   BagVectors bags_;
-  Arrears arrears_{replica_};
+  OverdueDebts overdue_debts_{replica_};
   UnpaidSteps unpaid_{replica_, std::bind_front(&PrimaryWrites::wake, this)};
   LateWrites late_{replica_.options.entry.capacity_blocks,
                    [this](std::uint64_t task) { woken_writes_.push_back(task); }};

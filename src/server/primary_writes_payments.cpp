@@ -68,10 +68,10 @@ void PrimaryWrites::end_payment(const Staged& ended) {
     if (!ended.answer.refusals.empty()) {
       if (step == nullptr) continue;
       step->answer.refusals.push_back({block.head.block, Reason::kInDoubt});
-      arrears_.note(block.head.shard, {paid.region, block.head.block});
+      overdue_debts_.note(block.head.shard, {paid.region, block.head.block});
     } else if (const ShardConfig* shard = replica_.config(block.head.shard, block.head.epoch)) {
       replica_.store.debts().drop_paid({paid.region, block.head.block}, paid.state, block.sequence);
-      arrears_.look_again({paid.region, block.head.block});
+      overdue_debts_.look_again({paid.region, block.head.block});
       if (shard->backup != kNoServer) by_backup[shard->backup].push_back(block);
     }
   }
@@ -89,7 +89,7 @@ void PrimaryWrites::await_payments(const Transfer& read, BlockKey key, Block& bl
 }
 
 void PrimaryWrites::pay_arrears(Nanos now) {
-  for (const Arrears::Account& account : arrears_.review(now)) {
+  for (const OverdueDebts::Account& account : overdue_debts_.review(now)) {
     if (arrears_under_way_.contains({account.debtor, account.last.state})) continue;
     const Epoch epoch = replica_.map().shards[account.shard].epoch;
     if (can_commit(account.shard, epoch, now) && are_due(account, now))
@@ -99,7 +99,7 @@ void PrimaryWrites::pay_arrears(Nanos now) {
 }
 
 // It waits for a doubtful block as a read does, so that writes can't keep it doubtful for ever.
-bool PrimaryWrites::are_due(const Arrears::Account& account, Nanos now) {
+bool PrimaryWrites::are_due(const OverdueDebts::Account& account, Nanos now) {
   const auto& [shard, key, last] = account;
   BlockDebts& debts = replica_.store.debts();
   Block& block = replica_.store.at(shard, key);
@@ -108,8 +108,8 @@ bool PrimaryWrites::are_due(const Arrears::Account& account, Nanos now) {
     if (debt->head.sequence >= last.sequence) return true;
   }
   if (!block.doubtful) return false;
-  if (block.commit == kNoCommit && mender_.objection_to(shard, key, block)) {
-    arrears_.note_damage(key);
+  if (block.commit == kNoCommit && repairer_.objection_to(shard, key, block)) {
+    overdue_debts_.note_damage(key);
   } else {
     await_commit({.kind = TransferKind::kReferral}, key, shard, now);
   }
@@ -117,16 +117,16 @@ bool PrimaryWrites::are_due(const Arrears::Account& account, Nanos now) {
 }
 
 bool PrimaryWrites::has_corrupt_debtor(ShardId shard, BlockKey state) {
-  return std::ranges::any_of(arrears_.damaged_debtors_of(state), [&](BlockKey key) {
+  return std::ranges::any_of(overdue_debts_.damaged_debtors_of(state), [&](BlockKey key) {
     Block* debtor = replica_.store.find(shard, key);
     return debtor != nullptr && debtor->doubtful &&
-           mender_.objection_to(shard, key, *debtor) == Reason::kCorrupt;
+           repairer_.objection_to(shard, key, *debtor) == Reason::kCorrupt;
   });
 }
 
 // It writes as a RegionCopier does, in a slot of its own. A payment may be applied twice, so
 // nothing needs the record of the one before.
-void PrimaryWrites::stage_arrears(const Arrears::Account& account, Epoch epoch) {
+void PrimaryWrites::stage_arrears(const OverdueDebts::Account& account, Epoch epoch) {
   const auto& [shard, key, last] = account;
   const Epoch map_epoch = replica_.maps.epoch();
   last_arrears_id_ = std::max(last_arrears_id_ + 1, std::uint64_t{map_epoch} << 32);

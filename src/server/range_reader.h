@@ -7,7 +7,8 @@
 namespace ff {
 
 // Sends a fragment or a gap for each piece in the range, except for those that it returns, which
-// only the machine can answer for. The caller has a Grace::Visit until the outlet has been flushed.
+// only the machine can answer for. The caller has an EpochReclaimer::Visit until the outlet has
+// been flushed.
 [[nodiscard]] std::vector<Referral::Item> read_range(ReadAccess& access, const ReadOrder& order,
                                                      AnswerRange range, std::uint32_t waited_us,
                                                      Outlet& outlet);

@@ -16,7 +16,7 @@ class ReadAccess {
              const Sessions& server_sessions)
       : options(server_options), store(server_store), sessions(server_sessions) {}
 
-  // It lasts as long as the caller's Grace::Visit, or its hold of the machine's lock.
+  // It lasts as long as the caller's EpochReclaimer::Visit, or its hold of the machine's lock.
   [[nodiscard]] const ReadView& view() const { return *current_; }
   // For the machine.
   void publish(ReadView view) {

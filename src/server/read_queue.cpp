@@ -71,7 +71,7 @@ class ReadChore final : public Chore {
   const AnswerRange range_;
   const bool is_prefetch_;
   const std::uint32_t waited_us_;
-  Grace::Visit visit_;  // The outlet may have frames until the chore is destroyed.
+  EpochReclaimer::Visit visit_;  // The outlet may have frames until the chore is destroyed.
 };
 
 class EchoChore final : public Chore {
@@ -86,7 +86,7 @@ class EchoChore final : public Chore {
 }  // namespace
 
 void ReadQueue::take(Asker asker, const Gather& gather, bool is_machines, Nanos now) {
-  const Grace::Visit visit = access_.store.grace().visit();
+  const EpochReclaimer::Visit visit = access_.store.grace().visit();
   OrderPtr order = check(asker, gather, now);
   if (order && order->is_sealed_blocks && gather.takes_relay) order = send_away(order, now);
   if (!order) return;
@@ -95,7 +95,7 @@ void ReadQueue::take(Asker asker, const Gather& gather, bool is_machines, Nanos 
 
 std::unique_ptr<Chore> ReadQueue::bypass(Asker asker, const Gather& gather, SharedWire& wire,
                                          Nanos now) {
-  const Grace::Visit visit = access_.store.grace().visit();
+  const EpochReclaimer::Visit visit = access_.store.grace().visit();
   const ClusterMap& map = *access_.view().map;
   if (map.epoch < gather.epoch || gather.place != kRootPlace ||
       gather.answer_bytes > kMostFragmentBytes) {
@@ -276,7 +276,7 @@ void ReadQueue::hand_out(Run run) {
 }
 
 void ReadQueue::send_gap(Asker asker, std::uint64_t id, AnswerRange range, Reason reason) {
-  const Grace::Visit visit = access_.store.grace().visit();
+  const EpochReclaimer::Visit visit = access_.store.grace().visit();
   network_.send(asker.link, asker.lane, Gap{id, range, access_.view().map->epoch, reason});
 }
 

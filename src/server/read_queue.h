@@ -1,10 +1,10 @@
-// Lines Gathers up in a scheduler, and hands out the slices that it picks. That is all that happens
+// Queues Gathers in a scheduler, and hands out the slices that it picks. That is all that happens
 // under a lock: the thread that picked them reads and sends them once it has let go of it.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/chute.h"
+#include "base/mpsc_queue.h"
 #include "link/scheduler/link_scheduler.h"
 #include "server/counters.h"
 #include "server/crowd_watch.h"
@@ -65,7 +65,7 @@ class ReadQueue {
   void hand_out(Run run);
   void send_gap(Asker asker, std::uint64_t id, AnswerRange range, Reason reason);
 
-  Chute<Run> bypassed_;
+  MpscQueue<Run> bypassed_;
   ReadAccess& access_;
   Network& network_;
   LinkScheduler& scheduler_;

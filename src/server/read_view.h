@@ -15,13 +15,13 @@ struct ReadView {
     Nanos leads_from = kNever;  // It serves writable regions from then on, once it is fenced.
     Epoch epoch = 0;
     bool is_full_copy = false;
-    bool has_bases = false;   // They may mend a block, but only if its damage is found in time.
+    bool has_bases = false;   // They may repair a block, but only if its damage is found in time.
     bool is_partial = false;  // A block that it lacks may be on a disk.
   };
 
   MapPtr map = std::make_shared<ClusterMap>();
   std::shared_ptr<const std::vector<Shard>> shards = std::make_shared<std::vector<Shard>>();
-  std::vector<RegionId> withheld;  // States that are owed to at unknown places: see Arrears.
+  std::vector<RegionId> withheld;  // States that are owed to at unknown places: see OverdueDebts.
 };
 
 }  // namespace ff

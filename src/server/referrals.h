@@ -1,5 +1,5 @@
 // Answers, under the machine's lock, for the pieces that readers could not: it has damaged blocks
-// mended and missing ones loaded, and lets demand wait for the writes that it met.
+// repaired and missing ones loaded, and lets demand wait for the writes that it met.
 #pragma once
 
 #include "server/primary_writes.h"
@@ -10,8 +10,8 @@ class Archive;
 
 class Referrals {
  public:
-  Referrals(Replica& replica, Mender& mender, PrimaryWrites& writes, Archive& archive)
-      : replica_(replica), mender_(mender), writes_(writes), archive_(archive) {}
+  Referrals(Replica& replica, Repairer& repairer, PrimaryWrites& writes, Archive& archive)
+      : replica_(replica), repairer_(repairer), writes_(writes), archive_(archive) {}
 
   // The block that it waited for is settled, or its shard has changed.
   void resume(const Transfer& transfer, Nanos now);
@@ -39,7 +39,7 @@ class Referrals {
   void refuse(const Case& each, Reason reason);
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   PrimaryWrites& writes_;
   Archive& archive_;
   absl::btree_map<std::uint64_t, Case> waiting_;  // By Transfer::task.

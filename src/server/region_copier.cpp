@@ -12,7 +12,7 @@ constexpr std::size_t kBlocksPerStep = 2048;
 
 // Sharing leaves the copying to the block's next write, which is unfair to those who are writing
 // now.
-bool is_being_written(const RegionMarks::Mark* mark) {
+bool is_being_written(const CopyOnWrite::Mark* mark) {
   return mark != nullptr && !mark->memory.empty();
 }
 
@@ -123,7 +123,7 @@ CopyBatch RegionCopier::pack(Task& task, Nanos now) {
     note_refusal(task, Reason::kDeleted, now);
     return batch;
   }
-  RegionMarks::Mark* mark = std::ranges::binary_search(task.order.marked, source)
+  CopyOnWrite::Mark* mark = std::ranges::binary_search(task.order.marked, source)
                                 ? &replica_.store.marks().at(source, task.order.id)
                                 : nullptr;
   const bool frees_images = mark != nullptr && task.last_copies.at(source) == task.copy;
@@ -151,7 +151,7 @@ CopyBatch RegionCopier::pack(Task& task, Nanos now) {
 }
 
 std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
-                                               RegionMarks::Mark* mark, CopyBatch& batch,
+                                               CopyOnWrite::Mark* mark, CopyBatch& batch,
                                                Nanos now) {
   const RegionCopy& copy = task.order.copies[task.copy];
   const BlockKey from{copy.source, task.block};
@@ -160,7 +160,7 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
   if (mark != nullptr && block != nullptr) {
     mark->undo(from.block, replica_.store.frames().at(block->frame));
   }
-  const RegionMarks::Image* image =
+  const CopyOnWrite::Image* image =
       mark != nullptr && mark->images.contains(from.block) ? &mark->images[from.block] : nullptr;
   const bool is_sealed = mark == nullptr;
   const bool is_unwritten = block == nullptr || !block->written();
@@ -172,9 +172,9 @@ std::optional<Reason> RegionCopier::pack_block(const Task& task, ShardId shard,
     return replica_.map().is_lost(shard, from) ? std::optional(Reason::kLost) : std::nullopt;
   }
   if (image == nullptr) {
-    if (const auto objection = mender_.objection_to(shard, from, *block)) return objection;
+    if (const auto objection = repairer_.objection_to(shard, from, *block)) return objection;
   } else if (!replica_.is_intact(from, image->crc, image->data)) {
-    return Reason::kInDoubt;  // Only the block can be mended, for the next try.
+    return Reason::kInDoubt;  // Only the block can be repaired, for the next try.
   }
   // As a read does, it waits for a write that may yet be undone.
   const bool is_doubtful = !is_sealed && block != nullptr && block->doubtful;

@@ -17,8 +17,8 @@ class RegionCopier {
     ff_status status = FF_OK;
   };
 
-  RegionCopier(Replica& replica, Mender& mender, PrimaryWrites& writes, SumsAhead& sums_ahead)
-      : replica_(replica), mender_(mender), writes_(writes), sums_ahead_(sums_ahead) {}
+  RegionCopier(Replica& replica, Repairer& repairer, PrimaryWrites& writes, SumsAhead& sums_ahead)
+      : replica_(replica), repairer_(repairer), writes_(writes), sums_ahead_(sums_ahead) {}
 
   // The server must lead the order's shards, and keep its marks, until `stop`.
   void start(const Cut& order, Nanos now);
@@ -58,16 +58,16 @@ class RegionCopier {
   void take_answer(const Written& answer, Nanos now);
   CopyBatch pack(Task& task, Nanos now);
   // Empty if the block has been added, or needs no copy.
-  std::optional<Reason> pack_block(const Task& task, ShardId shard, RegionMarks::Mark* mark,
+  std::optional<Reason> pack_block(const Task& task, ShardId shard, CopyOnWrite::Mark* mark,
                                    CopyBatch& batch, Nanos now);
   void send(Task& task, CopyBatch batch, Nanos now);
   void note_refusal(Task& task, Reason reason, Nanos now) const;
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   PrimaryWrites& writes_;
   SumsAhead& sums_ahead_;
-  RestorePacker restore_packer_{replica_, mender_};
+  RestorePacker restore_packer_{replica_, repairer_};
   std::map<CutId, Task> tasks_;
   CutId last_turn_ = 0;
   absl::flat_hash_map<std::uint64_t, Flight> flights_;  // By the write's id.

@@ -13,7 +13,7 @@ LinkId witness_for(const Replica* replica, LinkId link) {
   if (const SessionCard* card = sessions.cards().find(replica->wire.bystander.node())) {
     return card->link;
   }
-  const LinkId agent = replica->lines.link_of(link);
+  const LinkId agent = replica->prefetch_links.link_of(link);
   return sessions.find(agent) != nullptr ? agent : kNoLink;
 }
 

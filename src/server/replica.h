@@ -9,7 +9,7 @@
 #include "server/block_store.h"
 #include "server/counters.h"
 #include "server/demand_reads.h"
-#include "server/lines.h"
+#include "server/prefetch_links.h"
 #include "server/spare_buffers.h"
 #include "server/write_tasks.h"
 
@@ -77,7 +77,7 @@ class Replica {
   WriteTasks tasks{reads};
   SpareBuffers buffers;
   SharedWire wire;
-  Lines lines;
+  PrefetchLinks prefetch_links;
   std::unique_ptr<LinkScheduler> scheduler;
   ServerCounters counters;
   std::unique_ptr<DemandReads> demand_reads;

@@ -74,7 +74,7 @@ std::optional<Reason> RestorePacker::pack(const RegionCopy& copy, ShardId shard,
     batch.add_copy(key.region, head, zeros.data, zeros.crc);
     return std::nullopt;
   }
-  const auto objection = mender_.objection_to(shard, saved.key, *saved.block);
+  const auto objection = repairer_.objection_to(shard, saved.key, *saved.block);
   if (!objection) batch.add_block(replica_, copy.source, head, *saved.block, /*may_share=*/true);
   return objection;
 }
@@ -148,7 +148,7 @@ std::optional<Reason> RestorePacker::pack_rows(const RegionCopy& copy, BlockHead
   // Only now, so that no damage can come between the check and the copy.
   if (saved.block != nullptr) unchecked_.push_back(saved);
   for (const Saved& each : unchecked_) {
-    if (const auto objection = mender_.objection_to(head.shard, each.key, *each.block)) {
+    if (const auto objection = repairer_.objection_to(head.shard, each.key, *each.block)) {
       patches.resize(start);
       return objection;
     }

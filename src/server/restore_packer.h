@@ -7,13 +7,13 @@
 #pragma once
 
 #include "server/copy_batch.h"
-#include "server/mender.h"
+#include "server/repairer.h"
 
 namespace ff {
 
 class RestorePacker {
  public:
-  RestorePacker(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
+  RestorePacker(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {}
 
   // Empty if the block has been added, or needs no write.
   std::optional<Reason> pack(const RegionCopy& copy, ShardId shard, std::uint32_t number,
@@ -42,7 +42,7 @@ class RestorePacker {
                                     bool are_zeros, Nanos now);
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   std::vector<std::byte> saved_states_;
   std::vector<std::byte> present_states_;
   std::vector<Saved> unchecked_;  // The blocks that the saved states are from.

@@ -20,7 +20,7 @@ void Scrubber::advance(Nanos now) {
   }
   if (!began_at_) began_at_ = now;
   for (const auto& shards = replica_.map().shards; shard_ < shards.size(); ++shard_, from_ = {}) {
-    while (shards[shard_].has_role(replica_.options.id) && mender_.check_next(shard_, from_)) {
+    while (shards[shard_].has_role(replica_.options.id) && repairer_.check_next(shard_, from_)) {
       if (++checked_ % kBlocksPerStep == 0) next_step_ = now + kStepGapNs;
       if (now < next_step_ || replica_.network.is_demand_waiting()) return;
     }

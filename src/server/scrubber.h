@@ -4,13 +4,13 @@
 // stay until the other copy was lost, and then cost the block.
 #pragma once
 
-#include "server/mender.h"
+#include "server/repairer.h"
 
 namespace ff {
 
 class Scrubber {
  public:
-  Scrubber(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
+  Scrubber(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {}
 
   // For the bulk lane. It stops as soon as a read waits.
   void advance(Nanos now);
@@ -20,7 +20,7 @@ class Scrubber {
 
  private:
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   ShardId shard_ = 0;  // The next block to check is the first at or after these two.
   BlockKey from_;
   std::uint64_t checked_ = 0;

@@ -6,9 +6,9 @@
 #include "server/backup.h"
 #include "server/cuts.h"
 #include "server/fill_source.h"
-#include "server/mend_source.h"
 #include "server/referrals.h"
 #include "server/relay.h"
+#include "server/repair_source.h"
 #include "server/scrubber.h"
 #include "server/sums_ahead.h"
 
@@ -76,7 +76,7 @@ class Server final : public Machine, public TaskSource {
   // Later ones that held the same data, and stopped before they saw a map that named them. The
   // controller may have admitted any of them.
   [[nodiscard]] std::vector<std::uint64_t> unjoined_incarnations() const;
-  [[nodiscard]] const std::vector<Coverage>& coverage() const { return mender_.coverage(); }
+  [[nodiscard]] const std::vector<Coverage>& coverage() const { return repairer_.coverage(); }
   void for_each_block(ShardId shard, const std::function<void(const BlockCopy&)>& visit) const;
 
   // It says which blocks a save may leave out, and is told of them when that is loaded.
@@ -88,7 +88,7 @@ class Server final : public Machine, public TaskSource {
               std::vector<std::uint64_t> unjoined = {}, std::vector<Coverage> coverage = {});
   // Replaces the list that `resume` was given.
   void set_unjoined(std::vector<std::uint64_t> unjoined) { unjoined_ = std::move(unjoined); }
-  void witness(const CommitMark& mark) {
+  void witness(const SeenCommit& mark) {
     if (mark.replaces(mark_)) mark_ = mark;
   }
   // False if the block finds no room.
@@ -104,7 +104,7 @@ class Server final : public Machine, public TaskSource {
 
   // Of epoch 0 until the first one arrives.
   [[nodiscard]] const MapPtr& map() const { return replica_.maps.shared(); }
-  [[nodiscard]] const CommitMark& mark() const { return mark_; }
+  [[nodiscard]] const SeenCommit& mark() const { return mark_; }
   [[nodiscard]] bool is_member() const { return replica_.is_member(); }
   [[nodiscard]] const ServerCounters& counters() const { return replica_.counters; }
   [[nodiscard]] const LinkScheduler& scheduler() const { return *replica_.scheduler; }
@@ -140,26 +140,26 @@ class Server final : public Machine, public TaskSource {
 
   Replica replica_;
   const std::unique_ptr<Archive> archive_;
-  Mender mender_{replica_};
-  Scrubber scrubber_{replica_, mender_};
+  Repairer repairer_{replica_};
+  Scrubber scrubber_{replica_, repairer_};
   Salvaging salvaging_{replica_};
-  PrimaryWrites writes_{replica_, mender_, salvaging_, std::bind_front(&Server::serve, this)};
+  PrimaryWrites writes_{replica_, repairer_, salvaging_, std::bind_front(&Server::serve, this)};
   ReadQueue reads_{replica_.reads, replica_.network, *replica_.scheduler,
                    replica_.counters.tenants};
   Relay relay_{replica_, reads_};
-  Referrals referrals_{replica_, mender_, writes_, *archive_};
+  Referrals referrals_{replica_, repairer_, writes_, *archive_};
   SumsAhead sums_ahead_{replica_};
   DemandReads* own_demand_ = replica_.demand_reads.get();  // Null once it is set apart.
   TrafficCounts counts_apart_;
   double demand_limit_ = 0;
-  Backup backup_{replica_, mender_};
-  Cuts cuts_{replica_, mender_, writes_, sums_ahead_};
-  FillSource fill_source_{replica_, mender_};
-  MendSource mend_source_{replica_, mender_};
+  Backup backup_{replica_, repairer_};
+  Cuts cuts_{replica_, repairer_, writes_, sums_ahead_};
+  FillSource fill_source_{replica_, repairer_};
+  RepairSource repair_source_{replica_, repairer_};
 
   std::uint64_t resumes_ = 0;
   std::vector<std::uint64_t> unjoined_;
-  CommitMark mark_;
+  SeenCommit mark_;
   Epoch deletions_epoch_ = 0;  // The last map for which it has dropped the deletions that it knew.
   std::uint64_t ruled_out_ = 0;
   Epoch joined_ = 0;  // Of the incarnation whose data it has.

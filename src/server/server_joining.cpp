@@ -34,7 +34,7 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.link_gbps = replica_.options.link.gbps;
   const ServerCounters& counters = replica_.counters;
   const std::uint64_t offered_bytes = replica_.network.wire(now).offered_bytes;
-  heartbeat.sent_bytes = offered_bytes - std::min(offered_bytes, counters.checkup_bytes);
+  heartbeat.sent_bytes = offered_bytes - std::min(offered_bytes, counters.health_check_bytes);
   heartbeat.taken_blocks = counters.fills_received;
   for (const auto& [id, traffic] : counters.tenants)
     heartbeat.taken_blocks += traffic.written_blocks;
@@ -46,8 +46,8 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.deletions = replica_.map().deleted.size();
   heartbeat.disk = archive_->report(now);
   if (!has_joined_ && resumes_ == 0) heartbeat.crashed_after = replica_.options.crashed_after;
-  mender_.add_to(heartbeat, [&](ShardId shard, BlockKey key) {
-    return archive_->is_mending(shard, key, now);
+  repairer_.add_to(heartbeat, [&](ShardId shard, BlockKey key) {
+    return archive_->is_repairing(shard, key, now);
   });
   salvaging_.add_to(heartbeat);
   replica_.maps.tell_controllers(std::move(heartbeat));

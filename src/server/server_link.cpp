@@ -23,8 +23,8 @@ void Server::serve(const Transfer& transfer, Nanos now) {
       return writes_.serve(transfer, now);
     case TransferKind::kFill:
       return fill_source_.serve(transfer, now);
-    case TransferKind::kMend:
-      return mend_source_.serve(transfer, now);
+    case TransferKind::kRepair:
+      return repair_source_.serve(transfer, now);
     case TransferKind::kSegment:
       return archive_->serve(transfer, now);
   }
@@ -32,7 +32,7 @@ void Server::serve(const Transfer& transfer, Nanos now) {
 
 // A batch takes several microseconds to look up, which a demand read does not wait for.
 void Server::advance_bulk(Nanos now) {
-  // No prefetch may pass reads that are in line, so if their threads are behind, this one helps.
+  // No prefetch may pass reads that are queued, so if their threads are behind, this one helps.
   if (replica_.scheduler->demand_overdue_at() <= now) serve_demand(now);
   sweep(now);
   replica_.store.frames().give_back(now);
@@ -110,7 +110,7 @@ void Server::sweep(Nanos now) {
 }
 
 void Server::on_usage(LinkId link, const Usage& usage, Nanos now) {
-  for (const LinkId paced : {link, replica_.lines.line_of(link)}) {
+  for (const LinkId paced : {link, replica_.prefetch_links.read_link_of(link)}) {
     replica_.scheduler->allow(paced, usage.allowed_bytes_per_second, now);
   }
   replica_.scheduler->settle(usage, now);

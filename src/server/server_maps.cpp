@@ -51,7 +51,7 @@ void Server::on_deletions(const Deletions& message, Nanos now) {
   } else {
     replica_.store.drop_regions(ids_in(message.runs));
   }
-  mender_.on_map(*old, is_replaced());
+  repairer_.on_map(*old, is_replaced());
 }
 
 void Server::on_map(const MapPtr& sent, Nanos now) {
@@ -77,9 +77,9 @@ void Server::on_map(const MapPtr& sent, Nanos now) {
     for (std::size_t shard = 0; shard < map->shards.size(); ++shard) {
       replica_.store.drop_shard(static_cast<ShardId>(shard));
     }
-    mender_.set_coverage({});
+    repairer_.set_coverage({});
   }
-  mender_.on_map(*old, is_replaced());
+  repairer_.on_map(*old, is_replaced());
   const bool has_changed_roles = take_roles(*old, now);
   archive_->on_map(*old);
   replica_.publish_map();

@@ -36,7 +36,7 @@ void Server::for_each_block(ShardId shard,
 void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
                     std::vector<std::uint64_t> unjoined, std::vector<Coverage> coverage) {
   unjoined_ = std::move(unjoined);
-  mender_.set_coverage(std::move(coverage));
+  repairer_.set_coverage(std::move(coverage));
   resumes_ = incarnation;
   for (const ServerEntry& server : saved_map->servers) {
     if (server.incarnation == incarnation) joined_ = server.joined;
@@ -44,7 +44,7 @@ void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
   replica_.maps.adopt(saved_map);
   const ServerId self = replica_.options.id;
   if (self < saved_map->servers.size() && saved_map->servers[self].incarnation == incarnation) {
-    mender_.note_roles(*saved_map);
+    repairer_.note_roles(*saved_map);
   }
   replica_.scheduler->set_weights(saved_map->weights);
 }
@@ -52,7 +52,7 @@ void Server::resume(std::uint64_t incarnation, const MapPtr& saved_map,
 bool Server::restore(ShardId shard, const BlockCopy& block) {
   if (!replica_.receive(shard, block)) return false;
   if (!replica_.map().is_deleted(block.key.region)) {
-    mender_.is_sound(shard, block.key, replica_.store.at(shard, block.key));
+    repairer_.is_sound(shard, block.key, replica_.store.at(shard, block.key));
   }
   return true;
 }

@@ -97,7 +97,7 @@ std::optional<Reason> Stepper::objection_to(ShardId shard, BlockKey key, Block& 
   }
   if (!block.is_damaged && replica_.store.match_sums(key, block, sectors)) return std::nullopt;
   const Bytes bytes = replica_.store.frames().at(block.frame);
-  const auto objection = mender_.objection_to(shard, key, block);
+  const auto objection = repairer_.objection_to(shard, key, block);
   if (!objection) replica_.store.offer_sums(key, block, block.state, bytes);
   return objection;
 }

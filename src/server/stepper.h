@@ -2,7 +2,7 @@
 // reads the states that lie apart, whose new values become debts. It changes neither.
 #pragma once
 
-#include "server/mender.h"
+#include "server/repairer.h"
 #include "server/unpaid_steps.h"
 
 namespace ff {
@@ -20,7 +20,7 @@ class Stepper {
     std::span<const OwedBlock> owed;  // The blocks of the state that the debts are for.
   };
 
-  Stepper(Replica& replica, Mender& mender) : replica_(replica), mender_(mender) {}
+  Stepper(Replica& replica, Repairer& repairer) : replica_(replica), repairer_(repairer) {}
 
   // Whether the block has so many debts that a step should wait until it is settled.
   [[nodiscard]] bool owes_much(BlockKey key) const;
@@ -46,7 +46,7 @@ class Stepper {
   std::byte* state_at(std::int64_t offset) { return states_.data() + (offset - states_begin_); }
 
   Replica& replica_;
-  Mender& mender_;
+  Repairer& repairer_;
   // These are of one block.
   std::vector<std::byte> debts_;
   std::vector<OwedBlock> owed_;

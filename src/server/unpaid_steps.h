@@ -1,6 +1,6 @@
 // Withholds each block of a state from the moment that a step makes a debt to it, until that step's
 // payment has ended. The step's rows can be read as soon as they are committed, and whoever has
-// seen one must not find its state a step behind. If the payment fails, Arrears takes over.
+// seen one must not find its state a step behind. If the payment fails, OverdueDebts takes over.
 #pragma once
 
 #include "server/replica.h"

@@ -11,7 +11,7 @@
 
 #include <vector>
 
-#include "server/claims.h"
+#include "server/open_calls.h"
 
 namespace ff {
 
@@ -51,7 +51,7 @@ class WriteLog {
   void drop_shard(ShardId shard);
 
   // It notes there each write that it is told of.
-  Claims& claims() { return claims_; }
+  OpenCalls& claims() { return claims_; }
 
  private:
   using Slot = std::pair<NodeId, std::uint32_t>;
@@ -76,7 +76,7 @@ class WriteLog {
   void index(Record& record);
   void retire(SlotLog& slot, std::uint64_t below);
 
-  Claims claims_;
+  OpenCalls claims_;
   absl::flat_hash_map<NodeId, NodeLog> nodes_;
   absl::flat_hash_map<BlockKey, Contents> index_;
   absl::flat_hash_set<Slot> unindexed_;

@@ -16,8 +16,8 @@ struct WriteTask final : Task {
     prepared.prepare();
   }
 
-  Grace& grace;
-  Grace::Visit visit;
+  EpochReclaimer& grace;
+  EpochReclaimer::Visit visit;
   PreparedWrite prepared;
   std::vector<std::byte> patches;
   std::uint64_t staged = 0;  // As PrimaryWrites names it. 0 at a backup, which has the rest.
@@ -48,10 +48,10 @@ class WriteTasks {
   }
   // Null if none waits.
   WriteTask* take() {
-    std::deque<WriteTask*>& line = backups_.empty() ? primaries_ : backups_;
-    if (line.empty()) return nullptr;
-    WriteTask* const task = line.front();
-    line.pop_front();
+    std::deque<WriteTask*>& queue = backups_.empty() ? primaries_ : backups_;
+    if (queue.empty()) return nullptr;
+    WriteTask* const task = queue.front();
+    queue.pop_front();
     return task;
   }
   void release(WriteTask& task) {

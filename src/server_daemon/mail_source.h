@@ -5,12 +5,12 @@
 
 namespace ff {
 
-// Has a host's first thread advance its machine whenever the machine's mailbox has letters.
-template <typename Letter>
+// Has a host's first thread advance its machine whenever the machine's mailbox has mail items.
+template <typename MailItem>
 class MailSource final : public WorkSource {
  public:
   // Before the host starts.
-  MailSource(Mailbox<Letter>& mailbox, Host& host, Machine& machine)
+  MailSource(Mailbox<MailItem>& mailbox, Host& host, Machine& machine)
       : mailbox_(mailbox), host_(host), machine_(machine) {
     mailbox.set_bell([&host] { host.wake(0); });
     host.add_source(0, *this);
@@ -26,7 +26,7 @@ class MailSource final : public WorkSource {
   void after_sleep() override {}
 
  private:
-  Mailbox<Letter>& mailbox_;
+  Mailbox<MailItem>& mailbox_;
   Host& host_;
   Machine& machine_;
 };

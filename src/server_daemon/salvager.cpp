@@ -41,8 +41,8 @@ Epoch latest_change(const ClusterMap& map) {
 // One that came empty and stopped before it knew had this data, but was no copy by it.
 bool is_named_by(const SavedOrigin& origin, const Era& era) {
   return std::ranges::count(era.founders, origin.incarnation) != 0 ||
-         std::ranges::count(era.heirs, origin.incarnation) != 0 ||
-         std::ranges::find_first_of(era.heirs, origin.unjoined) != era.heirs.end();
+         std::ranges::count(era.successors, origin.incarnation) != 0 ||
+         std::ranges::find_first_of(era.successors, origin.unjoined) != era.successors.end();
 }
 
 // The missing era that the save has all of, or null. Its process may have been a last copy of
@@ -64,9 +64,9 @@ bool takes_writes(const ClusterMap& map, const ShardConfig& shard) {
 }
 
 // Sends blocks until they are answered. A shard that takes none for long is put off.
-class Courier {
+class IoWorker {
  public:
-  Courier(Host& host, Server& server, const Timing& timing, const std::stop_token& stop)
+  IoWorker(Host& host, Server& server, const Timing& timing, const std::stop_token& stop)
       : host_(host), server_(server), timing_(timing), stop_(stop) {}
 
   [[nodiscard]] bool has_put_off(ShardId shard) const { return put_off_.contains(shard); }
@@ -74,37 +74,37 @@ class Courier {
 
   void add(const Salvage& salvage) {
     const Bytes bytes = salvage.block.data;
-    parcels_[salvage.id] = {salvage, {bytes.begin(), bytes.end()}};
-    if (parcels_.size() == kBlocksAtOnce) flush();
+    requests_[salvage.id] = {salvage, {bytes.begin(), bytes.end()}};
+    if (requests_.size() == kBlocksAtOnce) flush();
   }
 
   void flush() {
     const Nanos deadline = clock_now() + kPatientLeases * timing_.lease_ns;
-    for (Nanos gap_ns = kMillisecond; !parcels_.empty() && clock_now() < deadline;
+    for (Nanos gap_ns = kMillisecond; !requests_.empty() && clock_now() < deadline;
          gap_ns = std::min(2 * gap_ns, timing_.lease_ns / 4)) {
-      for (auto& [id, parcel] : parcels_) {
-        parcel.salvage.block.data = parcel.bytes;
+      for (auto& [id, request] : requests_) {
+        request.salvage.block.data = request.bytes;
         const Host::Guard guard(host_);
-        server_.give_back(parcel.salvage, guard.now());
+        server_.give_back(request.salvage, guard.now());
       }
       if (!pause(stop_, gap_ns)) break;
       const Host::Guard guard(host_);
-      for (const std::uint64_t id : server_.salvaging().take_answers()) parcels_.erase(id);
+      for (const std::uint64_t id : server_.salvaging().take_answers()) requests_.erase(id);
       put_off_hopeless(*server_.map());
     }
-    for (const auto& [id, parcel] : std::exchange(parcels_, {}))
-      put_off_.insert(parcel.salvage.shard);
+    for (const auto& [id, request] : std::exchange(requests_, {}))
+      put_off_.insert(request.salvage.shard);
   }
 
  private:
-  struct Parcel {
+  struct Request {
     Salvage salvage;
     std::vector<std::byte> bytes;
   };
 
   // Another server may have given the shard back, or it may have lost a copy.
   void put_off_hopeless(const ClusterMap& map) {
-    std::erase_if(parcels_, [&](const auto& each) {
+    std::erase_if(requests_, [&](const auto& each) {
       const Salvage& salvage = each.second.salvage;
       const Recovery recovery{salvage.shard, salvage.reset_epoch, salvage.era_end};
       if (recovery.is_open_in(map) && takes_writes(map, map.shards[salvage.shard])) return false;
@@ -117,7 +117,7 @@ class Courier {
   Server& server_;
   const Timing& timing_;
   const std::stop_token& stop_;
-  std::map<std::uint64_t, Parcel> parcels_;
+  std::map<std::uint64_t, Request> requests_;
   std::set<ShardId> put_off_;
 };
 
@@ -255,13 +255,13 @@ class Salvager::Pass {
         map_(std::move(map)),
         wanted_(std::move(wanted)),
         stop_(stop),
-        courier_(salvager.host_, salvager.server_, salvager.timing_, stop) {}
+        io_worker_(salvager.host_, salvager.server_, salvager.timing_, stop) {}
 
   // Returns the segments that the save has left out.
   std::vector<Segment> give_saved(std::istream& in) {
     auto omitted = for_each_saved_block(in, salvager_.id_, std::bind_front(&Pass::is_wanted, this),
                                         std::bind_front(&Pass::give_back, this));
-    courier_.flush();
+    io_worker_.flush();
     return omitted;
   }
 
@@ -278,11 +278,11 @@ class Salvager::Pass {
         give_back(shard, file->at(place));
       }
     }
-    courier_.flush();
+    io_worker_.flush();
   }
 
   void report(const fs::path& path) {
-    std::erase_if(wanted_, [&](const auto& each) { return courier_.has_put_off(each.first); });
+    std::erase_if(wanted_, [&](const auto& each) { return io_worker_.has_put_off(each.first); });
     if (wanted_.empty()) return;
     std::size_t whole = 0;
     for (const auto& [shard, recovery] : wanted_) {
@@ -305,7 +305,7 @@ class Salvager::Pass {
   bool is_wanted(ShardId shard, BlockKey key) {
     if (stop_.stop_requested()) throw Stopped{};
     const auto found = wanted_.find(shard);
-    if (found == wanted_.end() || courier_.has_put_off(shard) || map_->is_deleted(key.region))
+    if (found == wanted_.end() || io_worker_.has_put_off(shard) || map_->is_deleted(key.region))
       return false;
     if (!map_->shards[shard].is_lost_since(found->second.era_end, key.region)) return true;
     incomplete_.insert(shard);
@@ -315,7 +315,7 @@ class Salvager::Pass {
   void give_back(ShardId shard, const BlockCopy& block) {
     const Recovery& recovery = wanted_.at(shard);
     if (checksum(block.key, block.data) == block.crc) {
-      courier_.add({++salvager_.last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
+      io_worker_.add({++salvager_.last_id_, recovery.reset_epoch, recovery.era_end, shard, block});
     } else {
       incomplete_.insert(shard);
     }
@@ -325,7 +325,7 @@ class Salvager::Pass {
     Found found = may_search_ ? salvager_.search(save_.last_searched = segment, stop_) : Found{};
     if (found.finding == Finding::kUnsure) {
       may_search_ = false;
-      courier_.put_off(segment.shard);
+      io_worker_.put_off(segment.shard);
     } else if (found.finding != Finding::kFound) {
       incomplete_.insert(segment.shard);
       tries_[segment.shard] = {.unfound = segment.region, .map = map_};
@@ -338,7 +338,7 @@ class Salvager::Pass {
   const MapPtr map_;
   std::map<ShardId, Recovery> wanted_;
   const std::stop_token& stop_;
-  Courier courier_;
+  IoWorker io_worker_;
   std::set<ShardId> incomplete_;
   std::map<ShardId, Try> tries_;
   // After a search in vain the rest wait for the next look, which goes on from there.

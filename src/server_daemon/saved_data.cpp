@@ -13,7 +13,7 @@
 #include "server/debts.h"
 #include "server/disk/archive.h"
 #include "server_daemon/omissions.h"
-#include "server_daemon/postscripts.h"
+#include "server_daemon/trailers.h"
 
 namespace ff {
 namespace {
@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 // The file starts with its head, a run of sections. Every format has the same first one. From
 // format 3 on, the blocks' bytes follow, then the head again, and then the layout's section once
-// more. Postscripts may follow any format.
+// more. Trailers may follow any format.
 enum class Kind : std::uint32_t {
   kFormat = 0x61646666,
   kServer = 1,
@@ -62,7 +62,7 @@ struct SavedServer {
   ClusterMap map;
   std::vector<std::uint64_t> unjoined;
   std::vector<Coverage> coverage;
-  CommitMark mark;
+  SeenCommit mark;
 
   FF_FIELDS(id, incarnation, map, unjoined, coverage, mark)
 };
@@ -117,9 +117,9 @@ class SectionWriter {
 // Takes a section that is damaged from the head's second copy, if the file has one.
 class SectionReader {
  public:
-  explicit SectionReader(std::istream& in) : in_(in), postscripts_(in) {}
+  explicit SectionReader(std::istream& in) : in_(in), trailers_(in) {}
 
-  [[nodiscard]] const Postscripts& postscripts() const { return postscripts_; }
+  [[nodiscard]] const Trailers& trailers() const { return trailers_; }
 
   Kind next() {
     const char* flaw = read_section(at_, index_);
@@ -188,7 +188,7 @@ class SectionReader {
   }
   bool find_last_layout() {
     constexpr std::uint64_t kBytes = sizeof(SectionHeader) + sizeof(Layout);
-    const std::uint64_t end = postscripts_.start();
+    const std::uint64_t end = trailers_.start();
     if (end >= kBytes && read_section(end - kBytes, kLayoutPlace) == nullptr) note_layout();
     return layout_.has_value();
   }
@@ -203,7 +203,7 @@ class SectionReader {
   }
 
   std::istream& in_;
-  const Postscripts postscripts_;
+  const Trailers trailers_;
   std::optional<std::uint64_t> position_;  // The stream's.
   std::optional<Layout> layout_;
   SectionHeader header_;
@@ -230,7 +230,7 @@ Start read_start(SectionReader& reader, ServerId id) {
   auto saved = reader.body<SavedServer>();
   if (saved.id != id) fail(FF_INVALID, "it belongs to server {}", saved.id);
   reader.require(saved.map.is_well_formed() && saved.map.epoch > 0, "has an unsound map");
-  reader.postscripts().add_to(saved.unjoined, saved.incarnation);
+  reader.trailers().add_to(saved.unjoined, saved.incarnation);
   return {version, std::move(saved)};
 }
 
@@ -438,7 +438,7 @@ std::unique_ptr<Server> load_server(const ServerOptions& options, Network& netwo
     read_saved_data(in, options.id, *server);
     spdlog::info("loaded {} blocks from {}", server->store().frames().used(), file.string());
     if (const std::uint64_t damaged = server->counters().corrupt_blocks; damaged != 0) {
-      spdlog::warn("{} of them are damaged, and will be mended from their other copies", damaged);
+      spdlog::warn("{} of them are damaged, and will be repaired from their other copies", damaged);
     }
     return server;
   } catch (const Error& error) {

@@ -13,7 +13,7 @@
 #include "base/pack.h"
 #include "daemon/machine_ids.h"
 #include "server_daemon/file_storage.h"
-#include "server_daemon/postscripts.h"
+#include "server_daemon/trailers.h"
 
 namespace ff {
 
@@ -191,7 +191,7 @@ bool SavedFile::append_unjoined(const Server& server) try {
   std::vector<std::uint64_t> unjoined = server.unjoined_incarnations();
   std::erase_if(unjoined,
                 [&](std::uint64_t each) { return std::ranges::count(named_, each) != 0; });
-  return Postscripts::append(file_, server.saved_incarnation(), unjoined);
+  return Trailers::append(file_, server.saved_incarnation(), unjoined);
 } catch (const Error&) {
   own_ = stamp();  // Even a write that fails may change it.
   throw;

@@ -158,7 +158,7 @@ class ServerDaemon {
       }
       // A file that may be there would lack any further write, and still be believed.
       if (error.status() == FF_WRITE_UNKNOWN) is_frozen_ = true;
-      spdlog::error("{}. The server keeps its blocks{}: stop it again once that is mended",
+      spdlog::error("{}. The server keeps its blocks{}: stop it again once that is put right",
                     error.what(), is_frozen_ ? "" : " and serves them");
       if (!is_frozen_) hosts_.resume(*server_);
       announce_saving(false);

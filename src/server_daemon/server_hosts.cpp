@@ -17,7 +17,7 @@ HostOptions for_demand(HostOptions options, DemandReads* const& reads) {
 }
 
 HostOptions beside(Host& demand, HostOptions options) {
-  options.shares_wire_with = options.demand_lines_to = &demand;
+  options.shares_wire_with = options.demand_read_links_to = &demand;
   options.thread_names = {"ff-server", "ff-bulk"};
   options.cpu.demand_threads = 1;  // Writes need the lock, so more would only wait for it.
   return options;

@@ -1,5 +1,5 @@
-// A server's two sets of threads, each with its own lock and connections. One serves the lines of
-// demand reads, and the other does everything else.
+// A server's two sets of threads, each with its own lock and connections. One serves the read links
+// of demand reads, and the other does everything else.
 #pragma once
 
 #include "server/server.h"

@@ -24,7 +24,7 @@ void BlockCalls::read(std::span<const BlockRead> reads, Nanos timeout_ns) {
   call.reads.assign(reads.begin(), reads.end());
   call.bytes.resize(reads.size() * view_.block_bytes());
   call.deadline = host_.now() + timeout_ns;
-  call.reading.reset(*this, desk_, call.region, is_long_batch(reads.size()));
+  call.reading.reset(*this, request_buffer_, call.region, is_long_batch(reads.size()));
   for (std::byte* out = call.bytes.data(); const BlockRead& each : reads) {
     const CacheReader::Place place{each.key, 0, view_.block_bytes()};
     if (!look_up(place, out)) call.reading.add(place, out);
@@ -32,7 +32,8 @@ void BlockCalls::read(std::span<const BlockRead> reads, Nanos timeout_ns) {
   }
   call.reading.flush();
   step(call);
-  if (watched_ == nullptr && desk_.is_held()) seen_ = (watched_ = &desk_.desk())->endings;
+  if (watched_ == nullptr && request_buffer_.is_held())
+    seen_ = (watched_ = &request_buffer_.request_buffer())->endings;
 }
 
 bool BlockCalls::look_up(const CacheReader::Place& place, std::byte* out) {
@@ -96,12 +97,13 @@ void BlockCalls::end(Call& call, ff_status status) {
 
 void BlockCalls::tidy() {
   if (std::ranges::all_of(calls_, &Call::has_ended)) {
-    desk_.release();
+    request_buffer_.release();
     watched_ = nullptr;
     return calls_.clear();
   }
   calls_.remove_if([](const Call& call) { return call.has_ended && call.reading.is_done(); });
-  if (watched_ == nullptr && desk_.is_held()) seen_ = (watched_ = &desk_.desk())->endings;
+  if (watched_ == nullptr && request_buffer_.is_held())
+    seen_ = (watched_ = &request_buffer_.request_buffer())->endings;
 }
 
 }  // namespace ff::sim

@@ -30,7 +30,7 @@ class BlockCalls final : private BlockReader, private Occupant {
     Nanos deadline = 0;
     Nanos due = 0;
     bool awaits_prefetch = false;
-    bool has_ended = false;  // But its parcels have not.
+    bool has_ended = false;  // But its requests have not.
   };
 
   bool look_up(const CacheReader::Place& place, std::byte* out) override;
@@ -48,8 +48,8 @@ class BlockCalls final : private BlockReader, private Occupant {
   Attachment& attachment_;
   JobPort& port_;
   Library view_;
-  HeldDesk desk_{view_};
-  const Desk* watched_ = nullptr;
+  HeldRequestBuffer request_buffer_{view_};
+  const RequestBuffer* watched_ = nullptr;
   std::uint32_t seen_ = 0;
   std::list<Call> calls_;
   Nanos offers_due_ = kNever;

@@ -51,7 +51,7 @@ Cluster::Cluster(ClusterOptions cluster_options)
                        .seed = random(),
                        .single_reads = options.single_reads,
                        .reclaim_gap_ns = options.reclaim_gap_ns};
-    agent.couriers.staff = options.staff;
+    agent.io_workers.worker_counts = options.worker_counts;
     nodes.emplace_back(add_host({.address = fmt::format("node-{}", id),
                                  .receiving_gbps = options.link.gbps,
                                  .costs = options.agent_costs},

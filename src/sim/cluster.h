@@ -23,7 +23,8 @@ struct ClusterOptions {
   RelayOptions relay;
   std::optional<DaemonCosts> server_costs;
   std::optional<DaemonCosts> agent_costs;
-  Staff staff;  // It must fit the crews in `agent_costs`, if that has any for couriers.
+  WorkerCounts worker_counts;  // It must fit the thread groups in `agent_costs`, if that has any
+                               // for I/O workers.
   std::size_t single_reads = AgentOptions().single_reads;
   Nanos reclaim_gap_ns = AgentOptions().reclaim_gap_ns;
   Nanos store_delay_ns = kMillisecond;

@@ -183,20 +183,20 @@ ControlPlane::Command::Command(ControlPlane& plane, std::size_t controller, Conc
 bool ControlPlane::Command::has_returned() {
   const Host& host = plane_.host(controller_);
   if (!host.is_running()) return false;
-  if (std::exchange(life_, host.life()) != host.life() || !pursuit_) {
+  if (std::exchange(life_, host.life()) != host.life() || !confirmation_) {
     concerns_.up_to = plane_.take_call(controller_).sequence();
-    pursuit_.emplace(concerns_, 0, std::vector<NodeId>());
+    confirmation_.emplace(concerns_, 0, std::vector<NodeId>());
     began_at_ = host.clock();
   }
   const Nanos now = host.clock();
-  const Reach reach = pursuit_->look(plane_.daemons_[controller_]->controller(), now);
-  if (!pursuit_->unreached().empty() && now - began_at_ > Pursuit::patience_ns({})) {
+  const Reach reach = confirmation_->look(plane_.daemons_[controller_]->controller(), now);
+  if (!confirmation_->unreached().empty() && now - began_at_ > Confirmation::patience_ns({})) {
     ClusterMap map = *plane_.map_;
-    if (plane_.take_call(controller_).recall(concerns_, pursuit_->unreached(), map)) {
+    if (plane_.take_call(controller_).recall(concerns_, confirmation_->unreached(), map)) {
       ++map.epoch;
       plane_.edit([&](ClusterMap& next) { next = map; });
     }
-    pursuit_->note_recall(map.epoch);
+    confirmation_->note_recall(map.epoch);
   }
   return reach.in_force_at <= now;
 }

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "controller/pursuit.h"
+#include "controller/confirmation.h"
 #include "sim/catalog_store.h"
 #include "sim/world.h"
 
@@ -65,7 +65,7 @@ class ControlPlane {
     ControlPlane& plane_;
     const std::size_t controller_;
     Concerns concerns_;
-    std::optional<Pursuit> pursuit_;
+    std::optional<Confirmation> confirmation_;
     std::uint64_t life_ = 0;
     Nanos began_at_ = 0;
   };

@@ -25,9 +25,9 @@ void ServerHost::start(const SavedData* saved) {
   }
   const bool has_slow_tasks = host_->options().longest_task_ns > HostOptions{}.longest_task_ns;
   TaskSource* const tasks = &server_->set_writes_apart(/*short_ones_too=*/has_slow_tasks);
-  if (!host_->has_crews()) return host_->start(*server_, nullptr, tasks);
-  crews_ = std::make_unique<ServerCrews>(*host_, *server_);
-  host_->start(*crews_, crews_.get(), tasks);
+  if (!host_->has_thread_groups()) return host_->start(*server_, nullptr, tasks);
+  thread_groups_ = std::make_unique<ServerThreadGroups>(*host_, *server_);
+  host_->start(*thread_groups_, thread_groups_.get(), tasks);
 }
 
 SavedData ServerHost::save() const {
@@ -80,7 +80,7 @@ void NodeHost::start() {
   options_.catalog = std::make_shared<NodeLeases>(register_agent());
   leases_ = std::make_shared<LeaseTable>();
   machine_ = std::make_unique<NodeMachine>(options_, host_, *leases_);
-  host_.start(*machine_, host_.has_crews() ? machine_.get() : nullptr);
+  host_.start(*machine_, host_.has_thread_groups() ? machine_.get() : nullptr);
 }
 
 void NodeHost::stop(bool host_stays_up) {
@@ -101,12 +101,13 @@ Attachment::Attachment(NodeHost& node, TenantId tenant, const CacheLayout& layou
           tenant,
           {layout_, memory_.data(), make_eviction(layout.capacity(), node.options().link.protect)},
           port)) {
-  const auto ring = [&node, life = life_, job = job_.id](std::uint32_t courier) {
-    if (node.host().life() == life) node.agent()->couriers().tell(courier, notice::Rouse{job});
+  const auto ring = [&node, life = life_, job = job_.id](std::uint32_t io_worker) {
+    if (node.host().life() == life) node.agent()->io_workers().tell(io_worker, notice::Rouse{job});
   };
-  desks_ = std::make_shared<JobDesks>(
-      kNoFile, agent().couriers().staff(), ring, [] { return true; }, layout.block_bytes());
-  agent().serve_desks(job_, desks_);
+  request_buffers_ = std::make_shared<JobRequestBuffers>(
+      kNoFile, agent().io_workers().worker_counts(), ring, [] { return true; },
+      layout.block_bytes());
+  agent().serve_request_buffers(job_, request_buffers_);
 }
 
 Attachment::~Attachment() = default;

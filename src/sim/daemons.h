@@ -8,7 +8,7 @@
 #include "sim/disk.h"
 #include "sim/host.h"
 #include "sim/node_machine.h"
-#include "sim/server_crews.h"
+#include "sim/server_thread_groups.h"
 
 namespace ff::sim {
 
@@ -58,7 +58,7 @@ class ServerHost {
   std::unique_ptr<Disk> disk_;
   std::vector<std::uint64_t> since_last_join_;  // The incarnations.
   std::unique_ptr<Server> server_;
-  std::unique_ptr<ServerCrews> crews_;
+  std::unique_ptr<ServerThreadGroups> thread_groups_;
 };
 
 class NodeHost {
@@ -117,7 +117,9 @@ class Attachment {
   }
 
   [[nodiscard]] const LeaseTable& leases() const { return *leases_; }
-  [[nodiscard]] Desks& desks() const { return desks_->desks; }
+  [[nodiscard]] RequestBuffers& request_buffers() const {
+    return request_buffers_->request_buffers;
+  }
   [[nodiscard]] const CacheReader& blocks() const { return reader_; }
   [[nodiscard]] const RowCache& rows() const { return rows_; }
 
@@ -125,7 +127,7 @@ class Attachment {
 
   [[nodiscard]] Agent& agent() const { return *node_.agent(); }
   [[nodiscard]] Job& job() const { return job_; }
-  [[nodiscard]] FetchStats stats() const { return desks_->added_to(job_.stats); }
+  [[nodiscard]] FetchStats stats() const { return request_buffers_->added_to(job_.stats); }
   void open(const RegionInfo& region) {
     agent().open(job_, region, clock());
     node_.lease(region.id);
@@ -156,7 +158,7 @@ class Attachment {
   RowCache rows_{layout_, memory_.data()};
   Planner planner_;
   Job& job_;
-  std::shared_ptr<JobDesks> desks_;
+  std::shared_ptr<JobRequestBuffers> request_buffers_;
   std::unique_ptr<BlockCalls> block_calls_;
 };
 

@@ -18,7 +18,7 @@ constexpr Nanos kAdvanceNs = 100;
 Bytes* block_of(Message& message) {
   if (auto* replicate = std::get_if<Replicate>(&message)) return &replicate->block.data;
   if (auto* fill = std::get_if<Fill>(&message)) return &fill->block.data;
-  if (auto* mend = std::get_if<Mend>(&message)) return &mend->block.data;
+  if (auto* repair = std::get_if<Repair>(&message)) return &repair->block.data;
   if (auto* salvage = std::get_if<Salvage>(&message)) return &salvage->block.data;
   return nullptr;
 }
@@ -49,7 +49,7 @@ Host::Host(World& world, HostId id, HostOptions options, std::uint64_t seed)
   if (gbps > 0) wire_.emplace(gbps);
   if (!options_.costs) return;
   processors_.emplace(*options_.costs);
-  crew_count_ = options_.costs->crew_count;
+  thread_group_count_ = options_.costs->thread_group_count;
 }
 
 Nanos Host::clock_at(Nanos time) const {
@@ -65,9 +65,9 @@ LinkId Host::connect(const std::string& address) {
   return link;
 }
 
-LinkId Host::connect_line(const ServerEntry& server, Urgency urgency) {
+LinkId Host::connect_read_link(const ServerEntry& server, Urgency urgency) {
   const LinkId link = connect(server.address);
-  links_[link].line = urgency;
+  links_[link].read_link = urgency;
   return link;
 }
 
@@ -79,7 +79,7 @@ Packet Host::address_packet(LinkId link, const End& end, Nanos departure) {
           .to = end.peer,
           .from_life = life_,
           .to_life = end.peer_life,
-          .line = end.line};
+          .read_link = end.read_link};
 }
 
 void Host::send_close(LinkId link, const End& end) {
@@ -115,7 +115,7 @@ void Host::send(LinkId link, Lane lane, const Message& message) {
   packet.wire_bytes = bytes;
   packet.lane = lane;
   packet.message = message;
-  if (crews_ != nullptr) trips_.on_sent(packet, now_, departure);
+  if (thread_groups_ != nullptr) trips_.on_sent(packet, now_, departure);
   if (const Bytes* block = block_of(packet.message); block && block->size() == kBlockBytes) {
     packet.whole_block.assign(block->begin(), block->end());
   } else if (block != nullptr) {
@@ -132,9 +132,9 @@ WireLoad Host::wire(Nanos /*now*/) { return wire_ ? wire_->load() : WireLoad{}; 
 
 // ---- Faults ----
 
-void Host::start(Machine& machine, Crews* crews, TaskSource* tasks) {
+void Host::start(Machine& machine, ThreadGroups* thread_groups, TaskSource* tasks) {
   tasks_ = tasks;
-  crews_ = crews;
+  thread_groups_ = thread_groups;
   machine_ = &machine;
   paused_ = false;
   ++life_;
@@ -148,7 +148,7 @@ void Host::stop(bool stays_up) {
   task_threads_ = {};
   tasks_ = nullptr;
   machine_ = nullptr;
-  crews_ = nullptr;
+  thread_groups_ = nullptr;
   paused_ = !stays_up;
   ++life_;
 }
@@ -189,10 +189,10 @@ void Host::accept(Packet&& packet) {
   inbox_.push(std::move(packet));
 }
 
-Nanos Host::machine_due(Crew crew) const {
-  const Nanos due =
-      crews_ != nullptr ? crews_->crew_due(crew) : machine_->next_due(static_cast<Lane>(crew));
-  return std::max(world_time_of(due), next_advance_[crew]);
+Nanos Host::machine_due(ThreadGroup thread_group) const {
+  const Nanos due = thread_groups_ != nullptr ? thread_groups_->thread_group_due(thread_group)
+                                              : machine_->next_due(static_cast<Lane>(thread_group));
+  return std::max(world_time_of(due), next_advance_[thread_group]);
 }
 
 Nanos Host::world_time_of(Nanos due) const {
@@ -232,20 +232,21 @@ void Host::run_tasks() {
   }
 }
 
-Nanos Host::thread_due(Crew crew) const {
+Nanos Host::thread_due(ThreadGroup thread_group) const {
   if (paused_) return kNever;
-  const Nanos due = !in_sockets_[crew].empty() ? now_
-                    : machine_ != nullptr      ? machine_due(crew)
-                                               : kNever;
-  return processors_ ? std::max(due, processors_->free_at(crew)) : due;
+  const Nanos due = !in_sockets_[thread_group].empty() ? now_
+                    : machine_ != nullptr              ? machine_due(thread_group)
+                                                       : kNever;
+  return processors_ ? std::max(due, processors_->free_at(thread_group)) : due;
 }
 
 Nanos Host::find_next_due() const {
   Nanos due = std::min(inbox_.next_arrival(), tasks_due());
   for (const Occupant* occupant : occupants_) due = std::min(due, occupant->next_due());
   if (!paused_ && !on_wire_.empty()) due = std::min(due, on_wire_.front().arrival);
-  for (Crew crew = 0; crew < crew_count_ && due > now_; ++crew)
-    due = std::min(due, thread_due(crew));
+  for (ThreadGroup thread_group = 0; thread_group < thread_group_count_ && due > now_;
+       ++thread_group)
+    due = std::min(due, thread_due(thread_group));
   return std::max(due, now_);
 }
 
@@ -272,31 +273,32 @@ void Host::step() {
   for (std::size_t at = 0; at < occupants_.size(); ++at) {
     if (occupants_[at]->next_due() <= now_) occupants_[at]->advance(now_);
   }
-  for (Crew crew = 0; crew < crew_count_; ++crew) {
-    if (thread_due(crew) <= now_) run_threads(working_ = crew);
+  for (ThreadGroup thread_group = 0; thread_group < thread_group_count_; ++thread_group) {
+    if (thread_due(thread_group) <= now_) run_threads(working_ = thread_group);
   }
-  working_ = static_cast<Crew>(Lane::kBulk);
+  working_ = static_cast<ThreadGroup>(Lane::kBulk);
   run_tasks();
   working_ = 0;
 }
 
-void Host::run_threads(Crew crew) {
-  for (Packet& packet : in_sockets_[crew]) {
+void Host::run_threads(ThreadGroup thread_group) {
+  for (Packet& packet : in_sockets_[thread_group]) {
     trips_.on_taken(packet, now_);
-    processors_->receive(crew, packet.message, packet.wire_bytes, packet.needs_call, now_);
+    processors_->receive(thread_group, packet.message, packet.wire_bytes, packet.needs_call, now_);
     deliver(packet);
   }
-  in_sockets_[crew].clear();
-  if (!is_running() || machine_due(crew) > now_) return;
-  next_advance_[crew] = now_ + kAdvanceNs;
-  crews_ != nullptr ? crews_->advance_crew(crew, clock())
-                    : machine_->advance(static_cast<Lane>(crew), clock());
+  in_sockets_[thread_group].clear();
+  if (!is_running() || machine_due(thread_group) > now_) return;
+  next_advance_[thread_group] = now_ + kAdvanceNs;
+  thread_groups_ != nullptr ? thread_groups_->advance_thread_group(thread_group, clock())
+                            : machine_->advance(static_cast<Lane>(thread_group), clock());
 }
 
 void Host::give_to_daemon(Packet& packet) {
   if (!processors_) return deliver(packet);
-  in_sockets_[crews_ != nullptr ? crews_->crew_for(packet) : index_of(packet.lane)].push_back(
-      std::move(packet));
+  in_sockets_[thread_groups_ != nullptr ? thread_groups_->thread_group_for(packet)
+                                        : index_of(packet.lane)]
+      .push_back(std::move(packet));
 }
 
 void Host::take_off_the_network(Packet packet) {
@@ -312,7 +314,8 @@ void Host::take_off_the_network(Packet packet) {
 }
 
 void Host::deliver(Packet& packet) {
-  const End sender{.peer = packet.from, .peer_life = packet.from_life, .line = packet.line};
+  const End sender{
+      .peer = packet.from, .peer_life = packet.from_life, .read_link = packet.read_link};
   if (machine_ == nullptr || packet.to_life != life_) {
     if (!packet.closes) send_close(packet.link, sender);
     return;

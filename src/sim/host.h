@@ -28,12 +28,12 @@ class Occupant {
 };
 
 // A daemon that has more kinds of thread than lanes. It does its due work only through this.
-class Crews {
+class ThreadGroups {
  public:
-  virtual ~Crews() = default;
-  [[nodiscard]] virtual Crew crew_for(const Packet& packet) const = 0;
-  virtual void advance_crew(Crew crew, Nanos now) = 0;
-  [[nodiscard]] virtual Nanos crew_due(Crew crew) const = 0;
+  virtual ~ThreadGroups() = default;
+  [[nodiscard]] virtual ThreadGroup thread_group_for(const Packet& packet) const = 0;
+  virtual void advance_thread_group(ThreadGroup thread_group, Nanos now) = 0;
+  [[nodiscard]] virtual Nanos thread_group_due(ThreadGroup thread_group) const = 0;
 };
 
 struct HostOptions {
@@ -60,7 +60,7 @@ class Host final : public Network {
   Host(World& world, HostId id, HostOptions options, std::uint64_t seed);
 
   LinkId connect(const std::string& address) override;
-  LinkId connect_line(const ServerEntry& server, Urgency urgency) override;
+  LinkId connect_read_link(const ServerEntry& server, Urgency urgency) override;
   void close(LinkId link) override;
   void send(LinkId link, Lane lane, const Message& message) override;
   WireLoad wire(Nanos now) override;
@@ -68,10 +68,12 @@ class Host final : public Network {
     if (processors_) processors_->take_map(*map, now_);
   }
 
-  // `crews` is needed exactly if `has_crews`.
-  void start(Machine& machine, Crews* crews = nullptr, TaskSource* tasks = nullptr);
-  [[nodiscard]] bool has_crews() const { return crew_count_ > kFirstReadCrew; }
-  [[nodiscard]] Crew working() const { return working_; }
+  // `thread_groups` is needed exactly if `has_thread_groups`.
+  void start(Machine& machine, ThreadGroups* thread_groups = nullptr, TaskSource* tasks = nullptr);
+  [[nodiscard]] bool has_thread_groups() const {
+    return thread_group_count_ > kFirstReadThreadGroup;
+  }
+  [[nodiscard]] ThreadGroup working() const { return working_; }
   // Ends the daemon. Its peers hear that their links closed only if the host `stays_up`.
   void stop(bool stays_up);
   void occupy(Occupant& occupant) { occupants_.push_back(&occupant); }
@@ -85,7 +87,7 @@ class Host final : public Network {
   void throttle(double gbps) { wire_->throttle(gbps, now_); }
   // Null if the daemon's work takes no time.
   [[nodiscard]] Processors* processors() { return processors_ ? &*processors_ : nullptr; }
-  // They are followed only if it has crews.
+  // They are followed only if it has thread groups.
   [[nodiscard]] Trips& trips() { return trips_; }
 
   // Does all that is due before `end`.
@@ -114,7 +116,7 @@ class Host final : public Network {
     std::uint32_t peer_life = 0;
     std::array<Nanos, 2> last_arrival{};   // Of each lane.
     std::array<Nanos, 2> call_at{-1, -1};  // When each lane's last system call began, or will.
-    std::optional<Urgency> line;
+    std::optional<Urgency> read_link;
     bool closed = false;  // Kept, so that a late packet doesn't look like a new link.
   };
   // One of the threads that take the machine's tasks.
@@ -129,8 +131,8 @@ class Host final : public Network {
   };
 
   [[nodiscard]] Nanos clock_at(Nanos time) const;
-  [[nodiscard]] Nanos machine_due(Crew crew) const;
-  [[nodiscard]] Nanos thread_due(Crew crew) const;
+  [[nodiscard]] Nanos machine_due(ThreadGroup thread_group) const;
+  [[nodiscard]] Nanos thread_due(ThreadGroup thread_group) const;
   [[nodiscard]] std::vector<LinkId> sorted_open_links() const;
   [[nodiscard]] Nanos find_next_due() const;
   Packet address_packet(LinkId link, const End& end, Nanos departure);
@@ -138,7 +140,7 @@ class Host final : public Network {
   void step();
   void take_off_the_network(Packet packet);
   void give_to_daemon(Packet& packet);
-  void run_threads(Crew crew);
+  void run_threads(ThreadGroup thread_group);
   [[nodiscard]] Nanos world_time_of(Nanos due) const;
   [[nodiscard]] Nanos tasks_due() const;
   void run_tasks();
@@ -150,10 +152,10 @@ class Host final : public Network {
   Random random_;
   std::optional<WireEmulator> wire_;
   std::optional<Processors> processors_;
-  std::size_t crew_count_ = kFirstReadCrew;
-  Crew working_ = 0;  // A thread sends what its own work gave, on either lane.
+  std::size_t thread_group_count_ = kFirstReadThreadGroup;
+  ThreadGroup working_ = 0;  // A thread sends what its own work gave, on either lane.
   Machine* machine_ = nullptr;
-  Crews* crews_ = nullptr;
+  ThreadGroups* thread_groups_ = nullptr;
   TaskSource* tasks_ = nullptr;
   Trips trips_;
   std::vector<Occupant*> occupants_;
@@ -162,12 +164,13 @@ class Host final : public Network {
 
   Nanos now_ = 0;
   Nanos next_due_ = kNever;
-  std::array<Nanos, kMostCrews> next_advance_{};  // The earliest, for each crew.
+  std::array<Nanos, kMostThreadGroups> next_advance_{};  // The earliest, for each thread group.
   std::array<TaskThread, 3> task_threads_;
   std::uint64_t next_serial_;
   Inbox inbox_;
   std::deque<Packet> on_wire_;  // In this host's receiving wire, or waiting for its daemon.
-  std::array<std::vector<Packet>, kMostCrews> in_sockets_;  // Of each crew, waiting for a thread.
+  std::array<std::vector<Packet>, kMostThreadGroups>
+      in_sockets_;  // Of each thread group, waiting for a thread.
   absl::flat_hash_map<LinkId, End> links_;
   absl::flat_hash_map<std::pair<HostId, Lane>, Stall> stalls_;
   Traffic traffic_;

@@ -28,9 +28,9 @@ struct Packet {
   std::uint32_t to_life = 0;
   std::uint32_t wire_bytes = 0;
   Lane lane = Lane::kDemand;
-  bool needs_call = true;       // Otherwise it was in the same system call as the packet before it.
-  bool closes = false;          // The link is closed, and there is no message.
-  std::optional<Urgency> line;  // What its link is for, if that is a line.
+  bool needs_call = true;  // Otherwise it was in the same system call as the packet before it.
+  bool closes = false;     // The link is closed, and there is no message.
+  std::optional<Urgency> read_link;  // What its link is for, if that is a read link.
   std::shared_ptr<Trip> trip;
   ShortBlock block{};
   std::vector<std::byte> whole_block;  // In place of that, if it is not empty.

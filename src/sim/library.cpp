@@ -15,7 +15,7 @@ OwnedPart with_own_region(RowPart part) {
 }  // namespace
 
 void Library::Sleeper::sleep(const Host& host, Nanos due) {
-  watched = desk.is_held() ? &desk.desk() : nullptr;
+  watched = request_buffer.is_held() ? &request_buffer.request_buffer() : nullptr;
   seen = watched != nullptr ? watched->endings.load() : 0;
   until = due == kNever ? kNever : host.now() + std::max<Nanos>(due - host.clock(), 1);
 }
@@ -30,10 +30,10 @@ Library::Call::Call(Library& owner, Read details)
       read(std::move(details)),
       awaited_at(owner.host_.now() + read.unawaited_ns) {
   for (RowPart& part : read.parts) part = owned.emplace_back(with_own_region(part)).part();
-  reading.start(desk, read.parts, read.unawaited_ns == 0);
+  reading.start(request_buffer, read.parts, read.unawaited_ns == 0);
   if (read.bags.empty()) return;
   sums = std::make_unique<BagReading>();
-  sums->start(desk, read.bags);
+  sums->start(request_buffer, read.bags);
 }
 
 Nanos Library::Call::now() {
@@ -44,7 +44,7 @@ bool Library::Call::may_hit() { return library.has_permit(library.host_.clock())
 
 Library::Library(NodeHost& node, Attachment& attachment)
     : host_(node.host()), attachment_(attachment) {
-  desks = &attachment.desks();
+  request_buffers = &attachment.request_buffers();
   leases = &attachment.leases();
   rows = &attachment.rows();
   blocks = &attachment.blocks();
@@ -52,8 +52,8 @@ Library::Library(NodeHost& node, Attachment& attachment)
   host_.occupy(*this);
 }
 
-std::uint32_t Library::take_desk(std::uint32_t usual) const {
-  return attachment_.desks().take(member, usual);
+std::uint32_t Library::take_request_buffer(std::uint32_t usual) const {
+  return attachment_.request_buffers().take(member, usual);
 }
 
 bool Library::has_hung_up() const { return !attachment_.agent_is_alive(); }
@@ -71,7 +71,7 @@ void Library::read(Read read) {
 void Library::hint(const RowPart& part) {
   if (!hints_) hints_ = std::make_unique<Hints>(*this);
   const OwnedPart own = with_own_region(part);
-  desks->counts().dropped_hint_bytes += hints_->inbox.add(own.part(), own.owner());
+  request_buffers->counts().dropped_hint_bytes += hints_->inbox.add(own.part(), own.owner());
   hints_->until = 0;
 }
 
@@ -100,7 +100,7 @@ void Library::advance(Nanos now) {
   if (hints_ && hints_->wakes_at() <= now) {
     Nanos due = 0;
     while (due == 0) due = hints_->rows.advance([&] { return host_.clock(); });
-    if (hints_->rows.is_idle()) hints_->desk.release();
+    if (hints_->rows.is_idle()) hints_->request_buffer.release();
     hints_->sleep(host_, due);
   }
   for (auto next = calls_.begin(); next != calls_.end();) {
@@ -111,7 +111,7 @@ void Library::advance(Nanos now) {
 void Library::advance(std::list<Call>::iterator call) {
   const ff_status status = step(*call);
   if (status == FF_PENDING) return;
-  call->desk.release();
+  call->request_buffer.release();
   std::list<Call> ended;
   ended.splice(ended.end(), calls_, call);
   call->sums ? call->read.on_sums(status, *call->sums) : call->read.on_end(status, call->reading);
@@ -149,7 +149,7 @@ ff_status Library::drive(Call& call, const auto& reading, const auto& advance) {
     return FF_PENDING;
   }
   if (reading.is_done()) {
-    desks->counts().used_prefetch_bytes += call.reading.take_prefetched_bytes();
+    request_buffers->counts().used_prefetch_bytes += call.reading.take_prefetched_bytes();
     return reading.failure().status;
   }
   const Nanos deadline = call.awaited_at + call.read.timeout_ns;

@@ -39,15 +39,15 @@ class Library final : public AgentView, private Occupant {
   [[nodiscard]] std::size_t waiting_hints() const { return hints_ ? hints_->inbox.waiting() : 0; }
 
  private:
-  // Something that waits for a time, or for a parcel of its desk to end.
+  // Something that waits for a time, or for a request of its request buffer to end.
   struct Sleeper {
-    explicit Sleeper(const AgentView& agent) : desk(agent) {}
+    explicit Sleeper(const AgentView& agent) : request_buffer(agent) {}
     // `due` is by the host's clock.
     void sleep(const Host& host, Nanos due);
     [[nodiscard]] Nanos wakes_at() const;
 
-    HeldDesk desk;
-    const Desk* watched = nullptr;
+    HeldRequestBuffer request_buffer;
+    const RequestBuffer* watched = nullptr;
     std::uint32_t seen = 0;
     Nanos until = 0;
   };
@@ -70,10 +70,10 @@ class Library final : public AgentView, private Occupant {
     using Sleeper::Sleeper;
 
     HintInbox inbox;
-    RowHints rows{inbox, desk};
+    RowHints rows{inbox, request_buffer};
   };
 
-  [[nodiscard]] std::uint32_t take_desk(std::uint32_t usual) const override;
+  [[nodiscard]] std::uint32_t take_request_buffer(std::uint32_t usual) const override;
   void discard(std::span<std::byte> /*room*/) const override {}
   void write_cache(absl::FunctionRef<void()> write) const override { write(); }
   [[nodiscard]] bool has_hung_up() const override;

@@ -6,30 +6,33 @@ NodeMachine::NodeMachine(const AgentOptions& options, Network& network, LeaseTab
     : network_(network),
       admission_(std::make_shared<SharedAdmission>(options.link, options.seed)),
       agent_(complete(options), network, leases) {
-  for (std::uint32_t number = 0; number < options.couriers.staff.size(); ++number) {
+  for (std::uint32_t number = 0; number < options.io_workers.worker_counts.size(); ++number) {
     runners_.emplace_back(*this, number, leases, options.timing);
   }
 }
 
 AgentOptions NodeMachine::complete(AgentOptions options) {
   options.admission = admission_;
-  options.couriers.wake_courier = [this](std::uint32_t courier) { runners_[courier].due = 0; };
+  options.io_workers.wake_io_worker = [this](std::uint32_t io_worker) {
+    runners_[io_worker].due = 0;
+  };
   return options;
 }
 
 void NodeMachine::on_message(LinkId link, Lane lane, const Message& message, Nanos now) {
-  const auto line = lines_.find(link);
-  if (line == lines_.end()) return agent_.on_message(link, lane, message, now);
-  if (are_prefetches_stalled_ && line->second->courier.urgency() == Urgency::kPrefetch) return;
-  line->second->due = 0;
-  line->second->courier.on_message(link, message, now);
+  const auto read_link = read_links_.find(link);
+  if (read_link == read_links_.end()) return agent_.on_message(link, lane, message, now);
+  if (are_prefetches_stalled_ && read_link->second->io_worker.urgency() == Urgency::kPrefetch)
+    return;
+  read_link->second->due = 0;
+  read_link->second->io_worker.on_message(link, message, now);
 }
 
 void NodeMachine::on_closed(LinkId link, Nanos now) {
-  const auto line = lines_.find(link);
-  if (line == lines_.end()) return agent_.on_closed(link, now);
-  line->second->due = 0;
-  line->second->courier.on_closed(link, now);
+  const auto read_link = read_links_.find(link);
+  if (read_link == read_links_.end()) return agent_.on_closed(link, now);
+  read_link->second->due = 0;
+  read_link->second->io_worker.on_closed(link, now);
 }
 
 void NodeMachine::advance(Lane lane, Nanos now) {
@@ -47,46 +50,49 @@ Nanos NodeMachine::next_due(Lane lane) const {
   return due;
 }
 
-Crew NodeMachine::crew_for(const Packet& packet) const {
-  const auto line = lines_.find(packet.link);
-  return line == lines_.end() ? static_cast<Crew>(packet.lane) : line->second->crew;
+ThreadGroup NodeMachine::thread_group_for(const Packet& packet) const {
+  const auto read_link = read_links_.find(packet.link);
+  return read_link == read_links_.end() ? static_cast<ThreadGroup>(packet.lane)
+                                        : read_link->second->thread_group;
 }
 
-void NodeMachine::advance_crew(Crew crew, Nanos now) {
-  if (crew < kFirstReadCrew) return agent_.advance(static_cast<Lane>(crew), now);
-  runners_[crew - kFirstReadCrew].advance(now);
+void NodeMachine::advance_thread_group(ThreadGroup thread_group, Nanos now) {
+  if (thread_group < kFirstReadThreadGroup)
+    return agent_.advance(static_cast<Lane>(thread_group), now);
+  runners_[thread_group - kFirstReadThreadGroup].advance(now);
 }
 
-Nanos NodeMachine::crew_due(Crew crew) const {
-  if (crew < kFirstReadCrew) return agent_.next_due(static_cast<Lane>(crew));
-  return runners_[crew - kFirstReadCrew].due;
+Nanos NodeMachine::thread_group_due(ThreadGroup thread_group) const {
+  if (thread_group < kFirstReadThreadGroup) return agent_.next_due(static_cast<Lane>(thread_group));
+  return runners_[thread_group - kFirstReadThreadGroup].due;
 }
 
 NodeMachine::Runner::Runner(NodeMachine& node, std::uint32_t number, LeaseTable& leases,
                             const Timing& timing)
-    : courier(number, node.agent_.couriers(), leases,
-              node.admission_->join(class_of(node.agent_.couriers().staff().urgency_of(number)),
-                                    [this] { due = 0; }),
-              timing, *this),
-      crew(kFirstReadCrew + number),
+    : io_worker(number, node.agent_.io_workers(), leases,
+                node.admission_->join(
+                    class_of(node.agent_.io_workers().worker_counts().urgency_of(number)),
+                    [this] { due = 0; }),
+                timing, *this),
+      thread_group(kFirstReadThreadGroup + number),
       node_(node) {}
 
 void NodeMachine::Runner::advance(Nanos now) {
   due = kNever;
-  courier.advance(now);
-  const Nanos next = courier.rest(now);
+  io_worker.advance(now);
+  const Nanos next = io_worker.rest(now);
   due = std::min(due, next);
 }
 
 LinkId NodeMachine::Runner::connect(const ServerEntry& server) {
-  const LinkId line = node_.network_.connect_line(server, courier.urgency());
-  node_.lines_[line] = this;
-  return line;
+  const LinkId read_link = node_.network_.connect_read_link(server, io_worker.urgency());
+  node_.read_links_[read_link] = this;
+  return read_link;
 }
 
-void NodeMachine::Runner::close(LinkId line) {
-  node_.lines_.erase(line);
-  node_.network_.close(line);
+void NodeMachine::Runner::close(LinkId read_link) {
+  node_.read_links_.erase(read_link);
+  node_.network_.close(read_link);
 }
 
 }  // namespace ff::sim

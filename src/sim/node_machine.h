@@ -1,14 +1,14 @@
-// An Agent and its couriers, as the one machine that a simulated host runs.
+// An Agent and its I/O workers, as the one machine that a simulated host runs.
 #pragma once
 
 #include "agent/agent.h"
-#include "agent/courier.h"
+#include "agent/io_worker.h"
 #include "sim/host.h"
 
 namespace ff::sim {
 
-// A courier is run only once something has woken it, as its thread would be.
-class NodeMachine final : public Machine, public Crews {
+// An I/O worker is run only once something has woken it, as its thread would be.
+class NodeMachine final : public Machine, public ThreadGroups {
  public:
   NodeMachine(const AgentOptions& options, Network& network, LeaseTable& leases);
 
@@ -17,29 +17,29 @@ class NodeMachine final : public Machine, public Crews {
   void advance(Lane lane, Nanos now) override;
   [[nodiscard]] Nanos next_due(Lane lane) const override;
 
-  [[nodiscard]] Crew crew_for(const Packet& packet) const override;
-  void advance_crew(Crew crew, Nanos now) override;
-  [[nodiscard]] Nanos crew_due(Crew crew) const override;
+  [[nodiscard]] ThreadGroup thread_group_for(const Packet& packet) const override;
+  void advance_thread_group(ThreadGroup thread_group, Nanos now) override;
+  [[nodiscard]] Nanos thread_group_due(ThreadGroup thread_group) const override;
 
   [[nodiscard]] Agent& agent() { return agent_; }
-  // From now on nothing arrives on the lines of its prefetches.
+  // From now on nothing arrives on the read links of its prefetches.
   void stall_prefetches() { are_prefetches_stalled_ = true; }
 
  private:
-  class Runner final : public CourierHost {
+  class Runner final : public IoWorkerHost {
    public:
     Runner(NodeMachine& node, std::uint32_t number, LeaseTable& leases, const Timing& timing);
 
     LinkId connect(const ServerEntry& server) override;
-    void close(LinkId line) override;
-    void send(LinkId line, const Message& message) override {
-      node_.network_.send(line, lane(), message);
+    void close(LinkId read_link) override;
+    void send(LinkId read_link, const Message& message) override {
+      node_.network_.send(read_link, lane(), message);
     }
-    [[nodiscard]] Lane lane() const { return lane_of(courier.urgency()); }
+    [[nodiscard]] Lane lane() const { return lane_of(io_worker.urgency()); }
     void advance(Nanos now);
 
-    Courier courier;
-    Crew crew;
+    IoWorker io_worker;
+    ThreadGroup thread_group;
     Nanos due = kNever;
 
    private:
@@ -52,7 +52,7 @@ class NodeMachine final : public Machine, public Crews {
   const std::shared_ptr<SharedAdmission> admission_;
   Agent agent_;
   std::deque<Runner> runners_;
-  absl::flat_hash_map<LinkId, Runner*> lines_;
+  absl::flat_hash_map<LinkId, Runner*> read_links_;
   bool are_prefetches_stalled_ = false;
 };
 

@@ -14,15 +14,15 @@ Nanos cost_of_bytes(std::size_t bytes, Nanos block_ns) {
 }  // namespace
 
 Processors::Processors(const DaemonCosts& costs) : costs_(costs) {
-  for (Crew crew = 0; crew < costs.crew_count; ++crew) {
-    const std::size_t threads = costs.crews[crew].threads;
+  for (ThreadGroup thread_group = 0; thread_group < costs.thread_group_count; ++thread_group) {
+    const std::size_t threads = costs.thread_groups[thread_group].threads;
     if (threads != 0) pools_.push_back({std::vector<Nanos>(threads)});
-    pool_of_[crew] = pools_.size() - 1;
+    pool_of_[thread_group] = pools_.size() - 1;
   }
 }
 
-Nanos Processors::work(Crew crew, Nanos cost_ns, Nanos now) {
-  Pool& pool = pools_[pool_of_[crew]];
+Nanos Processors::work(ThreadGroup thread_group, Nanos cost_ns, Nanos now) {
+  Pool& pool = pools_[pool_of_[thread_group]];
   const Nanos done = std::max(pool.threads.front(), now) + cost_ns;
   pool.threads.front() = done;
   std::ranges::sort(pool.threads);
@@ -30,24 +30,24 @@ Nanos Processors::work(Crew crew, Nanos cost_ns, Nanos now) {
   return done;
 }
 
-Nanos Processors::send(Crew crew, std::size_t bytes, bool needs_call, Nanos now) {
-  return work(crew, (needs_call ? costs_.send_ns : 0) + cost_of_bytes(bytes, costs_.sent_block_ns),
-              now);
+Nanos Processors::send(ThreadGroup thread_group, std::size_t bytes, bool needs_call, Nanos now) {
+  return work(thread_group,
+              (needs_call ? costs_.send_ns : 0) + cost_of_bytes(bytes, costs_.sent_block_ns), now);
 }
 
-void Processors::receive(Crew crew, const Message& message, std::size_t bytes, bool needs_call,
-                         Nanos now) {
+void Processors::receive(ThreadGroup thread_group, const Message& message, std::size_t bytes,
+                         bool needs_call, Nanos now) {
   Nanos cost_ns = (needs_call ? costs_.receive_ns : 0) + costs_.message_ns +
                   cost_of_bytes(bytes, costs_.received_block_ns);
   if (const auto* read = std::get_if<Gather>(&message)) {
     cost_ns += static_cast<Nanos>(pieces_in(read->pieces).size()) * costs_.piece_ns;
   }
-  work(crew, cost_ns, now);
+  work(thread_group, cost_ns, now);
 }
 
 void Processors::take_map(const ClusterMap& map, Nanos now) {
   const Nanos done = now + static_cast<Nanos>(map.shards.size()) * costs_.map_shard_ns;
-  for (Crew main = 0; main < kFirstReadCrew; ++main) {
+  for (ThreadGroup main = 0; main < kFirstReadThreadGroup; ++main) {
     for (Nanos& free_at : pools_[pool_of_[main]].threads) free_at = std::max(free_at, done);
   }
 }
@@ -58,9 +58,11 @@ void Processors::predict(std::size_t accesses, Nanos now) {
 
 Nanos Processors::busy_ns(Lane lane) const {
   Nanos most = 0;
-  for (Crew crew = 0; crew < costs_.crew_count; ++crew) {
-    if (costs_.crews[crew].lane != lane || costs_.crews[crew].threads == 0) continue;
-    const Pool& pool = pools_[pool_of_[crew]];
+  for (ThreadGroup thread_group = 0; thread_group < costs_.thread_group_count; ++thread_group) {
+    if (costs_.thread_groups[thread_group].lane != lane ||
+        costs_.thread_groups[thread_group].threads == 0)
+      continue;
+    const Pool& pool = pools_[pool_of_[thread_group]];
     most = std::max(most, pool.busy_ns / static_cast<Nanos>(pool.threads.size()));
   }
   return most;

@@ -9,19 +9,19 @@
 namespace ff::sim {
 
 // One kind of a daemon's threads, by number. The first two serve its main machine's lanes. Then
-// come a server's threads for single reads and for batches, or each of an agent's couriers.
-using Crew = std::size_t;
-inline constexpr Crew kFirstReadCrew = 2;
-inline constexpr std::size_t kMostCrews = 6;
+// come a server's threads for single reads and for batches, or each of an agent's I/O workers.
+using ThreadGroup = std::size_t;
+inline constexpr ThreadGroup kFirstReadThreadGroup = 2;
+inline constexpr std::size_t kMostThreadGroups = 6;
 
-struct CrewSpec {
+struct ThreadGroupSpec {
   Lane lane = Lane::kDemand;
-  std::size_t threads = 1;  // 0: it shares those of the crew before it.
+  std::size_t threads = 1;  // 0: it shares those of the thread group before it.
 };
 
 struct DaemonCosts {
-  std::size_t crew_count = kFirstReadCrew;
-  std::array<CrewSpec, kMostCrews> crews{{{Lane::kDemand}, {Lane::kBulk}}};
+  std::size_t thread_group_count = kFirstReadThreadGroup;
+  std::array<ThreadGroupSpec, kMostThreadGroups> thread_groups{{{Lane::kDemand}, {Lane::kBulk}}};
   // A system call, which carries all that is ready for one connection.
   Nanos send_ns = 0;
   Nanos receive_ns = 0;
@@ -34,23 +34,26 @@ struct DaemonCosts {
   Nanos access_ns = 0;     // Showing one access to a predictor.
 };
 
-// Each crew's threads take its work in turn. The daemon's locks are left out: demand gets them
-// first, and bulk work gives them up after each block.
+// Each thread group's threads take its work in turn. The daemon's locks are left out: demand gets
+// them first, and bulk work gives them up after each block.
 class Processors {
  public:
   explicit Processors(const DaemonCosts& costs);
 
-  // When one of the crew's threads is next free.
-  [[nodiscard]] Nanos free_at(Crew crew) const { return pools_[pool_of_[crew]].threads.front(); }
+  // When one of the thread group's threads is next free.
+  [[nodiscard]] Nanos free_at(ThreadGroup thread_group) const {
+    return pools_[pool_of_[thread_group]].threads.front();
+  }
   // Gives work to that thread, and returns when it will be done.
-  Nanos work(Crew crew, Nanos cost_ns, Nanos now);
+  Nanos work(ThreadGroup thread_group, Nanos cost_ns, Nanos now);
   // These two take the message's size on the wire, and whether it needs a system call of its own.
-  Nanos send(Crew crew, std::size_t bytes, bool needs_call, Nanos now);
-  void receive(Crew crew, const Message& message, std::size_t bytes, bool needs_call, Nanos now);
+  Nanos send(ThreadGroup thread_group, std::size_t bytes, bool needs_call, Nanos now);
+  void receive(ThreadGroup thread_group, const Message& message, std::size_t bytes, bool needs_call,
+               Nanos now);
   void take_map(const ClusterMap& map, Nanos now);
   void predict(std::size_t accesses, Nanos now);
 
-  // The time that one thread of the lane's busiest crew has worked, on average.
+  // The time that one thread of the lane's busiest thread group has worked, on average.
   [[nodiscard]] Nanos busy_ns(Lane lane) const;
 
  private:
@@ -61,7 +64,7 @@ class Processors {
 
   DaemonCosts costs_;
   std::vector<Pool> pools_;
-  std::array<std::size_t, kMostCrews> pool_of_{};
+  std::array<std::size_t, kMostThreadGroups> pool_of_{};
 };
 
 }  // namespace ff::sim

@@ -12,10 +12,10 @@ int class_of_wait(Nanos ns) { return static_cast<int>(8 * std::log2(static_cast<
 
 void StagedWaits::Sum::add(const Sum& other) {
   reads += other.reads;
-  for (std::size_t leg = 0; leg < ns.size(); ++leg) ns[leg] += other.ns[leg];
+  for (std::size_t part = 0; part < ns.size(); ++part) ns[part] += other.ns[part];
 }
 
-void StagedWaits::record(const LegTimes& read) {
+void StagedWaits::record(const TripPartTimes& read) {
   sums_[class_of_wait(std::reduce(read.begin(), read.end()))].add({1, read});
 }
 

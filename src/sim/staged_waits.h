@@ -9,8 +9,9 @@
 namespace ff::sim {
 
 // Of the request whose answer ended a read, in their order. The network is crossed twice.
-enum class Leg : std::uint8_t {
-  kBefore,  // The library, the wait for a courier or a turn, earlier requests, and late prefetches.
+enum class TripPart : std::uint8_t {
+  kBefore,  // The library, the wait for an I/O worker or a turn, earlier requests, and late
+            // prefetches.
   kNodeSend,
   kNetwork,
   kServerThread,
@@ -19,20 +20,21 @@ enum class Leg : std::uint8_t {
   kNodeLink,
   kNodeThread,
 };
-inline constexpr std::array kLegNames{"before",    "node's send", "network",     "server's thread",
-                                      "its queue", "its send",    "node's link", "its thread"};
-using LegTimes = std::array<Nanos, kLegNames.size()>;
+inline constexpr std::array kTripPartNames{"before",          "node's send", "network",
+                                           "server's thread", "its queue",   "its send",
+                                           "node's link",     "its thread"};
+using TripPartTimes = std::array<Nanos, kTripPartNames.size()>;
 
 class StagedWaits {
  public:
   struct Sum {
     Nanos reads = 0;
-    LegTimes ns{};
+    TripPartTimes ns{};
 
     void add(const Sum& other);
   };
 
-  void record(const LegTimes& read);
+  void record(const TripPartTimes& read);
   void merge(const StagedWaits& other);
   // Of the reads that took longer, to within a tenth.
   [[nodiscard]] Sum above(Nanos least_ns) const;

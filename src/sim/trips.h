@@ -13,10 +13,10 @@ struct Trip {
   std::uint32_t left_bytes = 0;  // Of its answer.
   Nanos began_at = 0;
   Nanos stamped_at = 0;
-  LegTimes ns{};
+  TripPartTimes ns{};
 
-  void spend(Leg leg, Nanos until) {
-    ns[static_cast<std::size_t>(leg)] += until - std::exchange(stamped_at, until);
+  void spend(TripPart part, Nanos until) {
+    ns[static_cast<std::size_t>(part)] += until - std::exchange(stamped_at, until);
   }
 };
 

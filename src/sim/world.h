@@ -41,7 +41,7 @@ class World {
   void post(Packet&& packet);
 
  private:
-  class Crew;
+  class ThreadGroup;
 
   // Takes a host's packets while another thread may be running it.
   struct alignas(64) Mailbox {

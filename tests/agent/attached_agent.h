@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
-#include "agent_daemon/demand_source.h"
 #include "agent_daemon/planner_source.h"
+#include "agent_daemon/write_source.h"
 #include "base/clock.h"
 #include "stub_host.h"
 
@@ -46,13 +46,13 @@ class AttachedAgent : public testing::Test, public StubHost {
   Allowance allowance_{1 << 20, 1};
   TenantMeter meter_;
   const std::shared_ptr<AttachedJob> job_ = std::make_shared<AttachedJob>(
-      AttachCall{.cache_blocks = 16, .timeout_ms = kPauseNs / 2 / kMillisecond}, Staff{},
+      AttachCall{.cache_blocks = 16, .timeout_ms = kPauseNs / 2 / kMillisecond}, WorkerCounts{},
       std::make_unique<MemoryCharge>(allowance_, allowance_, 1));
   ChannelTable channels_{job_->ring_file.get()};
   Channel& channel_ = channels_[0];
   Agent agent_{{}, *this, *leases_};
   PlannerSource planner_{*this, agent_, 0};
-  DemandSource demand_{*this, agent_};
+  WriteSource demand_{*this, agent_};
 
  private:
   Nanos enter() override { return locked_at_; }

@@ -33,7 +33,7 @@ class RowCacheTest : public testing::TestWithParam<bool> {
   bool is_cached(Piece piece = kPiece, RegionId region = kRegion, Nanos now = 0) const {
     return look(piece, region).copy().confirm(now).count() == 1;
   }
-  // Each row comes twice, so the door lets it in.
+  // Each row comes twice, so the admission filter lets it in.
   void flood(std::uint32_t rows) {
     for (std::uint32_t at = 0; at < 2 * rows; ++at) reader.hits(kOther, {2000 + at / 2, 0, 1000});
   }

@@ -71,15 +71,16 @@ TIMED_TEST_F(BusyNodeTest, AReaderOnTheAgentsCoreMakesWayAndIsWoken) {
   load(create(attach(0), "data", 4), 1);
   const auto job = attach(1);
   const auto region = job.open("data");
-  const Desks& desks = attachment_of(job).desks();
+  const RequestBuffers& request_buffers = attachment_of(job).request_buffers();
   const int core = sched_getcpu();
   cluster.signal(Role::kAgent, 1, SIGSTOP);
-  desks.index().cores[0] = core + 1;
+  request_buffers.index().cores[0] = core + 1;
   const std::jthread reader([&] {
     pin(0, core);
     EXPECT_EQ(read(region, 2), 3);
   });
-  EXPECT_TRUE(wait_until(5 * kSecond, [&] { return (desks[0].endings & Desk::kMakingWay) != 0; }));
+  EXPECT_TRUE(wait_until(
+      5 * kSecond, [&] { return (request_buffers[0].endings & RequestBuffer::kMakingWay) != 0; }));
   cluster.signal(Role::kAgent, 1, SIGCONT);
 }
 

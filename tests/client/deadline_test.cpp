@@ -6,7 +6,7 @@
 #include "base/clock.h"
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
-#include "client/stand_in_courier.h"
+#include "client/stand_in_io_worker.h"
 
 namespace ff {
 namespace {
@@ -28,7 +28,7 @@ class DeadlineTest : public ClusterTest {
       for (int left = times; left > 0 && !stop.stop_requested(); --left) {
         sleep(period_ns);
         for (auto& ticket : attachment_of(job).channel(0).tickets) ticket = FF_OK;
-        answer_parcels(attachment_of(job), kTickets * kBlockBytes);
+        answer_requests(attachment_of(job), kTickets * kBlockBytes);
       }
     });
   }
@@ -121,7 +121,7 @@ TEST_F(DeadlineTest, BlocksThatQueueBehindATimeoutsWorthOutlastIt) {
   std::jthread agent([&] {
     sleep(kTimeout);
     answered_at = clock_now();
-    answer_parcels(attachment_of(wide), kWorth + kWorth / 4);
+    answer_requests(attachment_of(wide), kWorth + kWorth / 4);
   });
   EXPECT_THAT([&] { read_all(region); }, Fails(FF_TIMEOUT, "did not answer"));
   const Nanos failed_at = clock_now();

@@ -151,7 +151,7 @@ TEST(Limits, AJobThatTakesAllOfItsTenantsCacheStillHasBuffersUpToALimit) {
 // The agent has as many places as its limit on open files allows.
 TIMED_TEST(Limits, LeakedJobsLeavePlacesForOthers) {
   Child child([] {
-    constexpr rlimit kFew{480, 480};  // 15 for each place, with three couriers.
+    constexpr rlimit kFew{480, 480};  // 15 for each place, with three I/O workers.
     ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &kFew), 0);
     Node node(4096);
     auto jobs = node.hoard(1, FF_LIMIT);

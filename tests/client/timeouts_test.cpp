@@ -7,7 +7,7 @@
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
-#include "client/stand_in_courier.h"
+#include "client/stand_in_io_worker.h"
 #include "protocol/agent_pulse.h"
 
 namespace ff {
@@ -29,7 +29,7 @@ class TimeoutsTest : public ClusterTest {
   // What the last read had posted at once, if the agent answered none of it.
   static std::size_t posted_bytes(const fairfetch::Job& reader) {
     std::size_t bytes = 0;
-    for (const Parcel& each : attachment_of(reader).desks()[0].parcels)
+    for (const Request& each : attachment_of(reader).request_buffers()[0].requests)
       bytes += each.head.answer_bytes;
     return bytes;
   }
@@ -107,7 +107,7 @@ TEST_F(TimeoutsTest, AThreadThatComesBackLateLooksAgainBeforeItGivesUp) {
   ASSERT_EQ(ff_read_start(region.get(), 1, &out, &ticket), FF_PENDING);
   sleep(kTimeout + kSecond / 2);
   EXPECT_EQ(ff_poll(job.get(), ticket), FF_PENDING);
-  answer_parcels(attachment_of(job), kBlockBytes);
+  answer_requests(attachment_of(job), kBlockBytes);
   EXPECT_EQ(ff_poll(job.get(), ticket), FF_OK);
 }
 
@@ -317,12 +317,12 @@ TEST_F(TimeoutsTest, AGatherHasOneTimeoutAcrossItsFallbackToBlocks) {
         wait_until(kPatience, [&] { return agent.cache().find(handle.key(2)) != kNoEntry; }));
     pause_agent();
     agent.cache().intake().mark(handle.key(1));
-    const std::jthread courier([&] {
+    const std::jthread io_worker([&] {
       EXPECT_TRUE(wait_until(kPatience, [&] {
-        return !std::ranges::all_of(agent.desks()[0].parcels, &Parcel::has_ended);
+        return !std::ranges::all_of(agent.request_buffers()[0].requests, &Request::has_ended);
       }));
       sleep(kFirstRowTakes);
-      answer_parcels(agent, kLeastPieceBytes);
+      answer_requests(agent, kLeastPieceBytes);
     });
     std::array<std::uint64_t, 2> words{};
     const Nanos start = clock_now();

@@ -101,7 +101,7 @@ TEST_F(DisksTest, ACleanStopSavesTheBlocksOfFilesThatHaveBeenDamaged) {
   seal("sealed", 9000).sync();
   cluster->stop(Role::kController, 0);
   for (const int id : {0, 1, 2}) {
-    // The check in the background mends a few files a second.
+    // The check in the background repairs a few files a second.
     for (const fs::directory_entry& file : fs::directory_iterator(folder(id))) {
       std::fstream(file.path()).seekp(-100, std::ios::end) << "damage";
     }
@@ -322,7 +322,7 @@ TEST_F(DisksTest, ALostRegionFailsTheSyncOfNoOther) {
   attach().sync();
 }
 
-TEST_F(DisksTest, LoadingALostRegionAgainMendsSyncThoughTheOldVersionIsOpen) {
+TEST_F(DisksTest, LoadingALostRegionAgainRepairsSyncThoughTheOldVersionIsOpen) {
   for (const int id : {0, 1, 2}) break_disk(id);
   const fairfetch::Region old = seal("unlucky", 9000);
   kill_and_start_servers();

@@ -3,7 +3,7 @@
 
 #include "control/control_fixture.h"
 #include "controller_daemon/compactor.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 
 namespace ff {
 namespace {

@@ -211,7 +211,7 @@ TEST_F(FullEtcd, RegionsAreOpenedAfterTheControllerRestartsAtAnotherAddress) {
   expect_known_issue([&] { EXPECT_NO_THROW(std::ignore = job.open("sealed")); });
 }
 
-TEST_F(FullEtcd, IsNamedUntilItIsMended) {
+TEST_F(FullEtcd, IsNamedUntilItIsRepaired) {
   up();
   store("a", 100);
   set_etcd_full(true);

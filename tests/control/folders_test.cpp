@@ -8,7 +8,7 @@
 #include "base/directory.h"
 #include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 #include "daemon/life_sign.h"
 
 namespace ff {
@@ -155,7 +155,7 @@ TIMED_TEST_F(Folders, DownFailsIfTheClusterFileLeavesOutARunningServer) {
 TIMED_TEST_F(Folders, UpFinishesAFoundingThatWasCutShort) {
   up();
   for (const auto& [role, id] : all_daemons(cluster->config())) cluster->kill(role, id);
-  for (const std::size_t bytes : {sizeof(CommitMark::history), sizeof(CommitMark)}) {
+  for (const std::size_t bytes : {sizeof(SeenCommit::history), sizeof(SeenCommit)}) {
     fs::resize_file(directory / "controller-0.mark", bytes);
   }
   for (const ServerId id : {0, 1, 2}) fs::remove(directory / fmt::format("server-{}.owner", id));
@@ -184,10 +184,10 @@ TIMED_TEST_F(Folders, UpFinishesAFoundingThatHadStartedOnlyOneMemberOfEtcd) {
 TEST_F(Folders, TheMarkHasTheHistoryBeforeTheFoundingCommitCanBeSent) {
   ClusterConfig config;
   config.directory = directory;
-  Provenance killed(config, 0);
+  RollbackCheck killed(config, 0);
   const Head founding = killed.next_head(0);
   ASSERT_NE(founding.history, 0);
-  EXPECT_EQ(Provenance(config, 0).mark().history, founding.history);
+  EXPECT_EQ(RollbackCheck(config, 0).mark().history, founding.history);
 }
 
 TIMED_TEST_F(Folders, UpDoesNotBringBackARemovedTenant) {

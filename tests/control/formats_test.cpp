@@ -2,7 +2,7 @@
 #include "base/pack.h"
 #include "cluster/operator_client.h"
 #include "control/deployment_fixture.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 #include "files/folders.h"
 
 namespace ff {

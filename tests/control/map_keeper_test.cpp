@@ -42,7 +42,7 @@ TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
   const ScratchDirectory elsewhere;
   config.directory = elsewhere.path();
   Ledger ledger(config, 0, [](const MapPtr& /*map*/) {});
-  ledger.heard(Provenance::Marks{});
+  ledger.heard(RollbackCheck::Marks{});
   const auto stored = [&] {
     MapPtr map;
     ledger.update([&](const Ledger::State& state, Edit& /*edit*/) { map = state.map; });

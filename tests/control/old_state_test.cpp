@@ -235,7 +235,7 @@ TEST_F(OldState, ABackupThatHasGoneOnIsRefusedOnceANewerServerReturns) {
   cluster->start(Role::kServer, 2);
   EXPECT_TRUE(has_problem(*cluster, "does not know that server 2 joined"));
   cluster->stop(Role::kServer, 2);
-  EXPECT_TRUE(text_of(saved(2)).starts_with(newer));  // It has gained a postscript.
+  EXPECT_TRUE(text_of(saved(2)).starts_with(newer));  // It has gained a trailer.
 
   // The operator gives the newer history up.
   fs::remove(saved(2));
@@ -248,7 +248,7 @@ class MissedHost : public OldState, public testing::WithParamInterface<bool> {};
 
 TIMED_SUITE(MissedHost);
 
-TEST_P(MissedHost, IsMendedByEmptyingItsServer) {
+TEST_P(MissedHost, IsRepairedByEmptyingItsServer) {
   const bool is_heard_first = GetParam();
   up();
   store("a", 100);

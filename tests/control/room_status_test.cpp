@@ -64,7 +64,7 @@ TEST_F(RoomStatusTest, CopiesThatShareAHostAreDegradedOnceThereIsAnother) {
   EXPECT_THAT(status()["problems"].dump(), HasSubstr("both copies on one host"));
 }
 
-TEST_F(RoomStatusTest, ACopyThatIsStillBeingMendedIsDegraded) {
+TEST_F(RoomStatusTest, ACopyThatIsStillBeingRepairedIsDegraded) {
   found("abc");
   state.map = std::make_shared<ClusterMap>(map);
   std::vector<ServerReport> all = reports();

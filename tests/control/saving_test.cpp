@@ -75,8 +75,8 @@ TEST_F(Saving, AServerWhoseFileMayBeInPlaceTakesNoMoreWrites) {
   expect_stored("a", 100);
 }
 
-// Were it to go on and join, the postscript would vouch for a file that lacks its writes.
-TEST_F(Saving, AnUnjoinedServerWhosePostscriptMayBeInPlaceTakesNoWrites) {
+// Were it to go on and join, the trailer would vouch for a file that lacks its writes.
+TEST_F(Saving, AnUnjoinedServerWhoseTrailerMayBeInPlaceTakesNoWrites) {
   cluster.emplace(pair);
   store("a", 100);
   cluster->down();

@@ -49,7 +49,7 @@ TEST_P(LargeMap, FitsInOneRequestToEtcdAfterAnyNumberOfResets) {
     ASSERT_TRUE(*stored.get() == map);
   }
   // The data of the era before the last cut can still come back.
-  EXPECT_EQ(map.shards[0].eras.rbegin()[1].heirs.size(), 2);
+  EXPECT_EQ(map.shards[0].eras.rbegin()[1].successors.size(), 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shards, LargeMap,

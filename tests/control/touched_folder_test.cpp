@@ -1,6 +1,6 @@
 // Changes to a controller's folder that are no restore.
 #include "control/deployment_fixture.h"
-#include "daemon/tripwire.h"
+#include "daemon/copy_detector.h"
 
 namespace ff {
 namespace {
@@ -12,8 +12,8 @@ TIMED_TEST_F(TouchedFolder, TheNextControllerStillReplacesADeadServer) {
   store("a", 100);
   std::filesystem::permissions(directory / "run" / "controller-0.tripwire",
                                std::filesystem::perms::owner_all);
-  const Tripwire tripwire(directory, "controller-0");
-  ASSERT_TRUE(wait_until(kPatience, [&] { return tripwire.check().token != 0; }));
+  const CopyDetector copy_detector(directory, "controller-0");
+  ASSERT_TRUE(wait_until(kPatience, [&] { return copy_detector.check().token != 0; }));
   cluster->wait_healthy();
   cluster->stop(Role::kController, 0);
   cluster->kill(Role::kServer, 2);

@@ -6,7 +6,7 @@
 #include "cluster/adoption.h"
 #include "cluster/ports.h"
 #include "control/deployment_fixture.h"
-#include "controller_daemon/provenance.h"
+#include "controller_daemon/rollback_check.h"
 
 namespace ff {
 namespace {

@@ -49,7 +49,7 @@ TEST_F(Forgetting, BothCopiesResetsTheShardOnAServerThatIsHeard) {
   apply({.silent = {2}});
   EXPECT_EQ(shard().primary, 3);
   EXPECT_TRUE(shard().is_lost(1));
-  EXPECT_THAT(shard().eras.front().heirs, ElementsAre(100, 101));
+  EXPECT_THAT(shard().eras.front().successors, ElementsAre(100, 101));
 }
 
 TEST_F(Forgetting, APrimaryLeavesItsBasesToMergeUntilTheyAreForgottenToo) {
@@ -146,8 +146,8 @@ TEST_F(Forgetting, ABaseIsALastCopyIfTheMergingBackupHasNoBlock) {
     return repair(map, {.reported = {{backup, reported}}}, holdings).shards[0];
   };
   EXPECT_EQ(after(map.epoch - 1, 0).reset_epoch, 0) << "it waits for a newer report";
-  EXPECT_THAT(after(map.epoch, 0).eras.at(0).heirs, ElementsAre(101, 100));
-  EXPECT_THAT(after(map.epoch, 1).eras.at(0).heirs, ElementsAre(101));
+  EXPECT_THAT(after(map.epoch, 0).eras.at(0).successors, ElementsAre(101, 100));
+  EXPECT_THAT(after(map.epoch, 1).eras.at(0).successors, ElementsAre(101));
 }
 
 class RollCallTest : public Forgetting {

@@ -117,7 +117,7 @@ TEST(PromisedRoom, SecondCopiesLeaveRoomForWhatIsOnlyOnDisks) {
     ClusterMap map = on_hosts(hosts);
     const std::uint64_t sealed = room_blocks(map) * 95 / 100;
     const auto sizes = evenly(map, sealed);
-    const auto mend = [&](News news) {
+    const auto settle = [&](News news) {
       for (int round = 0; round < 5; ++round, news = every_fill_done(map)) {
         auto loaded = sizes;
         for (std::size_t id = 0; id < sizes.size(); ++id) {
@@ -126,9 +126,9 @@ TEST(PromisedRoom, SecondCopiesLeaveRoomForWhatIsOnlyOnDisks) {
         map = repair(map, news, holdings_of(map, loaded), sealed, sealed);
       }
     };
-    mend({.up = {{0, false}, {1, false}}});
+    settle({.up = {{0, false}, {1, false}}});
     map.servers[0].forgotten = map.servers[1].forgotten = true;
-    mend({});
+    settle({});
     for (const ShardConfig& shard : map.shards) ASSERT_TRUE(map.servers[shard.primary].up) << hosts;
     EXPECT_LE(most_held(map, sizes), kCapacityBlocks) << hosts;
     EXPECT_GE(most_held(map, sizes), kUsable) << hosts;

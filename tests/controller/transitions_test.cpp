@@ -127,18 +127,18 @@ TEST_F(ShardTest, AGoneCopysSaveCountsUntilTheOtherIsUpAgain) {
   lose(0);
   const ClusterMap halfway = map;
   lose(1);
-  EXPECT_THAT(shard().eras.at(0).heirs, ElementsAre(first[0], first[1]));
+  EXPECT_THAT(shard().eras.at(0).successors, ElementsAre(first[0], first[1]));
 
   map = halfway;
   hear(1);
   lose(1);
-  EXPECT_THAT(shard().eras.at(0).heirs, ElementsAre(first[1]));
+  EXPECT_THAT(shard().eras.at(0).successors, ElementsAre(first[1]));
 }
 
 TEST_F(ShardTest, AGoneCopysSaveCountsWhileTheOtherIsSilentAndNotYetSuspected) {
   const std::uint64_t first = map.servers[0].incarnation;
   map = repair(map, {.joins = {{0, restart(0, false)}}, .silent = {1}});
-  EXPECT_THAT(shard().eras.at(0).heirs, ElementsAre(first));
+  EXPECT_THAT(shard().eras.at(0).successors, ElementsAre(first));
   map = repair(map, {});
   EXPECT_THAT(shard().eras, IsEmpty());
 }
@@ -152,7 +152,7 @@ TEST_F(ShardTest, ABasesSaveCountsOnlyIfThePrimaryHadNoBackupToWriteWith) {
     apply({.up = {{1, false}}});
     lose(0);
     lose(1);
-    EXPECT_EQ(std::ranges::count(shard().eras.at(0).heirs, base), servers == 2 ? 1 : 0);
+    EXPECT_EQ(std::ranges::count(shard().eras.at(0).successors, base), servers == 2 ? 1 : 0);
   }
 }
 

@@ -190,12 +190,13 @@ class Neighbour final : JobPort {
 class Rig {
  public:
   explicit Rig(const AttachCall& call)
-      : job_(call, Staff{}, std::make_unique<MemoryCharge>(room_, room_, 2)) {
+      : job_(call, WorkerCounts{}, std::make_unique<MemoryCharge>(room_, room_, 2)) {
     for (RegionId id = kForeign; id <= kLargest; ++id) require(cluster_.create_region() == id);
     neighbour_.emplace(cluster_).write(0);
     job_.meter = &meter_;
     job_.state = &agent().attach(2, job_.make_cache(true), job_);
-    agent().serve_desks(*job_.state, {alive_, &job_.desk_keeper.desks()});
+    agent().serve_request_buffers(*job_.state,
+                                  {alive_, &job_.request_buffer_pool.request_buffers()});
     for (RegionId id = kShared; id <= kLargest; ++id) open(id);
     job_.index_links = {{kShared, kLargest, 8, 100}, {kLargest, kSealed, 4, 3 * kBlockBytes}};
   }

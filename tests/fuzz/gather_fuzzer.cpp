@@ -78,7 +78,7 @@ void run(FuzzedDataProvider script) {
     std::vector<RoutedPiece> pieces;
     const Answer& answer = lone.ask(draw_gather(script, lone.session, pieces));
     if (script.ConsumeBool()) {
-      lone.tell(LoneServer::kLine,
+      lone.tell(LoneServer::kReadLink,
                 Expedite{0, script.ConsumeBool(), mostly<std::uint32_t>(script, 1),
                          mostly<std::uint32_t>(script, 4)});
     }

@@ -11,7 +11,7 @@ namespace {
 
 constexpr ServerId kId = 1;
 
-// Otherwise the checksums would stop every mutation at the door.
+// Otherwise the checksums would stop every mutation at the admission filter.
 void repair_checksums(std::string& file) {
   std::array<std::uint32_t, 3> header{};
   auto& [kind, bytes, crc] = header;

@@ -12,29 +12,29 @@ RigOptions at_rate(double gbps, std::size_t nodes) {
 }
 
 // Weights from 1 to 16 and accuracies from 15% to 100%, mixed. Job i belongs to tenant i.
-std::vector<Claim> add_mixed_tenants(LinkRig& rig, TenantId count, std::size_t nodes) {
-  std::vector<Claim> claims;
+std::vector<Contender> add_mixed_tenants(LinkRig& rig, TenantId count, std::size_t nodes) {
+  std::vector<Contender> contenders;
   std::vector<TenantWeight> weights;
   for (TenantId tenant = 0; tenant < count; ++tenant) {
     const double weight = 1 + (tenant * 15) % 16;
     rig.add_job({tenant, tenant % nodes, 0.15 + 0.085 * ((tenant * 10) % 11)});
     weights.push_back({tenant, weight});
-    claims.push_back({tenant, weight, rig.now() + 100 * kMillisecond});
+    contenders.push_back({tenant, weight, rig.now() + 100 * kMillisecond});
   }
   rig.set_weights(weights);
-  return claims;
+  return contenders;
 }
 
 class SharesAmong : public testing::TestWithParam<TenantId> {};
 
 TEST_P(SharesAmong, HoldInEveryWindowWhileAccuraciesChange) {
   LinkRig rig(at_rate(8, 4));
-  const std::vector<Claim> claims = add_mixed_tenants(rig, GetParam(), 4);
+  const std::vector<Contender> contenders = add_mixed_tenants(rig, GetParam(), 4);
   rig.run_for(700 * kMillisecond);
   for (JobId job = 0; job < GetParam(); job += 3) rig.set_accuracy(job, job % 2 == 0 ? 1 : 0.15);
   rig.run_for(1300 * kMillisecond);
 
-  const ShareErrors errors = rig.ledger(claims).errors();
+  const ShareErrors errors = rig.ledger(contenders).errors();
   EXPECT_GT(errors.windows, 100 * GetParam());
   EXPECT_LE(errors.large, 0.03);
   EXPECT_LE(errors.small_blocks, 2);
@@ -46,15 +46,15 @@ INSTANTIATE_TEST_SUITE_P(Tenants, SharesAmong, testing::Values(2, 30, 900));
 
 TEST(Shares, HoldWhileTenantsComeAndGo) {
   LinkRig rig(at_rate(2, 3));
-  std::vector<Claim> claims = add_mixed_tenants(rig, 6, 3);
+  std::vector<Contender> contenders = add_mixed_tenants(rig, 6, 3);
   rig.set_active(1, false);
   rig.run_for(1200 * kMillisecond);
   rig.set_active(1, true);  // Its idle second must earn it nothing.
-  claims[1].from = rig.now();
+  contenders[1].from = rig.now();
   rig.set_active(2, false);
-  claims[2].until = rig.now();
+  contenders[2].until = rig.now();
   rig.run_for(1200 * kMillisecond);
-  EXPECT_LE(rig.ledger(claims).errors().promised, 0.03);
+  EXPECT_LE(rig.ledger(contenders).errors().promised, 0.03);
 }
 
 TEST(Shares, IgnoreHowManyJobsAndNodesATenantHas) {

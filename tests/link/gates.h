@@ -73,16 +73,16 @@ class RivalRig : public LinkRig {
     for (TenantId tenant = 0; tenant < kRivals; ++tenant) {
       add_job({tenant, tenant, kAccuracies.at(tenant), prefetches, 0});
       weights.push_back({tenant, static_cast<double>(1 << tenant)});
-      claims_.push_back({tenant, weights.back().weight, now()});
+      contenders_.push_back({tenant, weights.back().weight, now()});
     }
     set_weights(weights);
     start_probe(probe_node, static_cast<Nanos>(kWireBlockBytes * 8 / path.gbps / path.probe_part));
   }
 
-  [[nodiscard]] double share_error() const { return ledger(claims_).errors().promised; }
+  [[nodiscard]] double share_error() const { return ledger(contenders_).errors().promised; }
 
  private:
-  std::vector<Claim> claims_;
+  std::vector<Contender> contenders_;
 };
 
 inline double ratio_at(double part, const std::vector<Nanos>& on, const std::vector<Nanos>& off) {

@@ -81,8 +81,8 @@ class LinkRig {
   [[nodiscard]] Nanos p99_lag_ns() const { return lags_.quantile(0.99); }
   [[nodiscard]] const Tally& tally() const { return tally_; }  // Of all servers.
   [[nodiscard]] const Timeline& timeline() const { return timeline_; }
-  [[nodiscard]] ShareLedger ledger(const std::vector<Claim>& claims) const {
-    return {timeline_, {timeline_}, claims};
+  [[nodiscard]] ShareLedger ledger(const std::vector<Contender>& contenders) const {
+    return {timeline_, {timeline_}, contenders};
   }
   // How much of one wire of this rate the servers used over the last `period`.
   [[nodiscard]] double utilization(Nanos period, double gbps) const;

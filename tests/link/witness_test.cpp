@@ -109,11 +109,11 @@ TEST(Bystander, IsANodeThatMakesSingleReadsAndHasLatelyAskedForNoBatch) {
   EXPECT_EQ(bystander.node(), 7);
   bystander.note_batch(7, kSecond);
   bystander.note_single(7, 1, kSecond + 100 * kMillisecond);
-  EXPECT_EQ(bystander.line(), kNoLink);
+  EXPECT_EQ(bystander.read_link(), kNoLink);
   bystander.note_single(8, 2, kSecond + 100 * kMillisecond);
-  EXPECT_EQ(bystander.line(), 2);
+  EXPECT_EQ(bystander.read_link(), 2);
   bystander.note_single(7, 1, 2 * kSecond);
-  EXPECT_EQ(bystander.line(), 1);
+  EXPECT_EQ(bystander.read_link(), 1);
   bystander.closed(1);
   EXPECT_EQ(bystander.node(), 0);
 }

@@ -51,7 +51,7 @@ std::vector<Message> samples() {
           Heartbeat{.server = 2, .filled = {{1, 2}}},
           Ping{.is_answer = true},
           Complaint{.from = 1, .unreachable = {2, 3}},
-          Checkup{.id = 1, .padding = "  "},
+          HealthCheck{.id = 1, .padding = "  "},
           MapQuery{.map_epoch = 1, .lessors = {2, 3}},
           MapDelta{.epoch = 1, .digest = 2, .changes = {{3, 4, {1}, "values"}}},
           WholeMapQuery{1},

@@ -198,7 +198,7 @@ def test_a_future_that_nobody_waits_for_is_a_prefetch(stored):
         assert_same(future.result(), ARRAYS["wide"][::100])
 
 
-def test_more_futures_than_a_job_has_desks_may_be_polled(stored):
+def test_more_futures_than_a_job_has_request_buffers_may_be_polled(stored):
     table, array = stored[0]
     ids = np.random.default_rng(1).integers(len(array), size=(12_000, 4))
     started = [table.take_async(each) for each in ids]

@@ -60,7 +60,7 @@ TEST(Salvager, DoesNotWaitForAShardThatAnotherServerHasGivenBack) {
                          .backup = 1,
                          .reset_epoch = reset,
                          .lost_below = 1000,
-                         .eras = {{.end = reset - 1}, {.end = reset, .heirs = {77}}, {}}};
+                         .eras = {{.end = reset - 1}, {.end = reset, .successors = {77}}, {}}};
   std::ranges::fill(map.shards, lost);
   announce();
 
@@ -96,7 +96,7 @@ class ReplacedServer : public testing::Test {
                                                .backup = 1,
                                                .reset_epoch = reset,
                                                .lost_below = 1000,
-                                               .eras = {{.end = reset, .heirs = {78}}, {}}});
+                                               .eras = {{.end = reset, .successors = {78}}, {}}});
     admit(*old_, 90, /*came_empty=*/true);
   }
   // Whether the next process in the folder sends a block or reports a shard whole.

@@ -133,7 +133,7 @@ TEST_F(SavedData, FormatThreeStillOpens) {
   expect_sample(*load());
 }
 
-TEST_F(SavedData, FormatFourStillOpensWithItsPostscript) {
+TEST_F(SavedData, FormatFourStillOpensWithItsTrailer) {
   fs::copy_file(FIXTURES "/format-4.data", file_);
   expect_sample(*load());
   std::ifstream save(file_, std::ios::binary);

@@ -12,7 +12,7 @@
 #include "base/scratch_directory.h"
 #include "saved_data/no_network.h"
 #include "server/disk/archive.h"
-#include "server_daemon/postscripts.h"
+#include "server_daemon/trailers.h"
 
 namespace ff {
 namespace {
@@ -133,7 +133,7 @@ TEST_F(SavedFiles, TheSaveSaysSoInAnotherFolder) {
 TEST_F(SavedFiles, ACopiedSaveNamesAThousandStopsBeforeJoining) {
   std::vector<std::uint64_t> all(1000);
   std::iota(all.begin(), all.end(), 78);
-  ASSERT_TRUE(Postscripts::append(file_, 77, std::span(all).subspan(1)));
+  ASSERT_TRUE(Trailers::append(file_, 77, std::span(all).subspan(1)));
   EXPECT_EQ(named_by_a_copy(), all);
 }
 
@@ -154,7 +154,7 @@ TEST_F(SavedFiles, NoDamagedByteHidesAStopOrABlock) {
   const std::size_t size = fs::file_size(file_);
   Start(directory_, 88).save();
   const std::string whole = text_of(file_);
-  // The first layout is found again behind the postscripts.
+  // The first layout is found again behind the trailers.
   for (std::size_t at = 0; at < whole.size(); at = at == 64 ? size : at + 1) {
     std::string changed = whole;
     changed[at] ^= 2;
@@ -164,7 +164,7 @@ TEST_F(SavedFiles, NoDamagedByteHidesAStopOrABlock) {
 }
 
 TEST_F(SavedFiles, WhatIsSaidOfOtherDataDoesNotCount) {
-  ASSERT_TRUE(Postscripts::append(file_, 76, std::array<std::uint64_t, 1>{88}));
+  ASSERT_TRUE(Trailers::append(file_, 76, std::array<std::uint64_t, 1>{88}));
   EXPECT_THAT(named_by_a_copy(), ElementsAre(78));
 }
 

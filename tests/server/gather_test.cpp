@@ -175,8 +175,8 @@ TEST_F(Gathering, APrefetchCanBeCancelledAndPromotedInParts) {
   Gather gather = gather_of(kRegion, pieces, kSealed);
   gather.urgency = Urgency::kPrefetch;
   const Answer& answer = ask(gather);
-  tell(kLine, Expedite{gather.id, true, 2, 1});
-  tell(kLine, Expedite{gather.id, false, 5, 3});
+  tell(kReadLink, Expedite{gather.id, true, 2, 1});
+  tell(kReadLink, Expedite{gather.id, false, 5, 3});
   run_for();
   EXPECT_TRUE(answer.is_complete());
   EXPECT_THAT(answer.gaps, ElementsAre(Pair(2, Reason::kDropped)));

@@ -10,7 +10,7 @@ class LoneServer : Network {
  public:
   static constexpr LinkId kWriter = 1;
   static constexpr LinkId kSharer = 2;  // It holds a lease, and confirms only when it is told to.
-  static constexpr LinkId kLine = 3;
+  static constexpr LinkId kReadLink = 3;
 
   explicit LoneServer(std::uint64_t capacity_blocks = 256)
       : server({.entry = {.incarnation = kIncarnation, .capacity_blocks = capacity_blocks}},
@@ -41,7 +41,7 @@ class LoneServer : Network {
   // The answer fills as the server runs.
   Answer& ask(const Gather& gather) {
     answer_.emplace(gather);
-    tell(kLine, gather);
+    tell(kReadLink, gather);
     return *answer_;
   }
   Answer& read(const Gather& gather) {
@@ -63,7 +63,7 @@ class LoneServer : Network {
 
  private:
   void send(LinkId link, Lane /*lane*/, const Message& message) override {
-    if (link == kLine && answer_) answer_->take(message);
+    if (link == kReadLink && answer_) answer_->take(message);
     if (const auto* grant = std::get_if<Grant>(&message); grant != nullptr && grant->session != 0) {
       session = grant->session;
     }
@@ -72,7 +72,7 @@ class LoneServer : Network {
     if (const auto* each = std::get_if<WriteRefused>(&message)) refusal = each->reason;
     if (std::holds_alternative<Written>(message)) ++acknowledged_writes;
   }
-  LinkId connect(const std::string& /*address*/) override { return kLine + 1; }
+  LinkId connect(const std::string& /*address*/) override { return kReadLink + 1; }
   void close(LinkId /*link*/) override {}
   WireLoad wire(Nanos /*now*/) override { return {}; }
 

@@ -143,7 +143,7 @@ TEST_F(Steps, AStateIsCorruptWhileTheRowOfItsUnfinishedStepIs) {
 }
 
 // A payment with nothing to write would drop the debts.
-TEST_F(Steps, APaymentFailsIfAMendHasReplacedItsDebtsMeanwhile) {
+TEST_F(Steps, APaymentFailsIfARepairHasReplacedItsDebtsMeanwhile) {
   read(gather_of(kRows.region, std::array{piece_at(0)}, session));
   step();
   const BlockCopy copy = server.store().next(0, kRows).value();

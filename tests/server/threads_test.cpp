@@ -1,5 +1,5 @@
-// A server on its real threads and sockets, with readers on lines against writes, deletions and
-// changes of the map.
+// A server on its real threads and sockets, with readers on read links against writes, deletions
+// and changes of the map.
 #include <gtest/gtest.h>
 
 #include <condition_variable>
@@ -25,7 +25,7 @@ constexpr int kWritesPerRegion = 150;
 // A connection to the server, on which one thread asks and waits.
 class Caller {
  public:
-  Caller(const std::string& address, std::optional<Urgency> line) {
+  Caller(const std::string& address, std::optional<Urgency> read_link) {
     const ServerEntry server{kIncarnation, address};
     peer_.locked([&] {
       peer_.react = [this](const Peer::Received& received) {
@@ -34,7 +34,8 @@ class Caller {
         if (answer_) answer_->take(received.message);
         heard_.notify_one();
       };
-      link_ = line ? peer_.host->connect_line(server, *line) : peer_.host->connect_to(server);
+      link_ = read_link ? peer_.host->connect_read_link(server, *read_link)
+                        : peer_.host->connect_to(server);
     });
   }
 
@@ -129,7 +130,7 @@ class ServerThreads : public testing::Test {
   }
 
   // Reads all the current region's rows, and judges them and those that it has kept from before.
-  void read_all(Caller& line, Urgency urgency, bool as_blocks,
+  void read_all(Caller& read_link, Urgency urgency, bool as_blocks,
                 std::map<std::pair<RegionId, std::size_t>, Seen>& kept) {
     const RegionId region = region_;
     RegionRecord& record = regions_.at(region);
@@ -148,7 +149,7 @@ class ServerThreads : public testing::Test {
     const std::uint64_t invalidations = invalidations_;
     Gather gather = gather_of(region, pieces, session_, epoch_);
     gather.urgency = urgency;
-    const Answer answer = line.read(gather);
+    const Answer answer = read_link.read(gather);
     ASSERT_TRUE(answer.are_sums_right);
     for (std::size_t row = 0; row < least.size(); ++row) {
       if (!answer.has(row)) {
@@ -193,10 +194,10 @@ TEST_F(ServerThreads, ReadersSeeOnlyWholeCurrentRowsAndAreInvalidated) {
   std::vector<std::jthread> readers;
   for (const Urgency urgency : {Urgency::kSingle, Urgency::kBatch, Urgency::kPrefetch}) {
     readers.emplace_back([this, urgency](const std::stop_token& stop) {
-      Caller line(address_, urgency);
+      Caller read_link(address_, urgency);
       std::map<std::pair<RegionId, std::size_t>, Seen> kept;
       for (int turn = 1; !stop.stop_requested() && !HasFailure(); ++turn) {
-        read_all(line, urgency, turn % 4 == 0, kept);
+        read_all(read_link, urgency, turn % 4 == 0, kept);
       }
     });
   }
@@ -266,9 +267,9 @@ TEST_F(ServerThreads, DemandIsServedWhileAnotherThreadHoldsTheMachinesLock) {
   const Host::Guard guard(hosts_.main());
   std::jthread([&] {
     for (const Urgency urgency : {Urgency::kSingle, Urgency::kBatch}) {
-      Caller line(address_, urgency);
+      Caller read_link(address_, urgency);
       std::map<std::pair<RegionId, std::size_t>, Seen> kept;
-      read_all(line, urgency, urgency == Urgency::kBatch, kept);
+      read_all(read_link, urgency, urgency == Urgency::kBatch, kept);
       EXPECT_EQ((kept[{1, 0}].write), 1);
     }
   }).join();
@@ -282,8 +283,8 @@ TEST_F(ServerThreads, AWriteIsServedWhileAnotherThreadHoldsTheMachinesLock) {
   writer = std::jthread([&] { write(0); });
   std::map<std::pair<RegionId, std::size_t>, Seen> kept;
   std::jthread([&] {
-    Caller line(address_, Urgency::kSingle);
-    for (int turn = 0; turn < 200; ++turn) read_all(line, Urgency::kSingle, false, kept);
+    Caller read_link(address_, Urgency::kSingle);
+    for (int turn = 0; turn < 200; ++turn) read_all(read_link, Urgency::kSingle, false, kept);
   }).join();
   expect_known_issue([&] { EXPECT_EQ((kept[{1, 0}].write), 2); });
 }
@@ -291,10 +292,10 @@ TEST_F(ServerThreads, AWriteIsServedWhileAnotherThreadHoldsTheMachinesLock) {
 // As when a thread that serves a flood of batches does.
 TEST_F(ServerThreads, SingleReadsAreServedWhileAnotherThreadHoldsTheLockOfReads) {
   write(0);
-  Caller line(address_, Urgency::kSingle);
+  Caller read_link(address_, Urgency::kSingle);
   const auto read = [&] {
     std::map<std::pair<RegionId, std::size_t>, Seen> kept;
-    read_all(line, Urgency::kSingle, false, kept);
+    read_all(read_link, Urgency::kSingle, false, kept);
     EXPECT_EQ((kept[{1, 0}].write), 1);
   };
   const auto counted_bytes = [&] {

@@ -18,7 +18,7 @@ class DemandWeights : public testing::TestWithParam<Urgency>, protected LoneServ
     gather.urgency = GetParam();
     for (gather.id = 0; gather.id < 2000; ++gather.id) {
       gather.tenant = 1 + gather.id % 2;
-      tell(kLine, gather);
+      tell(kReadLink, gather);
     }
     const double first_before = sent_to(1);
     const double second_before = sent_to(2);

@@ -300,7 +300,7 @@ TEST_F(ShortAbsence, WhatWasWrittenMeanwhileOutlastsAPrimaryThatDiesDuringTheCat
   expect_both_copies();
 }
 
-TEST_F(ShortAbsence, ACatchUpMendsWhatHasRottedOnEitherCopy) {
+TEST_F(ShortAbsence, ACatchUpRepairsWhatHasRottedOnEitherCopy) {
   pause();
   await_down();
   const auto& shards = cluster_.map().shards;

@@ -113,7 +113,7 @@ void run_fence_trial(std::uint64_t seed, Marks& marks) {
   Successor successor(stage, 1, row, random());
   Faults faults(stage, random());
   faults.run_for(4 * kSecond);
-  faults.mend_all();
+  faults.repair_all();
   const std::size_t wanted = row.checks + 5;
   EXPECT_TRUE(stage.cluster.run_until([&] { return row.checks >= wanted; }, 10 * kMillisecond,
                                       60 * kSecond));

@@ -178,7 +178,7 @@ TEST_F(ControlTraffic, AControllerThatTookMostForDeadRecoversByItself) {
 
 // Three groups have a slow server, and one of them has two. Each of the four now and then falls
 // silent for long enough to be suspected.
-TEST(ControlOnNoisyMachines, SlowServersStayOutAndCheckupsTakeLittleOfTheLink) {
+TEST(ControlOnNoisyMachines, SlowServersStayOutAndHealthChecksTakeLittleOfTheLink) {
   ScriptedCluster cluster({.servers = 32, .nodes = 1, .link = {.gbps = 1}});
   const std::array<ServerId, 4> slow{0, 1, 2, 6};
   ASSERT_EQ(cluster.map().servers[2].group, cluster.map().servers[6].group);
@@ -197,7 +197,7 @@ TEST(ControlOnNoisyMachines, SlowServersStayOutAndCheckupsTakeLittleOfTheLink) {
     for (const ServerId id : slow)
       returns[id] += !old->servers[id].up && next.servers[id].up ? 1 : 0;
   };
-  const auto& sent = cluster.control.host(0).traffic().bytes[Message(Checkup{}).index()];
+  const auto& sent = cluster.control.host(0).traffic().bytes[Message(HealthCheck{}).index()];
   const std::uint64_t before = sent;
   stall(200);
   EXPECT_FALSE(cluster.map().servers[0].up || cluster.map().servers[1].up);

@@ -52,7 +52,8 @@ TEST_F(Damage, ToOneCopyCostsNoRead) {
     damage(block, block % 2 == 0 ? &ShardConfig::primary : &ShardConfig::backup);
     EXPECT_EQ(read(block, block >= 4), FF_OK) << block;
   }
-  EXPECT_GE(job_.agent().counters().corrupt_blocks + job_.desks().counts().corrupt_answers, 4);
+  EXPECT_GE(
+      job_.agent().counters().corrupt_blocks + job_.request_buffers().counts().corrupt_answers, 4);
 }
 
 TEST_F(Damage, ToBothCopiesIsReported) {

@@ -36,7 +36,7 @@ TEST_F(DamagedRead, HasTheUpdatesThatWereMadeSinceTheDamage) {
   EXPECT_EQ(reader_.read(0), (Answer{FF_OK, {5, 77}}));
 }
 
-TEST_F(DamagedRead, MendsThePrimary) {
+TEST_F(DamagedRead, RepairsThePrimary) {
   reader_.read(0);
   host_of(&ShardConfig::backup).stop(true);
   ASSERT_TRUE(cluster_.await_whole());
@@ -64,7 +64,7 @@ TEST_F(DamagedRead, FailsIfTheBackupIsDamagedToo) {
 }
 
 // The second answer is damaged on its own account, as in memory that keeps failing.
-TEST_F(DamagedRead, OutlastsMoreDamageJustAfterTheMend) {
+TEST_F(DamagedRead, OutlastsMoreDamageJustAfterTheRepair) {
   const auto is_sound = [&] {
     const auto block = host_of(&ShardConfig::primary).server()->store().next(0, {region_.id, 0});
     return block && checksum(block->key, block->data) == block->crc;
@@ -110,7 +110,7 @@ TEST_F(DamagedSealedRead, WaitsWhileTheBackupIsDown) {
 }
 
 // The primary refuses the block, and its other answers show that it is not silent.
-TEST_F(DamagedSealedRead, GoesToTheBackupWhileThePrimaryCantBeMended) {
+TEST_F(DamagedSealedRead, GoesToTheBackupWhileThePrimaryCantBeRepaired) {
   ServerHost& primary = cluster_.servers[shard_.primary];
   cluster_.control.set_store_down(true);
   primary.host().stall(backup_.host().id(), Lane::kBulk);

@@ -43,7 +43,7 @@ TEST_F(TightDisks, ThatFillUpWhileAServerIsDownAreFreedOnceItIsBack) {
   expect_recovery();
 }
 
-TEST_F(TightDisks, ThatFillUpForAFailingOneSeldomTryAgainAndAreFreedOnceItIsMended) {
+TEST_F(TightDisks, ThatFillUpForAFailingOneSeldomTryAgainAndAreFreedOnceItIsRepaired) {
   servers[0].disk().is_read_only = true;
   const RegionInfo more = store(kSharedBlocks);
   wait(60 * kSecond);

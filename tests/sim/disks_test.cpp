@@ -172,11 +172,11 @@ TEST(Disks, ABlockIsNotCalledLostWhileAnUnreadableDiskMayHaveIt) {
 TEST(Disks, AFullFailingOrHungOneWithNoOtherToStandInHoldsUpSyncWithItsCauseAndCostsNoRead) {
   DiskSite site(2);
   Disk& disk = site.servers[1].disk();
-  const auto expect_trouble = [&](const char* cause, const std::function<void()>& mend) {
+  const auto expect_trouble = [&](const char* cause, const std::function<void()>& repair) {
     const RegionInfo region = site.store(kBlocks);
     EXPECT_THAT(site.sync(6 * kSecond).obstacle, HasSubstr(cause));
     EXPECT_EQ(site.read(region), all_right());
-    mend();
+    repair();
     EXPECT_EQ(site.sync().obstacle, "");
     EXPECT_THAT(site.copies_on_disks(), ElementsAre(2));
   };

@@ -113,9 +113,9 @@ TEST_F(EndedProgram, ItsWriteIsNotOvertakenOnItsOwnNodesOtherLane) {
 
 // The first node hears of the swap before either server does.
 TEST_F(EndedProgram, ItsWriteReplacesNoneThatTheLastPrimaryTook) {
-  Host& heir = cluster.servers[cluster.map().shards[0].backup].host();
+  Host& next_primary = cluster.servers[cluster.map().shards[0].backup].host();
   const HostId controller = cluster.control.host(0).id();
-  const std::array unaware{&primary().host(), &heir, &cluster.nodes[1].host()};
+  const std::array unaware{&primary().host(), &next_primary, &cluster.nodes[1].host()};
   for (Host* host : unaware) {
     for (const HostId from : {controller, first_node().id()}) {
       for (const Lane lane : {Lane::kDemand, Lane::kBulk}) host->stall(from, lane);

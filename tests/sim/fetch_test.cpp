@@ -1,4 +1,4 @@
-// What the library makes of answers that are damaged or have gaps. The test plays the courier.
+// What the library makes of answers that are damaged or have gaps. The test plays the I/O worker.
 #include <gtest/gtest.h>
 
 #include "sim/library.h"
@@ -20,24 +20,24 @@ class Answers : public testing::Test {
 
   // Each piece holds its block's number.
   void answer(std::uint32_t refused_block, std::uint64_t damage) {
-    Desk& desk = (*library.desks)[0];
-    Parcel& parcel = desk.parcels[0];
-    ASSERT_FALSE(parcel.has_ended());
-    const ParcelHead head = parcel.head;
-    parcel.end = {.has_gaps = true};
-    const auto pieces = pieces_in(std::span(desk.room).subspan(head.pieces_at));
+    RequestBuffer& request_buffer = (*library.request_buffers)[0];
+    Request& request = request_buffer.requests[0];
+    ASSERT_FALSE(request.has_ended());
+    const RequestHead head = request.head;
+    request.end = {.has_gaps = true};
+    const auto pieces = pieces_in(std::span(request_buffer.room).subspan(head.pieces_at));
     for (std::size_t at = 0; at < head.pieces; ++at) {
       const BlockKey key{region.id, pieces[at].block};
       const bool is_refused = key.block == refused_block;
-      desk.room[head.gaps_at + at] = is_refused ? gap_mark(Reason::kRetry) : std::byte{0};
+      request_buffer.room[head.gaps_at + at] = is_refused ? gap_code(Reason::kRetry) : std::byte{0};
       if (is_refused) continue;
       std::uint64_t word = key.block;
-      parcel.end.sum += answer_sum(key, 0, std::as_bytes(std::span(&word, 1)));
+      request.end.sum += answer_sum(key, 0, std::as_bytes(std::span(&word, 1)));
       word ^= damage;
-      std::memcpy(&desk.room[head.answer_at + at * sizeof word], &word, sizeof word);
+      std::memcpy(&request_buffer.room[head.answer_at + at * sizeof word], &word, sizeof word);
     }
-    parcel.state = kParcelEnded;
-    desk.endings += Desk::kEnding;
+    request.state = kRequestEnded;
+    request_buffer.endings += RequestBuffer::kEnding;
     cluster.wait(10 * kMillisecond);
   }
 
@@ -52,10 +52,10 @@ class Answers : public testing::Test {
 TEST_F(Answers, ThePieceOfAGapIsAskedForAgain) {
   answer(2, 0);
   EXPECT_EQ(status, FF_PENDING);
-  Desk& desk = (*library.desks)[0];
-  const ParcelHead again = desk.parcels[0].head;
+  RequestBuffer& request_buffer = (*library.request_buffers)[0];
+  const RequestHead again = request_buffer.requests[0].head;
   ASSERT_EQ(again.pieces, 1);
-  ASSERT_EQ(pieces_in(std::span(desk.room).subspan(again.pieces_at))[0].block, 2);
+  ASSERT_EQ(pieces_in(std::span(request_buffer.room).subspan(again.pieces_at))[0].block, 2);
   answer(0, 0);
   EXPECT_EQ(status, FF_OK);
   EXPECT_EQ(out, kBlocks);
@@ -100,16 +100,16 @@ class SummedAnswers : public testing::Test {
 
   // Its checksum is of the first so many rows.
   void answer(std::size_t checked_rows) {
-    Desk& desk = (*library.desks)[0];
-    Parcel& parcel = desk.parcels[0];
-    ASSERT_EQ(parcel.head.answer_bytes, sizeof(Row));
+    RequestBuffer& request_buffer = (*library.request_buffers)[0];
+    Request& request = request_buffer.requests[0];
+    ASSERT_EQ(request.head.answer_bytes, sizeof(Row));
     const Row sum{1, 2};
-    std::memcpy(&desk.room[parcel.head.answer_at], &sum, sizeof sum);
+    std::memcpy(&request_buffer.room[request.head.answer_at], &sum, sizeof sum);
     SumCheck check(region.id);
     for (std::uint32_t block = 0; block < checked_rows; ++block) check.add({block, 0, sizeof(Row)});
-    parcel.end = {.sum = check.of(std::as_bytes(std::span(sum)))};
-    parcel.state = kParcelEnded;
-    desk.endings += Desk::kEnding;
+    request.end = {.sum = check.of(std::as_bytes(std::span(sum)))};
+    request.state = kRequestEnded;
+    request_buffer.endings += RequestBuffer::kEnding;
     cluster.wait(10 * kMillisecond);
   }
 
@@ -132,7 +132,8 @@ TEST_F(SummedAnswers, AGoodOneEndsTheRead) {
 TEST_F(SummedAnswers, OneThatLacksARowIsNotUsed) {
   answer(kBlocks.size() - 1);
   EXPECT_EQ(status, FF_PENDING);
-  EXPECT_EQ((*library.desks)[0].parcels[0].head.answer_bytes, kBlocks.size() * sizeof(Row));
+  EXPECT_EQ((*library.request_buffers)[0].requests[0].head.answer_bytes,
+            kBlocks.size() * sizeof(Row));
 }
 
 TEST_F(SummedAnswers, OneThatComesAfterItsLeasesIsNotUsed) {

@@ -17,7 +17,7 @@ class Hinter : JobPort {
     std::size_t cache_blocks = 4096;
     double accuracy = 1;
     Nanos lag_ns = 0;
-    int claims = 1;  // How often it reports each read.
+    int contenders = 1;  // How often it reports each read.
     bool reports_waste_as_use = false;
     // After this long with no block it goes on from a later one that has come.
     std::optional<Nanos> patience_ns;
@@ -42,7 +42,8 @@ class Hinter : JobPort {
       Access access{.key = unread_.front().second, .outcome = Outcome::kHit};
       if ((owed_ += habits_.accuracy) >= 1) {
         owed_ -= 1;
-        for (int claim = 0; claim < habits_.claims; ++claim) job_.observe({&access, 1});
+        for (int contender = 0; contender < habits_.contenders; ++contender)
+          job_.observe({&access, 1});
       } else if (habits_.reports_waste_as_use) {
         job_.observe({&access, 1});
       } else {
@@ -158,10 +159,10 @@ TEST(Newcomer, ThatIsDueFewBlocksGetsNoMoreThanItsShareFromTheStart) {
   EXPECT_NEAR(cluster.part_of(old, light) / kLightPart, 1, 0.1);
 }
 
-TEST(Liar, GetsNoMoreThanItsWeightHoweverManyUsesItClaims) {
+TEST(Liar, GetsNoMoreThanItsWeightHoweverManyUsesItContenders) {
   HintedCluster cluster(0.5, 10 * kMicrosecond);
   const Hinter& honest = cluster.add(0, 1, {});
-  const Hinter& liar = cluster.add(1, 2, {.claims = 10});
+  const Hinter& liar = cluster.add(1, 2, {.contenders = 10});
   EXPECT_LE(cluster.part_of(honest, liar), 0.51);
 }
 

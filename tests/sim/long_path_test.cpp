@@ -33,7 +33,7 @@ TEST_F(LongPath, AFewMissesShowThatALatePrefetchIsWorthItsWait) {
     job_.read(0, {1, block}, kSecond);
     wait(10 * kDelayNs);
   }
-  // The first prefetch has to open its line.
+  // The first prefetch has to open its read link.
   EXPECT_LE(job_.stats().fetched_blocks, kExtentBlocks + 2);
 }
 

@@ -29,7 +29,7 @@ class Scrubbing : public testing::TestWithParam<ServerId> {
   std::vector<BlockKey> keys_;
 };
 
-TEST_P(Scrubbing, MendsEveryBlockOfEitherCopyInEveryPass) {
+TEST_P(Scrubbing, RepairsEveryBlockOfEitherCopyInEveryPass) {
   for (std::size_t pass = 1; pass <= 2; ++pass) {
     for (ShardId shard = 0; shard < 4; ++shard) {
       for (const BlockKey key : keys_) flip_a_bit(host(), shard, key, pass);

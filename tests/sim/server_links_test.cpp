@@ -35,8 +35,8 @@ class UsageReports : public testing::Test, public Network {
   const Timing timing_ = Timing{}.slowed(100);
   MapFollower maps_{*this, {}, timing_.retry_ns};
   LeaseTable leases_{};
-  Couriers couriers_{Couriers::Options{}};
-  ServerLinks links_{0, *this, maps_, leases_, couriers_, timing_, [] { return 0; }};
+  IoWorkers io_workers_{IoWorkers::Options{}};
+  ServerLinks links_{0, *this, maps_, leases_, io_workers_, timing_, [] { return 0; }};
   Nanos now_ = kSecond;
   std::size_t reports_ = 0;
   std::size_t renewals_ = 0;

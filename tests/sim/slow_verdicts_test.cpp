@@ -207,7 +207,7 @@ TEST(SlowServer, IsNotOneThatPausesOnceFarFromItsController) {
 TEST(SlowServer, IsNotLookedForWhileHeartbeatsAreOnTime) {
   Ward ward(Load::kReads);
   ward.run(5 * kSecond);
-  EXPECT_EQ(ward.cluster.control.host(0).traffic().messages[Message(Checkup{}).index()], 0);
+  EXPECT_EQ(ward.cluster.control.host(0).traffic().messages[Message(HealthCheck{}).index()], 0);
 }
 
 }  // namespace

@@ -112,7 +112,7 @@ void run_snapshot_trial(std::uint64_t seed, Marks& marks) {
   Faults faults(studio.stage, random());
   faults.run_for(4 * kSecond);
   marks["pictures among faults"] += photographer.pictures.size();
-  faults.mend_all();
+  faults.repair_all();
   EXPECT_TRUE(studio.await_picture(photographer));
   EXPECT_EQ(studio.flaw(), "");
   for (const auto& [name, times] : studio.stage.marks) marks[name] += times;

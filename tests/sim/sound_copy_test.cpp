@@ -98,7 +98,7 @@ TEST_P(SoundCopy, OutlivesItsServersCleanRestart) {
   expect_two_sound_copies();
 }
 
-TEST_P(SoundCopy, MendsTheOtherWhenThatIsLoaded) {
+TEST_P(SoundCopy, RepairsTheOtherWhenThatIsLoaded) {
   const SavedData saved = cluster_.servers[damaged_].save();
   cluster_.servers[damaged_].stop(true);
   cluster_.servers[damaged_].start(&saved);

@@ -52,7 +52,7 @@ class StrandedWrite : public testing::TestWithParam<std::tuple<bool, bool>> {
     primary_.stop(true);
     primary_.start(&saved);
   }
-  void expect_mended() {
+  void expect_repaired() {
     cluster_.wait(5 * kSecond);
     Answer answer = job_.read(0);
     EXPECT_LE(answer.row[0], 1);
@@ -78,7 +78,7 @@ TEST_P(StrandedWrite, ToAFillingBackupLeavesTheOldBackupsCopyGood) {
   cluster_.wait(20 * kMillisecond);
   damage();
   reconnect();
-  expect_mended();
+  expect_repaired();
 }
 
 TEST_P(StrandedWrite, ToABackupThatNeverSawTheEpochLeavesItsCopyGood) {
@@ -95,7 +95,7 @@ TEST_P(StrandedWrite, ToABackupThatNeverSawTheEpochLeavesItsCopyGood) {
   reconnect();
   ASSERT_TRUE(cluster_.await_whole());
   backup.start(&saved);
-  expect_mended();
+  expect_repaired();
 }
 
 // The patches are gone with their epoch, and a read has the block replicated in the next.
@@ -112,7 +112,7 @@ TEST_P(StrandedWrite, IsUndoneIfItsBlockIsDamagedWhileItIsSettled) {
   cluster_.wait(20 * kMillisecond);
   damage();
   reconnect();
-  expect_mended();
+  expect_repaired();
 }
 
 TEST_P(StrandedWrite, IsMadeAgainFromItsPatches) {
@@ -120,7 +120,7 @@ TEST_P(StrandedWrite, IsMadeAgainFromItsPatches) {
   fail_to_add();
   damage();
   reconnect();
-  expect_mended();
+  expect_repaired();
 }
 
 class StrandedRepair : public StrandedWrite {
@@ -151,7 +151,7 @@ TEST_P(StrandedRepair, LeavesTheOldBackupsCopyGoodIfTheBlockIsDamagedAgain) {
   cluster_.wait(20 * kMillisecond);
   damage();
   fail_to_write_and_damage();
-  expect_mended();
+  expect_repaired();
 }
 
 // Here the second flip can't undo the first.
@@ -163,7 +163,7 @@ TEST_P(StrandedRepair, LeavesItGoodIfAnotherBitIsDamaged) {
   cluster_.wait(20 * kMillisecond);
   flip_a_bit(primary_, 0, {region_.id, 0}, 9);
   fail_to_write_and_damage();
-  expect_mended();
+  expect_repaired();
 }
 
 // The write can't wait for a server that may be dead.
@@ -176,11 +176,11 @@ TEST_P(StrandedRepair, LeavesItGoodIfTheOldBackupIsDown) {
   cut_primary();
   fail_to_write_and_damage();
   backup.start(&saved);
-  expect_mended();
+  expect_repaired();
 }
 
-// The primary's block has an unfinished write, which the mend undoes.
-TEST_P(StrandedRepair, LeavesItGoodIfTheBlockIsMendedDuringAMove) {
+// The primary's block has an unfinished write, which the repair undoes.
+TEST_P(StrandedRepair, LeavesItGoodIfTheBlockIsRepairedDuringAMove) {
   cut_primary();
   fail_to_add();
   const ServerId old_backup = shard().backup;
@@ -207,7 +207,7 @@ TEST_P(StrandedRepair, LeavesItGoodIfTheBlockIsMendedDuringAMove) {
   for (const Lane lane : {Lane::kDemand, Lane::kBulk})
     old_host.host().stall(primary_.host().id(), lane);
   reconnect();
-  expect_mended();
+  expect_repaired();
 }
 
 // The old primary's version is the higher one, and nothing but the fill looks at it.
@@ -225,7 +225,7 @@ TEST_P(StrandedRepair, AnOldPrimaryThatIsFilledGivesUpItsDamagedBlock) {
   reconnect();
   ASSERT_TRUE(cluster_.await_whole());
   cluster_.servers[shard().primary].stop(true);
-  expect_mended();
+  expect_repaired();
 }
 
 INSTANTIATE_TEST_SUITE_P(Written, StrandedRepair, testing::Values(std::tuple(true, false)));

@@ -123,7 +123,7 @@ void run_swap_trial(std::uint64_t seed, Marks& marks) {
   }
   Faults faults(stage, random());
   faults.run_for(4 * kSecond);
-  faults.mend_all();
+  faults.repair_all();
   const std::size_t wanted = descent.least_depth() + 10;
   EXPECT_TRUE(stage.cluster.run_until([&] { return descent.least_depth() >= wanted; },
                                       10 * kMillisecond, 60 * kSecond));

@@ -262,7 +262,7 @@ void run_restore_trial(std::uint64_t seed, Marks& marks) {
   }
   Faults faults(stage, random());
   faults.run_for(4 * kSecond);
-  faults.mend_all();
+  faults.repair_all();
   const std::uint64_t wanted = first.restored + 2;
   EXPECT_TRUE(
       cluster.run_until([&] { return first.restored >= wanted; }, 10 * kMillisecond, 60 * kSecond));
@@ -385,7 +385,7 @@ TEST_F(RestoredBlock, ComesFromTheOtherCopyIfTheSnapshotsIsDamaged) {
   EXPECT_EQ(writer.write(1, {2}), FF_OK);
   flip_a_bit(cluster.servers[cluster.map().shards[0].primary], 0, {saved[0].id, 1}, 0);
   EXPECT_EQ(restore(), FF_OK);
-  for (ServerHost& host : cluster.servers) {  // A read would have the block mended.
+  for (ServerHost& host : cluster.servers) {  // A read would have the block repaired.
     host.server()->for_each_block(0, [&](const BlockCopy& block) {
       EXPECT_TRUE(block.key.region != region.id || checksum(block.key, block.data) == block.crc);
     });

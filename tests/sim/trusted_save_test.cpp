@@ -31,7 +31,7 @@ TEST_F(TrustedSave, OfABackupThatWentWhileItsPrimaryWasSilentKeepsWritesOut) {
   cluster_.control.set_store_down(true);  // Or the primary would be replaced.
   ASSERT_EQ(primary_.server()->map()->shards, cluster_.map().shards);
   ASSERT_EQ(shard().eras.size(), 1);
-  ASSERT_EQ(shard().eras[0].heirs, std::vector{saved_incarnation});
+  ASSERT_EQ(shard().eras[0].successors, std::vector{saved_incarnation});
   EXPECT_NE(cluster_.write(key_, 2), FF_OK);
 
   for (const Lane lane : {Lane::kDemand, Lane::kBulk})

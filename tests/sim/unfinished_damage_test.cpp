@@ -42,7 +42,7 @@ class DamageUnderAWrite : public testing::Test {
     cluster_.wait(100 * kMillisecond);
     sound.host().release(primary_.host().id(), Lane::kDemand);
   }
-  void expect_mended(std::uint64_t counter) {
+  void expect_repaired(std::uint64_t counter) {
     cluster_.wait(3 * kSecond);
     EXPECT_EQ(job_.read(0), (ScriptedJob::Answer{FF_OK, {counter, 77}}));
   }
@@ -53,24 +53,24 @@ class DamageUnderAWrite : public testing::Test {
   ServerHost& primary_ = cluster_.servers[shard().primary];
 };
 
-TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatTookAnEarlierOne) {
+TEST_F(DamageUnderAWrite, IsRepairedFromAFillingBackupThatTookAnEarlierOne) {
   begin_move();
   ASSERT_EQ(job_.add(0, 5), FF_OK);
   ServerHost& sound = strand_an_add();
   bring_back(sound);
   sound.host().release(primary_.host().id(), Lane::kBulk);
-  expect_mended(5);
+  expect_repaired(5);
 }
 
-TEST_F(DamageUnderAWrite, IsMendedThoughAFillingBackupThatHadPulledTheBlockIsReplaced) {
+TEST_F(DamageUnderAWrite, IsRepairedThoughAFillingBackupThatHadPulledTheBlockIsReplaced) {
   begin_move();
   backup().host().release(primary_.host().id(), Lane::kBulk);
   cluster_.wait(100 * kMillisecond);
   bring_back(strand_an_add(/*is_held=*/true));
-  expect_mended(1);
+  expect_repaired(1);
 }
 
-TEST_F(DamageUnderAWrite, IsMendedFromAReplacedBackupThatHasRestarted) {
+TEST_F(DamageUnderAWrite, IsRepairedFromAReplacedBackupThatHasRestarted) {
   cluster_.control.edit([](ClusterMap& next) { next.shards[0].epoch = next.epoch; });
   cluster_.wait(kSecond);
   ServerHost& sound = strand_an_add();
@@ -81,10 +81,10 @@ TEST_F(DamageUnderAWrite, IsMendedFromAReplacedBackupThatHasRestarted) {
   sound.stop(true);
   sound.host().release(primary_.host().id(), Lane::kBulk);
   sound.start(&saved);
-  expect_mended(0);
+  expect_repaired(0);
 }
 
-TEST_F(DamageUnderAWrite, IsMendedThoughThatWriteOvertakesTheSoundCopy) {
+TEST_F(DamageUnderAWrite, IsRepairedThoughThatWriteOvertakesTheSoundCopy) {
   ScriptedJob reader(cluster_, 1, region_);
   Host& node = cluster_.nodes[1].host();
   const HostId primary = primary_.host().id();
@@ -105,7 +105,7 @@ TEST_F(DamageUnderAWrite, IsMendedThoughThatWriteOvertakesTheSoundCopy) {
 }
 
 // The primary has given the block a new epoch, and the whole copy is lost with its link.
-TEST_F(DamageUnderAWrite, IsMendedFromABackupThatHasTheSameBytesUnderAnOlderEpoch) {
+TEST_F(DamageUnderAWrite, IsRepairedFromABackupThatHasTheSameBytesUnderAnOlderEpoch) {
   Host& primary = primary_.host();
   primary.stall(backup().host().id(), Lane::kDemand);
   const std::array adds{job_.start_add({0}, 1), job_.start_add({0}, 1)};
@@ -119,7 +119,7 @@ TEST_F(DamageUnderAWrite, IsMendedFromABackupThatHasTheSameBytesUnderAnOlderEpoc
   backup().host().release(primary.id(), Lane::kDemand);
   primary.release(backup().host().id(), Lane::kDemand);
   for (const auto add : adds) EXPECT_EQ(job_.await(add).status, FF_OK);
-  expect_mended(2);
+  expect_repaired(2);
 }
 
 TEST_F(DamageUnderAWrite, ThatWasNeverFinishedGivesWayToTheNewPrimarysCopy) {
@@ -141,12 +141,12 @@ TEST_F(DamageUnderAWrite, ThatWasNeverFinishedGivesWayToTheNewPrimarysCopy) {
   cluster_.wait(3 * kSecond);
   ASSERT_TRUE(shard().is_full_copy(saved.map->shards[0].backup));
   sound.stop(true);
-  expect_mended(0);
+  expect_repaired(0);
 }
 
 // A primary of 0.2.0 seeded nothing, so its save can have a version of an epoch in which the backup
 // only pulled the block.
-TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatOnlyPulledTheBlock) {
+TEST_F(DamageUnderAWrite, IsRepairedFromAFillingBackupThatOnlyPulledTheBlock) {
   constexpr std::uint32_t kBlocks = 128;  // Two pulls.
   ScriptedJob later(cluster_, 0, ScriptedJob::shared_region(cluster_, kBlocks));
   for (std::uint32_t block = 0; block < kBlocks; ++block) ASSERT_EQ(later.add(block, 1), FF_OK);
@@ -162,7 +162,7 @@ TEST_F(DamageUnderAWrite, IsMendedFromAFillingBackupThatOnlyPulledTheBlock) {
   block.copy.doubtful = true;
   ++block.copy.crc;
   primary_.start(&saved);
-  expect_mended(0);
+  expect_repaired(0);
 }
 
 }  // namespace

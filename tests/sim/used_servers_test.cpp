@@ -40,7 +40,7 @@ class UsedServers : public testing::Test {
     }
     return servers;
   }
-  // Each has a link, and lines for single reads and for batches.
+  // Each has a link, and read links for single reads and for batches.
   [[nodiscard]] std::size_t connections() const {
     return node_.host().open_links() - cluster_.control.size();
   }

@@ -44,17 +44,17 @@ class RuinedBlock : public testing::TestWithParam<bool> {
   ScriptedJob job_{cluster_, 0, region_};
 };
 
-TEST_P(RuinedBlock, IsMendedByRangesThatCoverItInAnyOrder) {
+TEST_P(RuinedBlock, IsRepairedByRangesThatCoverItInAnyOrder) {
   EXPECT_EQ(scatter(0, {1, 0}), FF_OK);
   EXPECT_EQ(job_.read(0), (Answer{FF_OK, {5, 5}}));
 }
 
-TEST_P(RuinedBlock, IsMendedByAllThatItsRegionHasOfIt) {
+TEST_P(RuinedBlock, IsRepairedByAllThatItsRegionHasOfIt) {
   EXPECT_EQ(scatter(1, {0}), FF_OK);
   EXPECT_EQ(job_.read(1), (Answer{FF_OK, {5, 0}}));
 }
 
-TEST_P(RuinedBlock, IsNotMendedByLess) {
+TEST_P(RuinedBlock, IsNotRepairedByLess) {
   scatter(0, {0, 0});
   EXPECT_EQ(job_.read(0).status, GetParam() ? FF_DATA_LOST : FF_CORRUPT);
 }

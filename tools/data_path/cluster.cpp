@@ -221,15 +221,15 @@ void measure_crowd(const Settings& settings) {
     std::optional<ff_ticket> ticket;
     alignas(64) std::array<std::byte, kBlockBytes> block;
   };
-  std::array<std::deque<Scan>, kThreads> crews;
+  std::array<std::deque<Scan>, kThreads> thread_groups;
   for (std::size_t job = 0; job < kJobs; ++job) {
     rig.change_tenant();
-    crews[job % kThreads].push_back({rig.open(kSealed, 0, 2048, FF_PREFETCH_AUTO), rig.last_job(),
-                                     job * kRegionBlocks / kJobs});
+    thread_groups[job % kThreads].push_back({rig.open(kSealed, 0, 2048, FF_PREFETCH_AUTO),
+                                             rig.last_job(), job * kRegionBlocks / kJobs});
   }
   const auto step = [&](std::size_t thread) {
     std::size_t reads = 0;
-    for (auto& [region, job, position, ticket, block] : crews[thread]) {
+    for (auto& [region, job, position, ticket, block] : thread_groups[thread]) {
       if (ticket && ff_poll(job, *ticket) == FF_PENDING) continue;
       ticket.reset();
       for (std::size_t left = kExtentBlocks; left > 0 && !ticket; --left, ++reads) {

@@ -15,18 +15,18 @@ double weight_of(TenantId tenant) { return 1 + tenant * 15 % 16; }
 
 void shares(TenantId tenants, double gbps) {
   LinkRig rig({.nodes = 4, .wire_gbps = gbps, .server_link = {gbps}, .node_link = {gbps}});
-  std::vector<Claim> claims;
+  std::vector<Contender> contenders;
   std::vector<TenantWeight> weights;
   for (TenantId tenant = 0; tenant < tenants; ++tenant) {
     rig.add_job({tenant, tenant % 4, 0.15 + 0.085 * (tenant * 10 % 11)});
     weights.push_back({tenant, weight_of(tenant)});
-    claims.push_back({tenant, weight_of(tenant), rig.now() + 100 * kMillisecond});
+    contenders.push_back({tenant, weight_of(tenant), rig.now() + 100 * kMillisecond});
   }
   rig.set_weights(weights);
   rig.run_for(1500 * kMillisecond);
   for (JobId job = 0; job < tenants; job += 3) rig.set_accuracy(job, job % 2 == 0 ? 1 : 0.15);
   rig.run_for(1500 * kMillisecond);
-  const ShareErrors errors = rig.ledger(claims).errors();
+  const ShareErrors errors = rig.ledger(contenders).errors();
   fmt::print("shares: {:3} tenants, {:2} Gb/s: error {:.4f}, large {:.4f}, small {:.2f} blocks\n",
              tenants, gbps, errors.promised, errors.large, errors.small_blocks);
 }

@@ -28,7 +28,7 @@ def despite_lost_room(tables: Iterable["Table"], call: Callable[[], _Result]) ->
         if error.status != Status.DATA_LOST or not growing:
             raise
     for table in growing:
-        _mend(table)
+        _repair(table)
     return call()
 
 
@@ -76,7 +76,7 @@ def _states_of(table: "Table") -> Iterator[tuple[Region, int, int]]:
                 yield state.region, state.first_byte, state.row_bytes
 
 
-def _mend(table: "Table") -> None:
+def _repair(table: "Table") -> None:
     """Writes zeros to the lost blocks of spare rows, and of their states."""
     lost: list[tuple[Region, int, int, range]]
 

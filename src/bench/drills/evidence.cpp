@@ -88,17 +88,17 @@ Figure utilization_figure(double utilization) {
   return {"link_utilization", utilization, Better::kHigher, 0.9};
 }
 
-double backlogged_part(const std::vector<Prefetcher*>& jobs, Period claim) {
+double backlogged_part(const std::vector<Prefetcher*>& jobs, Period contender) {
   Nanos longest_dry = 0;
   for (const Prefetcher* job : jobs) {
     Nanos dry = 0;
     for (const Period& period : job->dry_periods()) {
       dry += std::max<Nanos>(
-          std::min(period.until, claim.until) - std::max(period.from, claim.from), 0);
+          std::min(period.until, contender.until) - std::max(period.from, contender.from), 0);
     }
     longest_dry = std::max(longest_dry, dry);
   }
-  return 1 - static_cast<double>(longest_dry) / static_cast<double>(claim.length());
+  return 1 - static_cast<double>(longest_dry) / static_cast<double>(contender.length());
 }
 
 Figure backlog_figure(double part) { return {"backlogged_part", part, Better::kHigher, 0.95}; }
@@ -117,12 +117,12 @@ void report_shares(const LinkRecord& record, const std::vector<Guest>& tenants,
   ShareErrors errors;
   double backlogged = 1;
   for (const Period& period : busy) {
-    std::vector<Claim> claims;
-    claims.reserve(tenants.size());
+    std::vector<Contender> contenders;
+    contenders.reserve(tenants.size());
     for (const Guest& tenant : tenants) {
-      claims.push_back({tenant.id, tenant.weight, period.from, period.until});
+      contenders.push_back({tenant.id, tenant.weight, period.from, period.until});
     }
-    errors.merge(ShareLedger(record.servers[0], uses, claims).errors());
+    errors.merge(ShareLedger(record.servers[0], uses, contenders).errors());
     backlogged = std::min(backlogged, backlogged_part(jobs, period));
   }
   report_share_errors(errors, result);

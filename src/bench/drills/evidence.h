@@ -51,8 +51,8 @@ class P99Comparison {
 
 // Shares are promised only on a full link, and a scheduler that idles it is no use.
 Figure utilization_figure(double utilization);
-// The least part of its claim for which any of these jobs had prefetches waiting.
-double backlogged_part(const std::vector<Prefetcher*>& jobs, Period claim);
+// The least part of its contender for which any of these jobs had prefetches waiting.
+double backlogged_part(const std::vector<Prefetcher*>& jobs, Period contender);
 Figure backlog_figure(double part);
 void report_share_errors(const ShareErrors& errors, CaseResult& result);
 // On the link of server 0, for tenants whose jobs were backlogged in each of these periods.

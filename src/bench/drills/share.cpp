@@ -48,7 +48,7 @@ class Share {
         262144 / std::max<std::size_t>(tenants * jobs_each * stage_.slowdown(), 1), 512, 32768);
     Cast cast;
     for (const Guest& tenant : stage_.add_tenants("tenant", weights)) {
-      claims_.push_back({tenant.id, tenant.weight, kNever});
+      contenders_.push_back({tenant.id, tenant.weight, kNever});
       for (std::size_t job = 0; job < jobs_each; ++job) {
         // Parts repeat every few tenants, so the places are shifted to mix them.
         const std::size_t at = cast.size() + (jobs_each > 1 ? 0 : cast.size() / (16 * kParts));
@@ -98,10 +98,10 @@ class Share {
   }
   void join(Part part) {
     for (Prefetcher* job : jobs_[part.index]) job->set_rate(kFlatOut);
-    claims_[part.index].from = clock_now() + kJoinNs;
+    contenders_[part.index].from = clock_now() + kJoinNs;
   }
   void leave(Part part) {
-    claims_[part.index].until = std::min(claims_[part.index].until, clock_now());
+    contenders_[part.index].until = std::min(contenders_[part.index].until, clock_now());
     for (Prefetcher* job : jobs_[part.index]) job->set_rate(0);
   }
 
@@ -123,16 +123,16 @@ class Share {
 
   [[nodiscard]] CaseResult judge(Period whole, Nanos changed_at) const {
     CaseResult result = stage_.result();
-    result.conditions += fmt::format(" {} tenants.", claims_.size());
+    result.conditions += fmt::format(" {} tenants.", contenders_.size());
     const Timeline& link = stage_.record().servers[0];
-    const ShareLedger ledger(link, stage_.record().agents, claims_);
+    const ShareLedger ledger(link, stage_.record().agents, contenders_);
     report_share_errors(ledger.errors(whole.from), result);
     double backlogged = 1;
     for (const Part part : parts()) {
-      const Claim& claim = claims_[part.index];
+      const Contender& contender = contenders_[part.index];
       backlogged = std::min(
-          backlogged,
-          backlogged_part(jobs_[part.index], {std::max(claim.from, whole.from), claim.until}));
+          backlogged, backlogged_part(jobs_[part.index],
+                                      {std::max(contender.from, whole.from), contender.until}));
     }
     result.figures.push_back(backlog_figure(backlogged));
     result.figures.push_back(utilization_figure(traffic_in(link, {whole}).all / stage_.gbps()));
@@ -148,15 +148,15 @@ class Share {
     rates.log_y = true;
     LinePlot accuracies{"Their accuracy, from the record of uses", "seconds", "accuracy"};
     const std::vector<Nanos>& times = ledger.times();
-    for (std::size_t i = 0; i < std::min<std::size_t>(claims_.size(), 4); ++i) {
+    for (std::size_t i = 0; i < std::min<std::size_t>(contenders_.size(), 4); ++i) {
       const ShareTrack& track = ledger.tracks()[i];
-      const std::string name = fmt::format("weight {:g}", track.claim.weight);
+      const std::string name = fmt::format("weight {:g}", track.contender.weight);
       LinePlot::Series got{name + " got"};
       LinePlot::Series due{name + " due"};
       LinePlot::Series accuracy{name};
       for (std::size_t step = kStride; step < times.size(); step += kStride) {
         const std::size_t before = step - kStride;
-        if (times[before] < track.claim.from || times[step] > track.claim.until) continue;
+        if (times[before] < track.contender.from || times[step] > track.contender.until) continue;
         const double at = to_seconds(times[step] - stage_.started_at());
         const double seconds = to_seconds(times[step] - times[before]);
         got.points.emplace_back(at, (track.got[step] - track.got[before]) / seconds);
@@ -171,7 +171,7 @@ class Share {
 
   Stage stage_;
   Nanos act_ns_;
-  std::vector<Claim> claims_;                   // By part.
+  std::vector<Contender> contenders_;           // By part.
   std::vector<std::vector<Prefetcher*>> jobs_;  // By part.
 };
 

@@ -105,7 +105,7 @@ Stage::Stage(const DrillOptions& options, const StagePlan& plan)
       sleeping_threads_(plan.sleeping_threads),
       cluster_(cluster_options(options, plan, slowdown_)),
       regions_(plan.regions),
-      crews_(plan.threads),
+      thread_groups_(plan.threads),
       failures_(plan.threads) {
   // A slower link needs less data to stay busy. Runs of up to 1024 blocks never cross the end.
   for (RegionSpec& region : regions_)
@@ -159,13 +159,13 @@ void Stage::seat(const Cast& cast,
                  const std::function<std::unique_ptr<Actor>(std::size_t, ReaderSpec)>& make) {
   std::vector<ReaderSpec> specs;
   for (const auto& [tenant, place] : cast) specs.push_back(spec_for(tenant, place));
-  Crew actors(cast.size());
+  ThreadGroup actors(cast.size());
   parallel_for(cast.size(), kSetUpThreads, [&](std::size_t i) {
     throw_if_interrupted();
     actors[i] = make(i, std::move(specs[i]));
   });
   for (std::size_t i = 0; i < cast.size(); ++i) {
-    crews_.at(cast[i].second.thread).push_back(std::move(actors[i]));
+    thread_groups_.at(cast[i].second.thread).push_back(std::move(actors[i]));
   }
 }
 
@@ -183,31 +183,32 @@ void Stage::start() {
   started_at_ = clock_now();
   withheld_s_ = -withheld_seconds();
   const std::size_t threads =
-      is_sleeping() ? std::min(crews_.size(), sleeping_threads_) : crews_.size();
-  for (std::size_t crew = threads; crew < crews_.size(); ++crew) {
-    std::ranges::move(std::exchange(crews_[crew], {}), std::back_inserter(crews_[threads - 1]));
+      is_sleeping() ? std::min(thread_groups_.size(), sleeping_threads_) : thread_groups_.size();
+  for (std::size_t thread_group = threads; thread_group < thread_groups_.size(); ++thread_group) {
+    std::ranges::move(std::exchange(thread_groups_[thread_group], {}),
+                      std::back_inserter(thread_groups_[threads - 1]));
   }
-  for (std::size_t crew = 0; crew < threads; ++crew) {
-    threads_.emplace_back([this, crew](const std::stop_token& stop) {
+  for (std::size_t thread_group = 0; thread_group < threads; ++thread_group) {
+    threads_.emplace_back([this, thread_group](const std::stop_token& stop) {
       try {
-        work(crews_[crew], stop);
+        work(thread_groups_[thread_group], stop);
       } catch (...) {
-        failures_[crew] = std::current_exception();
+        failures_[thread_group] = std::current_exception();
       }
     });
   }
 }
 
-void Stage::work(const Crew& crew, const std::stop_token& stop) const {
+void Stage::work(const ThreadGroup& thread_group, const std::stop_token& stop) const {
   pthread_setname_np(pthread_self(), "ff-actors");
   OwnCore core;
   core.want(!is_sleeping());
   while (!stop.stop_requested()) {
-    for (const auto& actor : crew) actor->step(clock_now());
+    for (const auto& actor : thread_group) actor->step(clock_now());
     if (is_sleeping()) std::this_thread::sleep_for(std::chrono::microseconds(slowdown_));
   }
   // A read that never ends must reach the log, as an error.
-  for (const auto& actor : crew) {
+  for (const auto& actor : thread_group) {
     while (actor->reader().poll() > 0) std::this_thread::yield();
   }
 }
@@ -224,8 +225,8 @@ void Stage::stop() {
 
 std::vector<const Reader*> Stage::readers() const {
   std::vector<const Reader*> all;
-  for (const Crew& crew : crews_) {
-    for (const auto& actor : crew) all.push_back(&actor->reader());
+  for (const ThreadGroup& thread_group : thread_groups_) {
+    for (const auto& actor : thread_group) all.push_back(&actor->reader());
   }
   return all;
 }

@@ -94,13 +94,13 @@ class Stage {
   [[nodiscard]] CaseResult result() const;
 
  private:
-  using Crew = std::vector<std::unique_ptr<Actor>>;
+  using ThreadGroup = std::vector<std::unique_ptr<Actor>>;
 
   Guest enrol(const std::string& name, double weight);
   ReaderSpec spec_for(const Guest& tenant, const Seat& place);
   void seat(const Cast& cast,
             const std::function<std::unique_ptr<Actor>(std::size_t, ReaderSpec)>& make);
-  void work(const Crew& crew, const std::stop_token& stop) const;
+  void work(const ThreadGroup& thread_group, const std::stop_token& stop) const;
   [[nodiscard]] std::vector<const Reader*> readers() const;
   void write_record() const;
 
@@ -111,9 +111,9 @@ class Stage {
   std::vector<RegionSpec> regions_;
   std::vector<Guest> guests_;
   std::map<TenantId, std::size_t> jobs_of_;
-  std::vector<Crew> crews_;
+  std::vector<ThreadGroup> thread_groups_;
   std::vector<const Reader*> probes_;
-  std::vector<std::exception_ptr> failures_;  // By crew.
+  std::vector<std::exception_ptr> failures_;  // By thread group.
   LinkRecord record_;
   Nanos started_at_ = 0;
   double withheld_s_ = 0;

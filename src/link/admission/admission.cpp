@@ -42,7 +42,7 @@ class FairAdmission final : public Admission {
 
   void add_job(JobId id, TenantId tenant) override {
     const Flow flow = shares_.flow_of(tenant);
-    for (Line& line : lines_) line.ready.resize(shares_.flows());
+    for (Queue& queue : queues_) queue.ready.resize(shares_.flows());
     jobs_[id] = {.flow = flow, .program = id};
   }
   void set_program(JobId id, std::uint64_t program) override { jobs_.at(id).program = program; }
@@ -50,7 +50,7 @@ class FairAdmission final : public Admission {
   void remove_job(JobId id) override {
     const Job* job = find(id);
     if (job == nullptr) return;
-    for (Line& line : lines_) std::erase(line.ready[job->flow], id);
+    for (Queue& queue : queues_) std::erase(queue.ready[job->flow], id);
     pauses_.erase({job->paused_until, id});
     jobs_.erase(id);
   }
@@ -85,10 +85,10 @@ class FairAdmission final : public Admission {
     if (turn.traffic == TrafficClass::kPrefetch) job->window.asked(bytes, now_ - asker.since);
     jobs_asking_.note(job->program, now_);
     (turn.traffic == TrafficClass::kBatch ? tenants_ : prefetchers_).note(job->flow, now_);
-    Line& line = lines_[index_of(turn.traffic)];
+    Queue& queue = queues_[index_of(turn.traffic)];
     enqueue(turn.job, *job, turn.traffic);
     wake(job->flow, turn.traffic);
-    line.order.served(job->flow, bytes, !line.ready[job->flow].empty());
+    queue.order.served(job->flow, bytes, !queue.ready[job->flow].empty());
   }
 
   void expect(std::int64_t bytes, Nanos now) override {
@@ -120,7 +120,7 @@ class FairAdmission final : public Admission {
 
   [[nodiscard]] Nanos next_due() const override {
     const auto waits = [&](TrafficClass traffic) {
-      return !lines_[index_of(traffic)].order.empty();
+      return !queues_[index_of(traffic)].order.empty();
     };
     if (waits(TrafficClass::kBatch)) return batch_due();
     return std::min(waits(TrafficClass::kPrefetch) ? pacer_.bulk_due() : kNever,
@@ -132,12 +132,12 @@ class FairAdmission final : public Admission {
     shares_.set_weights(weights);
     for (const TrafficClass traffic : {TrafficClass::kBatch, TrafficClass::kPrefetch}) {
       for (Flow flow = 0; flow < shares_.flows(); ++flow) {
-        lines_[index_of(traffic)].order.reweigh(flow, shares_.weight(flow, traffic));
+        queues_[index_of(traffic)].order.reweigh(flow, shares_.weight(flow, traffic));
       }
     }
   }
   void settle(const Usage& usage, Nanos now) override {
-    shares_.settle(usage, now, lines_[index_of(TrafficClass::kPrefetch)].order);
+    shares_.settle(usage, now, queues_[index_of(TrafficClass::kPrefetch)].order);
   }
 
   [[nodiscard]] float pressure(JobId id) const override {
@@ -150,13 +150,13 @@ class FairAdmission final : public Admission {
   [[nodiscard]] double limit_bytes_per_ns() const override { return pacer_.control().limit(); }
 
  private:
-  enum class Place : std::uint8_t { kNowhere, kInLine, kInTurn };
+  enum class Place : std::uint8_t { kNowhere, kQueued, kInTurn };
 
   // One class of a job's requests.
   struct Asker {
     bool has_more = false;
     Place place = Place::kNowhere;
-    Nanos since = 0;  // In line.
+    Nanos since = 0;  // In queue.
   };
   struct Job {
     Flow flow = 0;
@@ -172,7 +172,7 @@ class FairAdmission final : public Admission {
     }
   };
   // One class. Tenants take turns by weight, and a tenant's jobs take its turns in rotation.
-  struct Line {
+  struct Queue {
     FairQueue order;
     std::vector<std::deque<JobId>> ready;  // By flow.
   };
@@ -201,33 +201,33 @@ class FairAdmission final : public Admission {
   }
 
   void wake(Flow flow, TrafficClass traffic) {
-    lines_[index_of(traffic)].order.wake(flow, shares_.weight(flow, traffic),
-                                         pacer_.credit_bytes());
+    queues_[index_of(traffic)].order.wake(flow, shares_.weight(flow, traffic),
+                                          pacer_.credit_bytes());
   }
 
   void enqueue(JobId id, Job& job, TrafficClass traffic) {
     Asker& asker = job.askers[index_of(traffic)];
     if (asker.place != Place::kNowhere || !asker.has_more || job.room(traffic) == 0) return;
-    asker.place = Place::kInLine;
+    asker.place = Place::kQueued;
     asker.since = now_;
-    lines_[index_of(traffic)].ready[job.flow].push_back(id);
+    queues_[index_of(traffic)].ready[job.flow].push_back(id);
     wake(job.flow, traffic);
   }
 
   std::optional<Turn> next_in(TrafficClass traffic) {
-    Line& line = lines_[index_of(traffic)];
-    while (!line.order.empty()) {
-      const Flow flow = line.order.front();
-      std::deque<JobId>& ready = line.ready[flow];
+    Queue& queue = queues_[index_of(traffic)];
+    while (!queue.order.empty()) {
+      const Flow flow = queue.order.front();
+      std::deque<JobId>& ready = queue.ready[flow];
       if (ready.empty()) {
-        line.order.served(flow, 0, false);
+        queue.order.served(flow, 0, false);
         continue;
       }
       const JobId id = ready.front();
       ready.pop_front();
       Job& job = jobs_.at(id);
       Asker& asker = job.askers[index_of(traffic)];
-      FF_ASSERT(asker.place == Place::kInLine && asker.has_more);
+      FF_ASSERT(asker.place == Place::kQueued && asker.has_more);
       asker.place = Place::kNowhere;
       if (job.room(traffic) == 0) continue;  // A drop came while it waited.
       asker.place = Place::kInTurn;
@@ -236,7 +236,7 @@ class FairAdmission final : public Admission {
       const std::uint32_t longest =
           traffic == TrafficClass::kBatch ? most : std::min(most, pacer_.longest_turn_bytes());
       const std::uint32_t room = std::min(longest, job.room(traffic));
-      const std::uint32_t bytes = pacer_.turn_bytes(line.order.share(flow), room);
+      const std::uint32_t bytes = pacer_.turn_bytes(queue.order.share(flow), room);
       pacer_.spend(Lane::kBulk, bytes);
       return Turn{id, traffic, bytes, longest};
     }
@@ -272,7 +272,7 @@ class FairAdmission final : public Admission {
   Company tenants_;      // With batches.
   Company prefetchers_;  // Tenants too.
   Nanos has_reads_until_ = 0;
-  std::array<Line, 2> lines_;
+  std::array<Queue, 2> queues_;
   absl::flat_hash_map<JobId, Job> jobs_;
   absl::btree_set<std::pair<Nanos, JobId>> pauses_;
   std::uint64_t seed_;

@@ -51,7 +51,7 @@ class UnprotectedAdmission final : public Admission {
   struct Asker {
     std::uint64_t in_flight_bytes = 0;
     bool offering = false;
-    bool ready = false;  // In line, or in its turn.
+    bool ready = false;  // In queue, or in its turn.
   };
 
   template <typename Change>

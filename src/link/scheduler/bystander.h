@@ -18,18 +18,18 @@ class Bystander {
     busy_until(node) = now + kBusyNs;
     if (node == node_) choose(0, kNoLink);
   }
-  void note_single(std::uint64_t node, LinkId line, Nanos now) {
+  void note_single(std::uint64_t node, LinkId read_link, Nanos now) {
     // Each change takes a cache line from the other scheduler's cores.
-    if (now < busy_until(node) || (line_ != kNoLink && now < kept_until_)) return;
+    if (now < busy_until(node) || (read_link_ != kNoLink && now < kept_until_)) return;
     kept_until_ = now + kKeptNs;
-    choose(node, line);
+    choose(node, read_link);
   }
-  void closed(LinkId line) {
-    if (line == line_) choose(0, kNoLink);
+  void closed(LinkId read_link) {
+    if (read_link == read_link_) choose(0, kNoLink);
   }
 
   // Of its single reads. kNoLink: there is none.
-  [[nodiscard]] LinkId line() const { return line_; }
+  [[nodiscard]] LinkId read_link() const { return read_link_; }
   // 0: there is none. Only this may be called on any thread.
   [[nodiscard]] std::uint64_t node() const { return node_.load(std::memory_order_relaxed); }
 
@@ -37,16 +37,16 @@ class Bystander {
   static constexpr Nanos kBusyNs = 200 * kMillisecond;
   static constexpr Nanos kKeptNs = 10 * kMillisecond;
 
-  void choose(std::uint64_t node, LinkId line) {
+  void choose(std::uint64_t node, LinkId read_link) {
     node_.store(node, std::memory_order_relaxed);
-    line_ = line;
+    read_link_ = read_link;
   }
   // Nodes that share a place only keep each other from being chosen.
   Nanos& busy_until(std::uint64_t node) { return busy_until_[node % busy_until_.size()]; }
 
   std::array<Nanos, 1024> busy_until_{};
   std::atomic<std::uint64_t> node_ = 0;
-  LinkId line_ = kNoLink;
+  LinkId read_link_ = kNoLink;
   Nanos kept_until_ = 0;
 };
 

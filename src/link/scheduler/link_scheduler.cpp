@@ -135,7 +135,7 @@ class FairScheduler final : public LinkScheduler {
     return rebuild_.empty() ? kNever : rebuild_floor_at_;
   }
   [[nodiscard]] Nanos demand_overdue_at() const override {
-    return is_demand_in_line() ? pacer_.wire_idle_at() : kNever;
+    return is_demand_queued() ? pacer_.wire_idle_at() : kNever;
   }
   [[nodiscard]] Nanos bulk_due() const override {
     if (is_batch_overdue()) return 0;
@@ -172,7 +172,7 @@ class FairScheduler final : public LinkScheduler {
   void tell_neighbour(Lane lane, Nanos now) {
     if (!neighbour_) return;
     had_batches_ = has_batches();
-    const bool needs_link = is_demand_in_line() && !is_between_sends_;
+    const bool needs_link = is_demand_queued() && !is_between_sends_;
     if (needs_link) picked_.weights[0] = demand_.order.waiting_weight();
     if (had_batches_) picked_.weights[1] = batch_.order.waiting_weight();
     if (needs_link || had_batches_) {
@@ -263,12 +263,12 @@ class FairScheduler final : public LinkScheduler {
 
   // Bulk traffic leaves room for one read. More may need more room than a bulk turn does, and would
   // never get it, so only the floors pass them.
-  [[nodiscard]] bool is_demand_in_line() const { return all_demand_ > 1; }
+  [[nodiscard]] bool is_demand_queued() const { return all_demand_ > 1; }
 
   // Reads that have room on the link wait only for a thread, and an idle link would not help them.
   [[nodiscard]] bool does_demand_need_link() const {
     const bool waits_for_thread = neighbour_ && neighbour_->is_reads() && is_between_sends_;
-    return is_demand_in_line() && !waits_for_thread;
+    return is_demand_queued() && !waits_for_thread;
   }
 
   void pick_bulk(Nanos now, std::vector<Transfer>& send, std::vector<Transfer>& dropped) {

@@ -19,7 +19,7 @@ enum class TransferKind : std::uint8_t {
   kReferral,  // It has had its turn, and waits for a write.
   kWrite,
   kFill,
-  kMend,
+  kRepair,
   kSegment,
 };
 
@@ -70,7 +70,8 @@ class LinkScheduler {
   [[nodiscard]] virtual bool has_only_batches() const { return false; }
   // While their threads are busy, batches keep their places and leave the link to others.
   virtual void hold_batches(bool /*held*/) {}
-  // When the wire will be idle though single reads are in line: they then wait only for a thread.
+  // When the wire will be idle though single reads are in the queue: they then wait only for a
+  // thread.
   [[nodiscard]] virtual Nanos demand_overdue_at() const { return kNever; }
   // When the bulk lane would be due if no single read waited.
   [[nodiscard]] virtual Nanos bulk_due() const { return next_due(Lane::kBulk); }

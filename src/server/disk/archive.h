@@ -20,10 +20,10 @@ class Archive {
   Reason why_missing(ShardId shard, BlockKey key, bool is_sealed, Nanos now);
   // For a sealed block that is damaged in every memory. False if the disks have no sound one
   // either.
-  bool may_mend(ShardId shard, BlockKey key, Nanos now);
+  bool may_repair(ShardId shard, BlockKey key, Nanos now);
 
   // The same, but false too unless it knows that the region is sealed.
-  bool is_mending(ShardId shard, BlockKey key, Nanos now);
+  bool is_repairing(ShardId shard, BlockKey key, Nanos now);
 
   // How many of the blocks in memory a save is likely to leave out.
   [[nodiscard]] std::uint64_t omissible_blocks() const;

@@ -12,7 +12,7 @@ void Patchwork::add(SegmentFile copy, std::vector<std::size_t> damaged) {
   if (!file_) return;
   SegmentFile& file = *file_;
   for (const SegmentFile& spare : std::exchange(spares_, {})) {
-    std::erase_if(damaged_, [&](std::size_t place) { return file.mend(place, spare); });
+    std::erase_if(damaged_, [&](std::size_t place) { return file.repair(place, spare); });
     file.finish();
   }
 }

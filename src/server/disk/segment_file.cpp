@@ -149,7 +149,7 @@ void SegmentFile::put(std::size_t place, const BlockCopy& block) {
   std::memcpy(&bytes_.span()[offset_of(place)], block.data.data(), block.data.size());
 }
 
-bool SegmentFile::mend(std::size_t place, const SegmentFile& other) {
+bool SegmentFile::repair(std::size_t place, const SegmentFile& other) {
   BlockCopy block = at(place);
   if (place < other.blocks() && other.at(place).key == block.key) {
     block = other.at(place);

@@ -25,7 +25,7 @@ class SegmentFile {
   static std::optional<SegmentFile> rebuild(std::span<const SegmentFile> copies, Version version);
   void put(std::size_t place, const BlockCopy& block);
   // Puts in a sound copy of that block, if the other file has one.
-  bool mend(std::size_t place, const SegmentFile& other);
+  bool repair(std::size_t place, const SegmentFile& other);
   void finish();
 
   [[nodiscard]] const Segment& segment() const { return segment_; }

@@ -15,15 +15,15 @@ void SegmentSource::on_wanted(LinkId link, const SegmentWanted& wanted, Nanos no
   const Task task{
       link, wanted,
       disk_.has(wanted.segment) && !residence_.is_whole(wanted.segment, wanted.sealed_epoch)};
-  line_of(task).waiting.push_back(task);
-  begin_next(line_of(task), now);
+  queue_of(task).waiting.push_back(task);
+  begin_next(queue_of(task), now);
 }
 
-void SegmentSource::begin_next(Line& line, Nanos now) {
-  if (line.begun == kTasksAtOnce || line.waiting.empty()) return;
-  ++line.begun;
-  const Task& task = tasks_[++last_task_] = line.waiting.front();
-  line.waiting.pop_front();
+void SegmentSource::begin_next(Queue& queue, Nanos now) {
+  if (queue.begun == kTasksAtOnce || queue.waiting.empty()) return;
+  ++queue.begun;
+  const Task& task = tasks_[++last_task_] = queue.waiting.front();
+  queue.waiting.pop_front();
   finder_.find(task.wanted.segment, task.wanted.sealed_epoch, Finder::Scope::kThisServer, now,
                std::bind_front(&SegmentSource::answer, this, last_task_));
 }
@@ -70,14 +70,14 @@ void SegmentSource::refuse(std::uint64_t id, bool is_unsure, Nanos now) {
 }
 
 void SegmentSource::end(std::uint64_t id, Nanos now) {
-  Line& line = line_of(tasks_.extract(id).mapped());
-  --line.begun;
-  begin_next(line, now);
+  Queue& queue = queue_of(tasks_.extract(id).mapped());
+  --queue.begun;
+  begin_next(queue, now);
 }
 
 void SegmentSource::on_closed(LinkId link) {
-  for (Line& line : lines_) {
-    std::erase_if(line.waiting, [&](const Task& task) { return task.link == link; });
+  for (Queue& queue : queues_) {
+    std::erase_if(queue.waiting, [&](const Task& task) { return task.link == link; });
   }
   for (auto& [id, task] : tasks_) {
     if (task.link == link) task.link = kNoLink;

@@ -23,13 +23,13 @@ class SegmentSource {
     FileBytes bytes;
     std::size_t sent = 0;
   };
-  struct Line {
+  struct Queue {
     std::deque<Task> waiting;
     int begun = 0;
   };
 
-  Line& line_of(const Task& task) { return lines_[task.needs_disk ? 1 : 0]; }
-  void begin_next(Line& line, Nanos now);
+  Queue& queue_of(const Task& task) { return queues_[task.needs_disk ? 1 : 0]; }
+  void begin_next(Queue& queue, Nanos now);
   void answer(std::uint64_t id, Finding finding, const std::optional<SegmentFile>& file, Nanos now);
   void queue(std::uint64_t id, Nanos now);
   void refuse(std::uint64_t id, bool is_unsure, Nanos now);
@@ -39,7 +39,7 @@ class SegmentSource {
   const OwnDisk& disk_;
   const Residence& residence_;
   Finder& finder_;
-  std::array<Line, 2> lines_;  // So that a slow disk holds up nothing else.
+  std::array<Queue, 2> queues_;  // So that a slow disk holds up nothing else.
   std::map<std::uint64_t, Task> tasks_;
   std::uint64_t last_task_ = 0;
 };

@@ -1,4 +1,4 @@
-// Breaks things at random, and mends each after a while.
+// Breaks things at random, and repairs each after a while.
 #pragma once
 
 #include "sim/faults/stage.h"
@@ -12,7 +12,7 @@ class Faults {
   Faults(Stage& stage, std::uint64_t seed);
 
   void run_for(Nanos duration_ns);
-  void mend_all();
+  void repair_all();
   // Starts the servers that a trial with scant room has kept back.
   void add_room();
   // Restarts a server with no data.
@@ -51,7 +51,7 @@ class Faults {
   void cut(Host& from, Host& to, std::initializer_list<Lane> lanes, Nanos duration_ns);
   void crash(ServerId id);
   void stop(ServerHost& server, bool host_stays_up);
-  void mend_after(Nanos duration_ns, std::function<void()> mend);
+  void repair_after(Nanos duration_ns, std::function<void()> repair);
   void note(const std::string& fault, const std::string& subject = "");
   [[nodiscard]] bool may_lose_data();
   Nanos duration();
@@ -64,7 +64,7 @@ class Faults {
   std::vector<Fault> mix_;
   Nanos gap_ns_;      // At most, between two faults.
   Nanos longest_ns_;  // That a fault lasts.
-  std::multimap<Nanos, std::function<void()>> mends_;
+  std::multimap<Nanos, std::function<void()>> repairs_;
   std::vector<std::vector<SavedData>> disks_;  // All that each server has ever saved.
   std::size_t started_servers_;
   std::set<BlockKey> unmended_;  // Flipped, and not since seen with two sound copies.

@@ -79,7 +79,7 @@ struct Stage {
   // Whether an operation may fail so.
   [[nodiscard]] bool excuses(ff_status status, bool must_succeed) const {
     const bool is_scant = cluster.options.capacity_blocks == kScantBlocks;
-    if (status == FF_CORRUPT && must_be_mended) return false;
+    if (status == FF_CORRUPT && must_be_repaired) return false;
     if (flips_bits && (status == FF_CORRUPT || status == FF_WRITE_UNKNOWN)) return true;
     if (status == FF_DATA_LOST) return is_beyond_limits;
     // A retry that finds no room is reported as unknown.
@@ -95,7 +95,7 @@ struct Stage {
   bool is_beyond_limits = false;
   bool flips_bits = false;
   bool is_mendable = false;         // See kFirstMendableSeed.
-  bool must_be_mended = false;      // By now.
+  bool must_be_repaired = false;    // By now.
   std::vector<RegionInfo> regions;  // Those that can be opened.
   RegionInfo row_region;            // Only for RowPrograms.
   std::optional<RowTable> rows;

@@ -2,15 +2,15 @@
 // result with `fairfetch bench`, and journal/simulating-scale.md has each figure's source.
 #pragma once
 
-#include "protocol/parcels.h"
+#include "protocol/requests.h"
 #include "sim/processors.h"
 
 namespace ff::sim {
 
 // With the threads that each gets by default on a host of its own.
 inline constexpr DaemonCosts kServerCosts{
-    .crew_count = 4,
-    .crews = {{{Lane::kDemand, 1}, {Lane::kBulk, 3}, {Lane::kDemand, 2}, {Lane::kBulk, 3}}},
+    .thread_group_count = 4,
+    .thread_groups = {{{Lane::kDemand, 1}, {Lane::kBulk, 3}, {Lane::kDemand, 2}, {Lane::kBulk, 3}}},
     .send_ns = 5000,
     .receive_ns = 1500,
     .message_ns = 400,
@@ -18,14 +18,14 @@ inline constexpr DaemonCosts kServerCosts{
     .received_block_ns = 1500,
     .piece_ns = 40,
     .map_shard_ns = 100};
-inline constexpr Staff kAgentStaff{.single = 2, .batch = 1, .prefetch = 1};
-inline constexpr DaemonCosts kAgentCosts{.crew_count = 6,
-                                         .crews = {{{Lane::kDemand},
-                                                    {Lane::kBulk, 0},
-                                                    {Lane::kDemand},
-                                                    {Lane::kDemand},
-                                                    {Lane::kBulk},
-                                                    {Lane::kBulk}}},
+inline constexpr WorkerCounts kAgentWorkerCounts{.single = 2, .batch = 1, .prefetch = 1};
+inline constexpr DaemonCosts kAgentCosts{.thread_group_count = 6,
+                                         .thread_groups = {{{Lane::kDemand},
+                                                            {Lane::kBulk, 0},
+                                                            {Lane::kDemand},
+                                                            {Lane::kDemand},
+                                                            {Lane::kBulk},
+                                                            {Lane::kBulk}}},
                                          .send_ns = 5000,
                                          .receive_ns = 1500,
                                          .message_ns = 300,

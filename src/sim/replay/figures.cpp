@@ -57,7 +57,7 @@ Table cluster_table(const ClusterFigures& figures) {
 
 Table slow_reads_table(const Outcomes& run, std::span<const LatencyRatio> ratios) {
   Table table{.rows = {{"mean us of the slow reads of"}}};
-  table.rows[0].insert(table.rows[0].end(), kLegNames.begin(), kLegNames.end());
+  table.rows[0].insert(table.rows[0].end(), kTripPartNames.begin(), kTripPartNames.end());
   for (const LatencyRatio& each : ratios.first(std::min(ratios.size(), kRatiosShown))) {
     StagedWaits::Sum slow;
     for (const ReaderId& reader : each.readers) {

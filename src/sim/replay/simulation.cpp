@@ -44,7 +44,7 @@ ClusterOptions cluster_options(const Scenario& scenario, const SimulationOptions
           .link = {.gbps = spec.link_gbps, .protect = options.protect},
           .server_costs = options.charges_work ? kServerCosts : DaemonCosts{},
           .agent_costs = options.charges_work ? kAgentCosts : DaemonCosts{},
-          .staff = options.charges_work ? kAgentStaff : Staff{},
+          .worker_counts = options.charges_work ? kAgentWorkerCounts : WorkerCounts{},
           .whole_regions = std::move(tables)};
 }
 
@@ -126,8 +126,8 @@ class Simulation {
         place<BlockFlooder>(flooders_, flooder.node, flooder);
       }
     }
-    for (auto& [server, claims] : rival_claims(scenario_, tenant_id)) {
-      shares_.emplace_back(cluster_, server, std::move(claims));
+    for (auto& [server, contenders] : rival_contenders(scenario_, tenant_id)) {
+      shares_.emplace_back(cluster_, server, std::move(contenders));
     }
   }
 

@@ -111,16 +111,16 @@ void ShareWatch::sample() {
   if (server == nullptr) return;
   Tally& sent = sent_.emplace_back(Tally{.at = cluster_.world.now()});
   Tally& settled = settled_.emplace_back(sent);
-  for (const Claim& claim : claims_) {
+  for (const Contender& contender : contenders_) {
     const auto& tenants = server->counters().tenants;
-    if (const auto found = tenants.find(claim.tenant); found != tenants.end()) {
+    if (const auto found = tenants.find(contender.tenant); found != tenants.end()) {
       sent.tenants.push_back(
-          {.tenant = claim.tenant, .prefetch_bytes = found->second.prefetch_bytes});
+          {.tenant = contender.tenant, .prefetch_bytes = found->second.prefetch_bytes});
     }
     for (const NodeHost& node : cluster_.nodes) {
       const auto& use = node.agent()->counters().use;
-      if (const auto found = use.find({claim.tenant, server_}); found != use.end()) {
-        settled.tenants.push_back({.tenant = claim.tenant,
+      if (const auto found = use.find({contender.tenant, server_}); found != use.end()) {
+        settled.tenants.push_back({.tenant = contender.tenant,
                                    .arrived_bytes = found->second.arrived_bytes,
                                    .used_bytes = found->second.used_bytes});
       }

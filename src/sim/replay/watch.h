@@ -34,19 +34,19 @@ class ClusterWatch {
 // Records what the share checker needs about the flooders that are pinned to one server.
 class ShareWatch {
  public:
-  ShareWatch(Cluster& cluster, ServerId server, std::vector<Claim> claims)
-      : cluster_(cluster), server_(server), claims_(std::move(claims)) {}
+  ShareWatch(Cluster& cluster, ServerId server, std::vector<Contender> contenders)
+      : cluster_(cluster), server_(server), contenders_(std::move(contenders)) {}
 
   // Call every 10 ms or sooner.
   void sample();
   [[nodiscard]] ShareErrors errors(Nanos from) const {
-    return ShareLedger(sent_, {settled_}, claims_).errors(from);
+    return ShareLedger(sent_, {settled_}, contenders_).errors(from);
   }
 
  private:
   Cluster& cluster_;
   ServerId server_;
-  std::vector<Claim> claims_;
+  std::vector<Contender> contenders_;
   Timeline sent_;
   Timeline settled_;  // Over all agents.
 };

@@ -25,11 +25,11 @@ constexpr double kFailovers = 10;
 
 enum class Deck : std::uint8_t { kEveryKind, kServerKills };
 
-void drive(std::span<Witness*> crew, const std::function<bool()>& may_start) {
+void drive(std::span<Witness*> thread_group, const std::function<bool()>& may_start) {
   for (bool is_busy = true; is_busy;) {
     const bool starting = may_start();
-    for (Witness* witness : crew) witness->step(starting);
-    is_busy = starting || std::ranges::any_of(crew, &Witness::is_waiting);
+    for (Witness* witness : thread_group) witness->step(starting);
+    is_busy = starting || std::ranges::any_of(thread_group, &Witness::is_waiting);
     std::this_thread::sleep_for(std::chrono::nanoseconds(kGapNs));
   }
 }
@@ -112,21 +112,21 @@ class FaultDrill {
   }
 
   void under_load(const std::function<void()>& action) {
-    std::vector<std::future<void>> crews;
+    std::vector<std::future<void>> thread_groups;
     std::atomic<bool> is_over = false;
     std::exception_ptr failure;
     for (std::uint32_t node = 0; node < kNodes; ++node) {
-      std::array crew{add_witness(Habit::kMix, node, kPatientMs, kGapNs),
-                      add_witness(Habit::kMix, node, kImpatientMs, 4 * kGapNs),
-                      add_witness(Habit::kScan, node, kPatientMs, kGapNs),
-                      add_witness(Habit::kSealed, node, kPatientMs, 4 * kGapNs)};
-      crews.push_back(std::async(std::launch::async, [crew, &is_over]() mutable {
-        drive(crew, [&] { return !is_over; });
+      std::array thread_group{add_witness(Habit::kMix, node, kPatientMs, kGapNs),
+                              add_witness(Habit::kMix, node, kImpatientMs, 4 * kGapNs),
+                              add_witness(Habit::kScan, node, kPatientMs, kGapNs),
+                              add_witness(Habit::kSealed, node, kPatientMs, 4 * kGapNs)};
+      thread_groups.push_back(std::async(std::launch::async, [thread_group, &is_over]() mutable {
+        drive(thread_group, [&] { return !is_over; });
       }));
     }
     for (std::uint32_t node = 0; node < kNodes; ++node) {
       RowWitness& witness = add_row_witness(node, node == 1 ? kImpatientMs : kPatientMs);
-      crews.push_back(std::async(std::launch::async, [&] {
+      thread_groups.push_back(std::async(std::launch::async, [&] {
         for (; !is_over; witness.step()) {
           std::this_thread::sleep_for(std::chrono::nanoseconds(kRowGapNs * load_divisor_));
         }
@@ -138,9 +138,9 @@ class FaultDrill {
       failure = std::current_exception();
     }
     is_over = true;
-    for (const auto& crew : crews) crew.wait();
+    for (const auto& thread_group : thread_groups) thread_group.wait();
     if (failure) std::rethrow_exception(failure);
-    for (auto& crew : crews) crew.get();
+    for (auto& thread_group : thread_groups) thread_group.get();
   }
 
   // Of the servers' links, before any fault.

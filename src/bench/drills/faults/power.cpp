@@ -49,11 +49,12 @@ class PowerDrill {
         cluster_(cluster_options()) {}
 
   CaseResult run() {
-    std::vector<std::future<void>> crews(std::size_t{2} * kPowerCutNodes);
+    std::vector<std::future<void>> thread_groups(std::size_t{2} * kPowerCutNodes);
     const std::unique_ptr<std::atomic<bool>, void (*)(std::atomic<bool>*)> ender(
         &is_over_, [](std::atomic<bool>* is_over) { *is_over = true; });
-    for (std::uint32_t crew = 0; crew < 2 * kPowerCutNodes; ++crew) {
-      crews[crew] = std::async(std::launch::async, &PowerDrill::work, this, crew);
+    for (std::uint32_t thread_group = 0; thread_group < 2 * kPowerCutNodes; ++thread_group) {
+      thread_groups[thread_group] =
+          std::async(std::launch::async, &PowerDrill::work, this, thread_group);
     }
     const auto rounds = static_cast<std::size_t>(std::ceil(2 * kBlows.size() * options_.length));
     Progress progress("faults", rounds);
@@ -61,7 +62,7 @@ class PowerDrill {
       strike(kBlows[round % kBlows.size()], round);
     }
     is_over_ = true;
-    for (auto& crew : crews) crew.get();
+    for (auto& thread_group : thread_groups) thread_group.get();
     if (!options_.record.empty()) write_record();
     return result(rounds);
   }
@@ -85,12 +86,12 @@ class PowerDrill {
   }
 
   // Any call may fail, but none may give a wrong answer.
-  void work(std::uint32_t crew) {
-    for (Random random(crew); !is_over_;) {
+  void work(std::uint32_t thread_group) {
+    for (Random random(thread_group); !is_over_;) {
       try {
-        const fairfetch::Job job = attach(crew % kPowerCutNodes, 1000);
+        const fairfetch::Job job = attach(thread_group % kPowerCutNodes, 1000);
         for (const int boot = boots_; !is_over_ && boot == boots_;) {
-          crew < kPowerCutNodes ? store(job, random) : read_any(job, random);
+          thread_group < kPowerCutNodes ? store(job, random) : read_any(job, random);
           std::this_thread::sleep_for(std::chrono::milliseconds(2));
         }
       } catch (const Error&) {
