@@ -124,6 +124,31 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     It reads through `job`, or else through one that takes the other keywords. Filesystems with the
     same keywords, cluster and credential share that. Once a name that it has opened or described
     is replaced, those calls raise ESTALE, until `invalidate_cache`. Its own changes count as that.
+
+    Reading. After `invalidate_cache`, an old dataset, query or FSSpecHandler goes on raising, since
+    it has the old footer. So do DuckDB's new queries of that Parquet file while an old one is
+    unfinished on any cursor, which the cursor's next statement ends. An open file keeps its sealed
+    version, but one that DuckDB has opened by URL fails once the filesystem has moved on. Up to
+    2,048 files stay open for a minute, so that the next query finds their blocks.
+
+    Writing. A file that is opened with "wb" or "xb" gathers in $TMPDIR, and appears, sealed, when
+    it is closed. It doesn't if a write to it fails, if it is dropped without a `close`, or if it is
+    closed by the end of any `with` block that has raised, even through another thread or task. That
+    `close` raises the block's exception again, so one that returns has kept its file. sys.exit and
+    a generator's `close` raise too, so close a finished file before them.
+
+    A transaction takes the room for all its files before it publishes the first, and raises if one
+    is still open. It also covers the filesystems of the same job that its thread makes meanwhile,
+    as fsspec.open and pandas do for a URL, but no other process or pickled copy. Begin it on this
+    filesystem, since the wrappers "filecache" and "dir" don't pass theirs on.
+
+    Names. A listing spells them as the caller spelled their folder. A pattern that is also the name
+    of a file or a folder means that alone, except to `glob`. "OWN-TENANT/*" finds the tenant's
+    files unless it has a folder of that name, so `rm` and `mv` refuse what it finds: use "/*".
+
+    DuckDB. Empty a folder with `rm` before a COPY with OVERWRITE, and give `read_parquet` with
+    `union_by_name` its list of URLs in SQL. A build that exports no symbols is refused a COPY to a
+    compressed CSV or JSON file.
     """
 
     protocol = "fairfetch"

@@ -83,6 +83,18 @@ class Graph:
     Each call goes by the arrays' present values. So one with weights, p or q first reads through
     those that could have changed, which is all but sealed tables. With `copy` the graph takes
     read-only copies of its ndarrays, and so saves that pass over them.
+
+    The arrays may change between calls, but not during one, and Ctrl-C ends a call. A vertex that
+    is out of range raises IndexError, as such an entry of `indptr` or `indices` does when it is
+    read. A weight that is negative, infinite or NaN raises ValueError.
+
+    Given weights, it reads them once, and keeps 8 local bytes for each 32 edges. Once walks, or
+    samples with `replace`, have drawn about as many bytes as a sealed table of weights has, it also
+    keeps a sketch of them, which spares most draws a read and changes none. That takes up to 10
+    bits an edge within `local_bytes`, until a pin or a loader needs the room.
+
+    For a stored graph, `graph.indices.pin()` loads `indptr` and `indices` at once, without the
+    weights.
     """
 
     _checked_counts: Optional[tuple[int, int]] = None
@@ -145,6 +157,17 @@ class Graph:
         standard error, or given to `progress(stage, edges done, edges in all or None)`.
 
         For PyG, which takes a vertex's list for those that send to it, use `from_edge_index`.
+
+        Vertices are numbered from 0, and there may be 2**32 - 1. Without `vertex_count`, the
+        highest that has an edge is the last. Weights are stored as float32 if that holds them all
+        exactly, and else as float64. A bad vertex or weight raises ValueError, which names its
+        chunk and row. A chunk may be a list or an array of columns too, unless all are so short
+        that they could as well be two or three edges.
+
+        A build that fails or is killed leaves nothing behind. Besides the cache and a chunk, it
+        takes about 20 MB of local memory and under 1% of the edges' bytes, and for each edge up to
+        10 more bytes of far memory, or 20 with weights. `job.delete` deletes the graph, and
+        `fairfetch get` and `put --seal` copy it.
         """
         unsigned("threads", threads, 10, 1)
         return cls._stored(build(job, name, chunks, vertex_count, replace, progress), threads)
@@ -166,6 +189,9 @@ class Graph:
         `edge_index` has a row of sources and one of destinations, which may be tables or mapped
         files. A vertex's neighbours are the sources of the edges that lead to it. The keywords are
         those of `from_edges`.
+
+        Each edge takes 4 more bytes, for its column. `walk` refuses the graph unless each edge is
+        there both ways.
         """
         unsigned("threads", threads, 10, 1)
         chunks = chunks_of(edge_index)
@@ -246,6 +272,12 @@ class Graph:
         A thread goes through `seeds` and samples ahead of the loop, unless the graph has a writable
         table. Rows of sealed tables are read ahead too, or copied from earlier batches. Any others
         are read in the batch's turn.
+
+        So `seeds` must not depend on what the loop does, and the loop must not change the graph's
+        ndarrays. It may change its batches. Up to three more batches are in memory, and rows that
+        the next 2 to 8 need are kept within `local_bytes`. Rows are not copied or kept where that
+        would cost more than it saves: for a table that fits in the cache, rows of under 64 bytes,
+        batches of under 1 MiB, or a batch that shares under an eighth of its rows.
         """
         # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
         from fairfetch._graphs.batches import with_features
@@ -265,6 +297,11 @@ class Graph:
 
         As in node2vec, an edge's weight is divided by p if it leads back to the previous vertex,
         and by q if it leads to one that the previous vertex has no edge to.
+
+        The first walk whose q isn't 1, or whose p is below 1/3, needs each list sorted. If they
+        aren't, it makes a sorted copy of 4 bytes an edge, in a private region if `indices` is a
+        table. A step takes time in proportion to its vertex's edges only if p or q makes nearly all
+        of them very unlikely.
         """
         if self._edge_ids is not None and not self._is_undirected:
             raise ValueError(

@@ -68,6 +68,10 @@ class Job:
 
     The keywords are `local_bytes` (64 MiB), `prefetch` ("auto"), `name` (the program's), `node`
     (0), `directory` ($FAIRFETCH_DIR), `credential` ($FAIRFETCH_CREDENTIAL) and `timeout_ms` (10 s).
+
+    A pickle names the job and each region's version, and holds the credential only if one was
+    passed. On another host it gives a new job with the same options, through the agent in the same
+    folder or in $FAIRFETCH_DIR. That job can't have the first one's private regions.
     """
 
     def __init__(self, **keywords: "Unpack[JobKeywords]") -> None:
@@ -162,7 +166,11 @@ class Job:
         check(lib.ff_rename_folder(self._handle, text(name), text(new_name), replace))
 
     def sync(self) -> None:
-        """Waits until all that the tenant has sealed is on the servers' disks."""
+        """Waits until all that the tenant has sealed is on the servers' disks.
+
+        It then outlasts a power cut. An error names the disk or the server that is in the way, or
+        the region that was lost before it was written.
+        """
         check(lib.ff_sync(self._handle))
 
     def delete(self, name: str) -> None:
@@ -234,6 +242,19 @@ class Job:
 
         `optimizer` is the class that will train a writable table, such as fairfetch.torch.Adam.
         Each block then has room for its rows' states, which makes steps faster.
+
+        A .npy file would lose a mask, objects, a foreign dtype, nulls, a time zone, a string's
+        trailing zero bytes, or columns whose dtypes differ, so those raise. A DataFrame's labels
+        are dropped. PyTorch's tensors are taken, bfloat16 included. Chunks must agree in their
+        rows' dtype and shape, and in the order of their named columns.
+
+        With `optimizer`, a block has fewer rows: of 64 float32 columns, 15 with RowWiseAdagrad, 8
+        with Adagrad and 5 with Adam, in place of 16. It is ignored where it would take over a third
+        more memory than a separate state. Snapshots, `get`, `put` and the mount keep the layout.
+        Writes and appends of rows leave the states alone, but `region.write` of a whole block
+        replaces them, a lost block takes them with it, and a scan fetches them too. To give a
+        stored table this layout, store a new one and load the module's and the optimizer's
+        `state_dict` into it.
         """
         if optimizer is not None and not writable:
             raise ValueError("only a table with writable=True can have an optimizer")
@@ -293,7 +314,11 @@ class Job:
         *,
         torn_rows: bool = False,
     ) -> Table:
-        """Opens a region that holds a .npy file, a keyed table or, given `dtype`, bare rows."""
+        """Opens a region that holds a .npy file, a keyed table or, given `dtype`, bare rows.
+
+        With `dtype` and `row_shape`, a .npy file's data is cut into such rows. A .npy file in
+        Fortran order can be mapped, but is no table.
+        """
         region = self.open(name)
         try:
             return Table(region, dtype, row_shape, torn_rows=torn_rows)
@@ -317,6 +342,8 @@ class Job:
         A row starts uniform within ±`scale` (0.01), by its id and the `seed` (0). A table that
         exists must agree with those that are given. The other keywords are as in `store`, and
         matter only for a new table.
+
+        Programs that call it at the same moment all get the same table. `dim` is from 1 to 1,024.
         """
         method = Method.SGD if optimizer is None else method_of(optimizer)
         table = open_or_create(self._handle, name, dim, scale, seed, method, min_servers)
@@ -371,6 +398,28 @@ class Job:
         Writers go on meanwhile, and each call or step that succeeds is wholly in it or wholly out.
         The copies are sealed, unless `writable`. A table's optimizers' states are copied with it.
         With `replace` there must be one table, or only sealed ones.
+
+        The snapshot has every call that ended before it began. A call that failed may be in it in
+        part, as it may be in the tables. All the copies get their names at one moment, whatever is
+        killed. If a server or an agent fails meanwhile, it begins again, and Ctrl-C ends it.
+
+        A table that nobody writes meanwhile shares its memory with the copy until each block's next
+        write, but the copy counts in full towards the quota. While the servers copy, large writes
+        take a few times as long as usual.
+
+        It gives TIMEOUT if for 1.25 times the job's timeout there is no moment at which no call is
+        half done. The error names one of these causes:
+
+        - A program has stopped within a call or a step. That lasts until it goes on, ends or loses
+          its grant.
+        - A node died or was cut off while it wrote, or its agent was restarted during a long step.
+          That lasts for the writer's timeout, or 5 s if that is more, and about one more second.
+        - Several writers keep making calls of well over 0.1 s. Put such loads before or after it.
+        - A region grows during every try.
+
+        A private table's states are copied only by the process that made its optimizers, and only
+        if it has one for each rule. A sealed table can be copied as writable only if its rows don't
+        span blocks.
         """
         return _snapshots.snapshot(self, tables, writable, replace)
 
@@ -380,6 +429,21 @@ class Job:
         Open handles go on, and then read no older row. Rows that were appended since become zeros.
         A table may be given by its name, and is then made if there is none. Stop its writers first.
         If it fails half-way, the error says so, and it can be repeated.
+
+        A state that the snapshot lacks starts afresh, and a table that is shorter than its snapshot
+        grows. A row changes together with its state, or with each in turn if it has those of
+        several rules. No write of a program that was killed before the restore arrives after it. It
+        outlasts the failure of a server or an agent, and if this program is killed, the servers
+        stop within 0.5 s.
+
+        Lost and damaged blocks come back. If the table's header was among them, it takes the length
+        that this handle knows, or else the snapshot's. Another handle that knew it longer reads
+        zeros beyond that length, and raises IndexError for a write there.
+
+        The servers write only what has changed, and need no more room. The rows pass through this
+        node instead if the snapshot is writable, lies on other servers or has another layout, or if
+        the table is keyed, is another tenant's or has the states of several rules. KeyedTable says
+        what else differs for those.
         """
         _restores.restore(self, tables)
 
@@ -395,7 +459,27 @@ class Job:
         return JobStats._make([*counters, seconds.value])
 
     def report(self) -> str:
-        """How long the job's calls have waited for each table, why, and what would help."""
+        """How long the job's calls have waited for each table, why, and what would help.
+
+        It covers all the job's threads and processes, since the job or its agent started. The
+        columns:
+
+        - waited: the time in which calls could only wait for the network, summed over threads. A
+          call on several tables divides it by the bytes that it missed of each. Waits for
+          controllers, as in opening a table or taking a snapshot, don't count.
+        - read, hits: the bytes that calls asked for, and the part that was cached. A late prefetch
+          is a miss, and so is a row that `take_async` fetched. A keyed table's include its index.
+        - fetched: what came from servers. Whole blocks and prefetches make that more than was
+          missed, and repeated or pooled rows make it less.
+        - prefetched, used: what came ahead of its read, and the part that was then read. If nothing
+          did, it says why. The predictors don't guess after a call of over 8 scattered rows.
+        - saved: what the used prefetches would have cost at the rate of the job's other misses.
+        - written: what calls sent to change, with each row's header.
+        - slowest server: of the table's servers, the one with the longest mean time for an answer.
+
+        Regions of one name count as one table, and so do the tables of one region. Names after the
+        first 255 share the line "(others)". `stats().wait_seconds` is the total wait as a number.
+        """
         report = ctypes.c_char_p()
         check(lib.ff_report(self._handle, ctypes.byref(report)))
         try:

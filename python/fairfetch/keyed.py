@@ -69,6 +69,34 @@ class KeyedTable(Table):
 
     An id gets its row when it is first written, added to, or looked up by a module that learns.
     Until then it reads as the value that its row will start with, and takes no room.
+
+    Programs that meet a new id together get one row, and none waits for another. A call that fails
+    or is killed may leave some of its ids with rows that have their initial values.
+
+    A table has about 3 billion rows at most, and ids can't be removed. Its index takes about 21
+    bytes for each id. With no room left, a new id gives FULL, and the others keep working. Only the
+    table's own tenant can make it grow, so a grantee can add ids only while it has spare room.
+
+    Each opening remembers where the rows of the ids that it has met are, in 21 to 43 bytes each.
+    That is beyond `local_bytes`, and at most half as much again, or 4 MiB. Any other id costs two
+    more round trips unless its part of the index is cached, and `hint` and `take_async` wait for
+    those.
+
+    It differs from other tables in these ways too:
+
+    - Slices, `append`, `ranges`, numpy.asarray, AveragedModel and a graph's features need numbered
+      rows, and refuse it.
+    - A module's `adagrad` must be another keyed table, made with `scale=0`, and its `padding_idx`
+      must be from 0 to 2**63 - 1.
+    - A module's `state_dict` has `weight_keys` beside `weight`, and an optimizer's has `keys`. They
+      are read-only copies, so torch.distributed.checkpoint can save them but not load them. After
+      `load_state_dict` the table has exactly the saved ids.
+    - A restore passes the rows through the node, and needs a snapshot with the same `dim`, `scale`
+      and `seed`. Ids that came later have no row afterwards, but keep their room.
+    - After blocks were lost, `job.restore` gives DATA_LOST for the open table. Given its name, it
+      replaces the table, as `fairfetch restore` does, and programs must open it again.
+    - `fairfetch get` fails if it gains ids meanwhile, and the mount and fsspec give EBUSY, so copy
+      a snapshot. The file is of use only to `fairfetch put`.
     """
 
     dim: int

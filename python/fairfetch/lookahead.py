@@ -61,6 +61,9 @@ class Lookahead(Generic[Batch]):
     that its batches don't depend on what the loop does: with `reuses_memory=False` if it never
     changes a batch that it has given, or else with `copy=True`, which gives deep copies. A loader
     of PyG's that reads writable tables always gets a plain loop.
+
+    A DataLoader runs none of the program's code if it has PyTorch's collator and sampler, over a
+    list, tuple, array, tensor or TensorDataset, or a Subset or ConcatDataset of those.
     """
 
     def __init__(

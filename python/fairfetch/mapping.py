@@ -44,6 +44,7 @@ class Mapping:
         return np.array(self.array, dtype) if copy else np.asarray(self.array, dtype)
 
     def stats(self) -> MappingStats:
+        """The job's `wait_seconds` in it is NaN, since a mapping doesn't time its waits."""
         own = len(MappingStats._fields) - 1
         counters = (ctypes.c_uint64 * (own + _abi.JOB_COUNTS))()
         check(lib.ff_mapping_get_stats(self._handle, counters))

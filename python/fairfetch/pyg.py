@@ -268,6 +268,19 @@ class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
     `filter_per_worker` the workers read those instead. But writable tables, be they features, edges
     or weights, are read by the loop's own thread in the batch's turn. torch.manual_seed fixes the
     samples.
+
+    `time_attr`, `disjoint` and `subgraph_type` are refused. So is a graph from `from_edges` that is
+    directed, has edge features, or was built by release 0.4.0, since its edges would be reversed.
+    If that is what you want, pass Graph(graph.indptr, graph.indices, graph.weights). Only
+    `from_edge_index` keeps the edges' order: for any other graph, `e_id` and the edges' features
+    follow `graph.indices`.
+
+    `x` and `y` are the nodes' features. If a graph with no types has as many nodes as edges, the
+    name of any other must begin with "node_" or "edge_". With no `input_nodes`, a pass has all
+    nodes, and a graph or its `size` must then count as many as `x` does. In a graph with types,
+    `input_nodes` is a type or (type, ids), and the fanouts may be a dict by edge type. A pass has
+    the nodes, edges, weights and features that the stores have when it begins, and restarts
+    persistent workers if it must.
     """
 
     _has_all_nodes = False

@@ -91,7 +91,10 @@ class RaggedTable:
         return self._read(self._places_of(ids))[:2]
 
     def to_arrow(self, ids: Ids = slice(None)) -> Any:
-        """Those rows as a pyarrow.Array, with no Python object for each."""
+        """Those rows as a pyarrow.Array, with no Python object for each.
+
+        Dictionaries, views and fixed sizes come back as plain types.
+        """
         import pyarrow as pa  # The package doesn't need it.
 
         values, offsets, is_present = self._read(self._places_of(ids))

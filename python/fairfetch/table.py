@@ -53,6 +53,19 @@ class Table(Rows):
     Where NumPy would give a view, the copy is read-only, since a write to it would be lost.
     The region holds a .npy file or, if `dtype` is given, bare rows of `row_shape`.
     Only a block is written atomically, so rows that span blocks are written only with `torn_rows`.
+
+    To change a read-only result, take its `copy()`. numpy.add.at, and tensors from
+    torch.from_numpy, torch.as_tensor, torch.frombuffer or DLPack, ignore that flag, and change only
+    the copy. fairfetch.torch.as_tensor gives a tensor that refuses writes. numpy.take reads only
+    the rows that it needs. Writes take whole rows.
+
+    Rows of up to 4 KB never span blocks in a region from `store(writable=True)`, `empty`,
+    `create(row_bytes=N)`, `put --row-bytes N` or `put` of a .npy file, because those pad each
+    block. Sizes, byte offsets, files and mappings leave the padding out. With `torn_rows`, a reader
+    may see a row half written, and an error or two writers may leave it mixed.
+
+    copy.deepcopy of a table that isn't sealed copies its rows to a private region. That goes with
+    the copy, in whichever process has it last, or with the job once the copy has been pickled.
     """
 
     _slice = slice  # A finalizer may write after Python has emptied its builtins.
@@ -156,7 +169,18 @@ class Table(Rows):
         return True
 
     def append(self, rows: ArrayLike) -> range:
-        """Adds rows at the end, and gives their ids. Any number of nodes may do so at once."""
+        """Adds rows at the end, and gives their ids. Any number of nodes may do so at once.
+
+        The table must come from `empty` or `store(writable=True)`, and only its own tenant can
+        append. It keeps up to an eighth of spare room, and at least 256 KiB, within the quota. Rows
+        are rounded to a table's floats, but any other change of a value raises TypeError.
+
+        Appends take effect whole, in the order of their ids, and readers never wait. Once it has
+        returned, every handle sees the rows through `len`, a slice, a negative id or an id past the
+        old end. An append that stalls loses its place to later ones, and gets other ids when it
+        goes on. One that raises has added no row, unless the status is WRITE_UNKNOWN or it was
+        interrupted: it has then added all or none.
+        """
         if self._appends is None:
             raise ValueError(
                 f"table '{self.region.name}' can't grow: that takes one from `empty` or "
@@ -257,7 +281,10 @@ class Table(Rows):
             out[...] = self[numbers]
 
     def take_async(self, ids: Union[ArrayLike, slice]) -> "Future[NDArray[Any]]":
-        """Starts `table[ids]`. It moves as a prefetch until someone waits for it."""
+        """Starts `table[ids]`. It moves as a prefetch until someone waits for it.
+
+        Giving the Future a callback counts as waiting, and dropping it gives the read up.
+        """
         return gather_async([(self, ids)], operator.itemgetter(0))
 
     def ranges(self, starts: ArrayLike, stops: ArrayLike) -> tuple[NDArray[Any], NDArray[np.int64]]:
@@ -319,13 +346,23 @@ class Table(Rows):
         )
 
     def hint(self, ids: Union[ArrayLike, slice]) -> None:
-        """Says that these rows will be read soon, in this order."""
+        """Says that these rows will be read soon, in this order.
+
+        It only copies the ids, and a thread of the library's fetches the rows, a little ahead of
+        the reads. Any of the job's processes can read them. Hints may be dropped: a read that
+        catches up with them drops the earlier ones that still wait.
+        """
         self._hint(ids)
 
     def pin(self) -> None:
         """Keeps the table in the job's cache, within `local_bytes`. Raises if it can't fit.
 
         Of a region with several tables, as a stored graph is, those after it are left out.
+
+        It serves all the job's processes, until every handle that made it is unpinned or closed.
+        Pins may take 15/16 of `local_bytes` together. A written block is fetched again at its next
+        read, and so are all blocks after the agent's restart. Pin a table again to keep what it has
+        grown by.
         """
         if self._layout.grows:
             return self.region.pin()

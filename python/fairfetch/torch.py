@@ -1,4 +1,52 @@
-"""PyTorch embeddings whose weights are a table."""
+"""PyTorch embeddings whose weights are a table. What follows holds for all three modules.
+
+Lookups. A wrong id, shape or offset raises before anything is read. Sums of 16-bit rows are made in
+float32, and `as_array` and `as_tensor` convert, bfloat16 included. A table keeps its dtype, so
+after `half()` or `to` has given a module another, its lookups raise. To move to another version of
+a table, assign `module.table`, or all of a collection's `tables`.
+
+The order of a sum in a lookup of 1,024 ids or more depends on what is cached, and two bags may have
+different versions of a row that is being written. torch.use_deterministic_algorithms(True) ends
+both, by fetching rows in place of sums. Bags with `per_sample_weights` are fetched as rows too. The
+mode "max", and weights that need a gradient, are pooled by PyTorch, which is slower.
+
+Tracing raises, since a trace would keep the rows that it saw. So does setting `max_norm` or
+`scale_grad_by_freq`. functional_call can't replace a table, so it raises if it is given a `weight`,
+or a `table_switch` that doesn't stand for the same tables.
+
+Learning. A module that can learn has one parameter for its tables, `table_switch`. It has none of
+their values, is not saved, and counts as one number. Whatever reads or writes its values raises. To
+tie two modules, give them one table. An optimizer raises if its modules of one table differ in
+`requires_grad`. A sealed table or a read-only array can't learn, and an optimizer or an `lr`
+refuses it unless it is frozen, by `requires_grad_(False)` on that module itself or by a
+collection's `frozen`.
+
+With `lr`, a backward pass also raises before any step if GradScaler has scaled it or a gradient
+isn't finite. Scaling, clipping or measuring the gradient afterwards raises, since the step has been
+taken, and so does torch.autograd.grad for `table_switch`.
+
+Under DistributedDataParallel, passes under `no_sync` are added to the ranks' next step. A table
+can't learn under Join, FSDP or a communication hook, except PyTorch's own that only compress the
+mean, which leave its gradient exact. For ranks that step by themselves, keep the module outside the
+wrapper. AveragedModel averages tables in private copies, so each update reads and writes all rows:
+16 MiB at a time with PyTorch's own functions, and else whole tables.
+
+Saving. `state_dict()` reads no row. Its tensors are views, so a change in place goes to the table,
+and each operation reads the rows from the first to the last that it touches: compute on a `clone()`
+if you do so repeatedly. The rows of a table over 16 MiB pass through $TMPDIR. `numpy()` gives a
+read-only copy. What would reach a view's memory unseen raises, such as `out=`, `.data =` or a
+collective's write. So does a backward pass that needs a view whose table this process has stepped
+or loaded since the forward pass.
+
+`load_state_dict` writes the rows back, or compares those of a sealed table. Closing a table or its
+job reads all rows into any view that is still alive, so drop the state of a large table first.
+torch.save(model) keeps the rows, which load into a private region. Any other pickle shares the
+table.
+
+Importing this module replaces nothing in PyTorch. The first embedding wraps a few methods of
+Optimizer, DistributedDataParallel, AveragedModel and GradScaler, which behave as before for a model
+with no table.
+"""
 
 import functools
 import operator

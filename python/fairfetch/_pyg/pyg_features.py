@@ -76,6 +76,10 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
 
     Each is a table, or an ndarray or a tensor that stays local. `put_tensor` with no index adds or
     replaces one, and with an index writes its rows. Removing one deletes no region.
+
+    PyG's own loaders take it too. They read every feature by node, so it refuses them one that is
+    named "edge_*" or has another length: read those by `batch.e_id`. With workers and a writable
+    feature they need `filter_per_worker=False`, and otherwise raise.
     """
 
     __hash__ = object.__hash__  # The base class compares by identity, and so lost its hash.

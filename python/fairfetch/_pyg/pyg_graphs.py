@@ -161,6 +161,11 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
     `put_edge_index` takes tables too. Those in the layout "csc" are sampled where they lie, by up
     to `threads` threads, and any other layout is first sorted in local memory. `get_edge_index`
     reads all the edges. Removing them deletes no region.
+
+    A sorted copy is made again when its originals have changed, which takes a pass over them to
+    find out. Local arrays are checked when a sampler is made or a loader's pass begins, but
+    writable tables for each sample, so use sealed ones or "csc" if they are large. PyG's own
+    NeighborLoader takes this store too, but reads all the edges into local memory.
     """
 
     def __init__(
@@ -266,6 +271,10 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
 
     `weights` has an array for each edge type that is to be drawn by weight, besides the graphs that
     have their own. It draws from `rng` if that is set, and otherwise from PyTorch's generator.
+
+    In a worker it raises if the edges or weights are writable tables. LinkLoader draws its negative
+    samples from all the nodes that have features, and for stores with no types it wants the links
+    as (None, edge_label_index).
     """
 
     def __init__(

@@ -277,6 +277,29 @@ class SGD(_Optimizer):
 
     A step changes only the rows that were looked up, at their servers, and is stored when it
     returns. The modules' other parameters need an optimizer of PyTorch's.
+
+    What follows holds for all four optimizers. Concurrent steps leave each row as some serial order
+    of them would. After WRITE_UNKNOWN any of a step's rows may have taken it, and after any other
+    fairfetch.Error none has, in any rank. 16-bit tables have their gradients and state in float32,
+    and a step rounds their weights once, to the nearest.
+
+    The tables' gradient is the `grad` of the module's `table_switch`, and can be cleared, copied,
+    scaled, clipped and measured, also in hooks. What needs the rows that weren't looked up raises,
+    such as adding noise or taking a slice. After `create_graph=True`, measure its `detach()`.
+    PyTorch's optimizers never clear it, so a step raises if only theirs has been cleared since the
+    last. The "params" of a group are modules.
+
+    A rule's state and its count of steps are in the region .state/ID.RULE, which all the tenant's
+    optimizers of that kind share. It grows with the table, goes when that is deleted or replaced,
+    and can't be renamed. It needs rows that each lie in one block. Padding can double its size, and
+    it takes at least 3% of the table's. If the table was stored with `optimizer=`, the region has
+    only the count, and once it is deleted the next optimizer starts afresh with a separate state. A
+    lost block of such a table gets fresh states when its rows are written, so load the optimizer's
+    checkpoint after the module's.
+
+    The state is not in `optimizer.state`, and a change to that raises. An ndarray in place of a
+    table takes the same steps in place, with no lock. Its state is the optimizer's own, which
+    forked processes share.
     """
 
     _method = Method.SGD
