@@ -3,7 +3,7 @@
 ## The problem
 
 A new user could not learn why a job was slow. `ff_stats` had no time waited and nothing for each table, and it mixed units: one run gave 306,258 reads, 247,850 misses and 15,492 fetched blocks.
-With one server of three stalled, batches went from 1.0 to 16.7 ms, and no command named that server. A job's name appeared nowhere. [slow-jobs.md](../docs/slow-jobs.md) describes what was built.
+With one server of three stalled, batches went from 1.0 to 16.7 ms, and no command named that server. A job's name appeared nowhere. [slow-jobs.md](../docs/guide/slow-jobs.md) describes what was built.
 
 ## Where the counts lie
 

@@ -55,7 +55,7 @@ Each figure is the keyed table's time over the dense one's. These steps were mea
 | Looking 32 keys ahead, and to the next line for those that overflow (three runs) | 1.26-1.32 | 1.31-1.43 | 1.30-1.41 | 1.27-1.38 | 1.19-1.33 |
 
 The TLB was blamed first, mostly wrongly. The predictors had followed the index's reads and fetched 12,500 blocks of the region, and a hit in the block cache is slower than one in the row cache.
-[The manual](../docs/keyed.md#costs) has today's figures. Rows of under 16 columns miss the target for memory, since the index takes about 21 bytes an id.
+[The manual](../docs/reference/performance.md) has today's figures. Rows of under 16 columns miss the target for memory, since the index takes about 21 bytes an id.
 
 **What stands in the way now** is new ids: a step in which 1% are new takes 1.5 to 1.7 times a dense one. A trace of each round trip, on five cores, gave these times.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs jobs that are slow for different reasons, and says whether each report names the cause.
 
-It starts its own clusters. docs/slow-jobs.md says how to read the reports."""
+It starts its own clusters. docs/guide/slow-jobs.md says how to read the reports."""
 
 import contextlib
 import json

@@ -69,7 +69,7 @@ for wheel in "$work/wheel" "$venv"; do
 done
 for runtime in GLIBC GLIBCXX; do
   newest=$(objdump -p "${files[@]}" | grep -oE "${runtime}_[0-9.]+" | sort -V | tail -n 1)
-  expect "$newest" "$(grep -oE "${runtime}_[0-9.]+" "$source/docs/install.md")" docs/install.md
+  expect "$newest" "$(grep -oE "${runtime}_[0-9.]+" "$source/docs/guide/start.md")" start.md
 done
 test ! -e deb/usr/lib/fairfetch/bundled # It uses Debian's, and so gets their updates.
 
@@ -113,6 +113,9 @@ expect "10 rows, sum 55" "$(examples/column_scan column column 1 10)"
 read -ra flags < <(PKG_CONFIG_PATH=$work/deb/usr/lib/pkgconfig pkg-config --cflags --libs fairfetch)
 cc -o column_scan $examples/column_scan.c "${flags[@]}"
 expect "10 rows, sum 55" "$(./column_scan column column 1 10)"
+sed -n '/^#include/,/^}$/p' "$source/docs/guide/c.md" >main.cpp
+g++ -std=c++20 -o counters main.cpp "${flags[@]}"
+expect 7 "$(./counters)" docs/guide/c.md
 
 grep -q '^ExecStart=/usr/bin/fairfetch agent ' deb/usr/lib/systemd/system/fairfetch-agent@.service
 grep -qx 'LimitNICE=-20' deb/usr/lib/systemd/system/fairfetch-agent@.service

@@ -136,5 +136,5 @@ def kill_all(role: str) -> None:
 
 
 def python_blocks(page: str) -> list[str]:
-    """The code in a page of docs/."""
-    return re.findall(r"(?s)```python\n(.*?)```", (SOURCE / "docs" / page).read_text())
+    """The code in a page of docs/guide."""
+    return re.findall(r"(?s)```python\n(.*?)```", (SOURCE / "docs/guide" / page).read_text())

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, output, python_blocks
+from harness import FAIRFETCH, output
 from mounts import error_of, mounted
 from numpy.testing import assert_array_equal
 
@@ -377,7 +377,3 @@ def test_restores_give_readers_and_writers_no_row_of_another_id(job, elsewhere):
         for each in workers:
             each.result()
     assert table.contains(ids[table[ids].any(1)]).all()
-
-
-def test_the_manual(job):
-    exec(python_blocks("keyed.md")[0], {})

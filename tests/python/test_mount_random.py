@@ -1,6 +1,6 @@
 """Random file operations on two mounts give what they give in a local folder.
 
-Files stay open across other operations. The steps keep to what docs/files.md promises to be the
+Files stay open across other operations. The steps keep to what the guide promises to be the
 same: while a name has writers, only their mount changes it, and it is read by name only when they
 have published all their changes.
 """

@@ -233,4 +233,4 @@ def test_a_mount_counts_what_it_reads_for_the_kernels_cache():
 def test_the_manuals_example_names_a_small_cache(capsys):
     (example,) = python_blocks("slow-jobs.md")
     exec(example, {})
-    assert "\nsmall cache: 'items'" in capsys.readouterr().out
+    assert "\nsmall cache: 'listings'" in capsys.readouterr().out

@@ -146,10 +146,10 @@ def test_a_killed_program_holds_up_no_snapshot(job, is_in_the_job):
 
 
 def test_the_example_in_the_docs(job):
-    scope = {"job": job, "np": np}
+    scope = {}
     for block in python_blocks("snapshots.md"):
         exec(block, scope)
-    assert scope["users"][:].sum() == scope["items"][:].sum() == 32
+    assert scope["viewers"][:].sum() == scope["films"][:].sum() == 32
 
 
 def test_a_checkpoint_of_several_tables_replaces_no_other(job):

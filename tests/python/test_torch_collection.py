@@ -279,7 +279,7 @@ def test_a_table_that_has_gone(job):
 
 
 def test_the_guides_code():
-    assert output(sys.executable, "-c", "".join(python_blocks("recommenders.md"))) == "100% right\n"
+    assert output(sys.executable, "-c", "".join(python_blocks("training.md"))) == "100% right\n"
 
 
 def test_the_example():

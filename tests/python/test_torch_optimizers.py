@@ -9,7 +9,7 @@ import pickle
 import numpy as np
 import pytest
 import torch
-from harness import FAIRFETCH, output, python_blocks
+from harness import FAIRFETCH, output
 
 import fairfetch
 import fairfetch.torch as far
@@ -449,12 +449,6 @@ def test_sgd_takes_rows_that_span_blocks(job):
     module = far.Embedding(wide)
     take_steps(module, far.SGD([module], lr=1), 2)
     assert set(wide[7]) == {-2} and set(wide[8]) == {0}
-
-
-def test_the_manuals_program_learns():
-    (program,) = python_blocks("optimizers.md")
-    exec(program, variables := {})
-    assert np.any(variables["table"][variables["ids"]])
 
 
 @each_kind

@@ -1,4 +1,4 @@
-"""Measures the mount, fsspec and `put` against their targets. See docs/files.md."""
+"""Measures the mount, fsspec and `put` against their targets."""
 
 import contextlib
 import copy

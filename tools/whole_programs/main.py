@@ -64,7 +64,7 @@ def parse_options() -> argparse.Namespace:
     add("--delay-us", type=float, default=0, help="each way, on fairfetch's links alone")
     add("--runs", type=int, default=3, help="of each program on each store")
     add("--seed", type=int, default=1, help=f"{REPORTING_SEED} is kept for reported figures")
-    add("--files", action="store_true", help="measure the targets of docs/files.md instead")
+    add("--files", action="store_true", help="measure the mount, fsspec and put instead")
     add("--json", type=Path, metavar="FILE", help="gets every run's figures")
     add = parser.add_argument_group("the main job, which needs root").add_argument
     add("--main-job", action="store_true", help="all at once, beside a flooder, on limited links")
