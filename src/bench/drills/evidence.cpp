@@ -68,7 +68,11 @@ void P99Comparison::add(const std::string& name, const std::vector<const Reader*
                            : on.quantile_us(0.99) / off.quantile_us(0.99);
   const double control =
       demand_waits(readers, slices.control).quantile_us(0.99) / off.quantile_us(0.99);
-  worst_ = std::max(worst_, ratio);
+  if (ratio > worst_) {
+    worst_ = ratio;
+    worst_off_us_ = off.quantile_us(0.99);
+    worst_on_us_ = on.quantile_us(0.99);
+  }
   worst_control_ = std::max(worst_control_, control);
   const auto us = [](const Histogram& waits, double fraction) {
     return fmt::format("{:.1f}", waits.quantile_us(fraction));
@@ -81,6 +85,8 @@ void P99Comparison::add(const std::string& name, const std::vector<const Reader*
 void P99Comparison::report(double target, CaseResult& result) const {
   result.tables.push_back(table_);
   result.figures.push_back({"p99_ratio", worst_, Better::kLower, 1.5, target});
+  result.figures.push_back({"p99_off_us", worst_off_us_});
+  result.figures.push_back({"p99_on_us", worst_on_us_});
   result.figures.push_back({"control_p99_ratio", worst_control_});
 }
 

@@ -40,12 +40,14 @@ class P99Comparison {
   void add(const Reader& reader, const Slices& slices) {
     add(reader.spec().name, {&reader}, slices);
   }
-  // Adds the table, the worst ratio and the control's.
+  // Adds the table, the worst ratio with its two p99s, and the control's worst ratio.
   void report(double target, CaseResult& result) const;
 
  private:
   Table table_;
   double worst_ = 0;
+  double worst_off_us_ = 0;
+  double worst_on_us_ = 0;
   double worst_control_ = 0;
 };
 
