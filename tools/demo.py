@@ -31,7 +31,8 @@ def print_row(name: str, *cells: str) -> None:
 
 
 def show_prefetching(command: str) -> None:
-    print("1. Prefetching. Several jobs run at once, each with a quarter of its data local.\n")
+    print("1. Prefetching. Five jobs run at once, each with a quarter of its data local. Three")
+    print("   read a block at a time. Two read rows in large batches, which leaves less to gain.\n")
     print_row("job", "prefetching off", "prefetching on", "speed-up", "prefetches used")
     figures, failure = run(command, "bench", "scenarios/demo.toml", "--compare", "off,auto")
     if failure:
@@ -47,26 +48,29 @@ def show_prefetching(command: str) -> None:
     print(f"\n   {reads:,} reads were checked, and {wrong} were wrong.\n")
 
 
-def show_flood(command: str, queue: str, *options: str) -> tuple[dict[str, Any], str]:
+def show_flood(command: str, queue: str, *options: str) -> str:
+    """Prints one row, and gives the promises that broke."""
     figures, failure = run(command, "drill", "flood", "--length", "0.5", *options)
     if figures["wrong_reads"] or figures["lost_writes"] or figures["errors"]:
         sys.exit(failure)
     print_row(queue, f"{figures['p99_off_us']:,.0f} us", f"{figures['p99_on_us']:,.0f} us",
-              f"{figures['p99_ratio']:.1f}x", f"{figures['link_gbps']:.3g} Gb/s")
-    return figures, failure
+              f"{figures['p99_ratio']:.1f}x",
+              f"{figures['link_utilization']:.0%} of {figures['link_gbps']:.3g} Gb/s")
+    return failure
 
 
 def show_fairness(command: str) -> None:
     print("2. Fairness. A flooder prefetches all that it can from a server, and wastes most of it.")
     print("   This is the 99th percentile of read latency for the bystander that suffers most.\n")
-    print_row("the server's queue", "no prefetching", "beside the flood", "ratio", "link")
+    print_row("the server's queue", "no prefetching", "beside the flood", "ratio", "link in use")
     show_flood(command, "first come, first served", "--unprotected")
-    _, failure = show_flood(command, "fairfetch's fair queue")
+    failure = show_flood(command, "fairfetch's fair queue")
+    print("\n   The fair queue is meant to keep that ratio within 1.5, with the link 90% full.")
     if failure:
-        print(f"\n   With the fair queue, {failure.removeprefix('fairfetch: ')}.")
+        print(f"   Here {failure.removeprefix('fairfetch: ')}.")
         print("   These runs need idle cores: see docs/reference/performance.md.")
     else:
-        print("\n   With the fair queue, the promises held.")
+        print("   Here it did.")
 
 
 def main() -> None:
