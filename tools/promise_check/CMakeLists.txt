@@ -1,4 +1,5 @@
-add_executable(promise_client forks.cpp jobs.cpp main.cpp rows.cpp workers.cpp)
+add_executable(promise_client
+  forks.cpp jobs.cpp main.cpp restoring.cpp rows.cpp trained_table.cpp training.cpp workers.cpp)
 add_executable(promise_pages pages.cpp)
 foreach(program promise_client promise_pages)
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/include)

@@ -7,13 +7,14 @@ from pathlib import Path
 import numpy as np
 
 from promises import promises_for
-from record import (AUDIT, CALL, CONTROL, COUNTERS, KEPT, MODEL, OK, READ, ROWS, SEALED, SECOND,
-                    SHARED, SHARED_HIT, STATS, STATUSES, WORKER, WRITE, Array, History, is_client,
-                    load)
+from record import (AUDIT, CALL, CHECKPOINT, CONTROL, COUNTERS, KEPT, MODEL, OK, POOLED, READ,
+                    RESTORE, RESTORED, ROWS, SEALED, SECOND, SHARED, SHARED_HIT, SNAPSHOT, STATES,
+                    STATS, STATUSES, STEPPED, TWINS, WORKER, WRITE, Array, History, is_client, load)
 
 # The table's columns. A batch of rows may be of thousands.
 COLUMNS = {"read": (READ, [SHARED]), "write": (WRITE, [SHARED]), "gather": (READ, [ROWS, COUNTERS]),
-           "scatter": (WRITE, [ROWS]), "add": (WRITE, [COUNTERS]), "sealed": (READ, [SEALED])}
+           "scatter": (WRITE, [ROWS]), "add": (WRITE, [COUNTERS]),
+           "step": (WRITE, [STEPPED]), "sealed": (READ, [SEALED])}
 
 
 def counted(statuses: Array) -> str:
@@ -24,16 +25,20 @@ def counted(statuses: Array) -> str:
 def summarise(history: History) -> None:
     calls = history.calls
     for name, kind in (("reads", READ), ("writes", WRITE), ("audits", AUDIT), ("other calls", CALL),
-                       ("control calls", CONTROL)):
+                       ("control calls", CONTROL), ("snapshots", SNAPSHOT),
+                       ("checkpoints", CHECKPOINT), ("restores", RESTORE)):
         chosen = calls[calls["kind"] == kind]
         slowest_ms = (chosen["end"] - chosen["start"])[chosen["count"] == 1].max(initial=0) / 1e6
         print(f"{chosen['count'].sum()} {name}, the slowest {slowest_ms:.0f} ms; "
               f"entries: {counted(chosen['status'])}")
     for name, space in (("rows", ROWS), ("counters", COUNTERS), ("private byte ranges", MODEL),
-                        ("replaced versions", KEPT)):
+                        ("replaced versions", KEPT), ("stepped rows", STEPPED), ("states", STATES),
+                        ("restored rows", RESTORED)):
         chosen = calls[(calls["space"] == space) & (calls["status"] == OK)]
         reads, writes = (chosen["count"][chosen["kind"] == kind].sum() for kind in (READ, WRITE))
         print(f"of those, {reads} reads and {writes} writes of {name} succeeded")
+    print(f"{np.sum(calls['kind'] == POOLED)} pooled sums, and {np.sum(calls['kind'] == TWINS)} "
+          "pairs of rows in snapshots")
     print(f"{np.sum(calls['kind'] == WORKER)} forked workers, of which "
           f"{np.sum(calls['kind'] == SHARED_HIT)} found their parent's block in the cache")
     stats = calls[calls["kind"] == STATS]
@@ -66,7 +71,7 @@ def describe_period(history: History, chosen: Array, start: float, end: float) -
 
 def describe_faults(history: History) -> None:
     """The calls that ended between each note and the next, but for the hosts that it names."""
-    print(f"{'at s':>7} {'':44}{'slowest, ms':>48}{'p99':>8}{'fetched':>10}{'relayed':>10}")
+    print(f"{'at s':>7} {'':44}{'slowest, ms':>56}{'p99':>8}{'fetched':>10}{'relayed':>10}")
     print(f"{'':52}" + "".join(f"{title:>8}" for title in [*COLUMNS, "sealed"])
           + f"{'a second':>10}{'a second':>10}  errors")
     notes = history.distinct_notes()

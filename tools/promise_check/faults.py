@@ -1,6 +1,9 @@
 """Faults that a host can do to itself. Every host plays its part of one seeded schedule."""
+import json
 import random
+import select
 import shutil
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -12,6 +15,9 @@ SLOT_S = 7
 PAUSE_S = 1.5  # Three leases.
 CUT_S = 3  # Past a call's deadline.
 OUTAGE_S = 35
+ABSENCE_S = 3  # For so long a silent server is awaited, before its shards are rebuilt.
+ROLLING_S = 28
+TURN_PORT = 7491
 Fault = Callable[[Machine, str, int], None]
 Card = tuple[Fault, str, bool]  # A role, and whether every process of it is hit at once.
 
@@ -42,6 +48,57 @@ def pause(machine: Machine, role: str, number: int, seconds: float = PAUSE_S) ->
 
 def long_pause(machine: Machine, role: str, number: int) -> None:
     pause(machine, role, number, OUTAGE_S)
+
+
+def short_absence(machine: Machine, role: str, number: int) -> None:
+    pause(machine, role, number, ABSENCE_S - 0.5)
+
+
+def long_absence(machine: Machine, role: str, number: int) -> None:
+    pause(machine, role, number, ABSENCE_S + 1)
+
+
+def pause_in_turn(machine: Machine, role: str, number: int) -> None:
+    """Each falls silent while the one before it is catching up."""
+    time.sleep(number * 0.9)
+    pause(machine, role, number, 0.8)
+
+
+def loss_in_an_absence(machine: Machine, role: str, number: int) -> None:
+    """Server 1 crashes while server 0 is awaited."""
+    lose_at = time.monotonic() + 2
+    if number == 0:
+        time.sleep(1)
+        short_absence(machine, role, number)
+    elif number == 1 and machine.is_restored() and time.monotonic() < lose_at:
+        time.sleep(max(0, lose_at - time.monotonic()))
+        kill(machine, role, number)
+    elif number == 1:
+        machine.note(f"SKIPPED kill {role} on {machine.name}")
+
+
+def rolling_restart(machine: Machine, role: str, number: int) -> None:
+    """Each restarts as soon as the one before it has started, and `ok-to-stop` agrees."""
+    hosts, end = machine.layout.hosts(role), time.monotonic() + ROLLING_S - 2
+    with socket.socket(type=socket.SOCK_DGRAM) as turns:
+        turns.bind((machine.name, TURN_PORT))
+        has_turn = number == 0 or select.select([turns], [], [], ROLLING_S - 3)[0]
+        wait = f"--wait={max(1, int(end - time.monotonic()))}"
+        if not has_turn or machine.run("fairfetch", "ok-to-stop", str(number), wait).returncode:
+            return machine.note(f"SKIPPED restart {role} on {machine.name}")
+        restart(machine, role, number)
+        if number + 1 < len(hosts):
+            turns.sendto(b"", (hosts[number + 1], TURN_PORT))
+
+
+def slow_link(machine: Machine, role: str, number: int) -> None:
+    """What the host sends to the others crawls, behind a queue of 0.4 s."""
+    other = machine.layout.clock
+    device = json.loads(machine.run("ip", "-json", "route", "get", other).stdout)[0]["dev"]
+    queue = ["dev", device, "root", "tbf", "rate", "8mbit", "burst", "128k", "latency", "400ms"]
+    subprocess.run(["tc", "qdisc", "add", *queue], check=True)
+    time.sleep(CUT_S)
+    subprocess.run(["tc", "qdisc", "delete", *queue], check=True)
 
 
 def restart(machine: Machine, role: str, number: int) -> None:
@@ -140,12 +197,17 @@ FAULTS = {
     + on_one([bounce], "agent"),
     "agents": on_one([bounce, restart, kill], "agent") + on_all([bounce, restart], "agent"),
     "losses": on_all([lose_two], "server") + on_one([pause], "server", "agent"),
+    "absences": on_one([short_absence, long_absence] * 2, "server")
+    + on_all([pause_in_turn, loss_in_an_absence, rolling_restart], "server"),
+    "slow": on_one([slow_link], "server", "agent", "controller"),
     "etcd": on_one([empty_disk, old_disk], "etcd"),
     "outages": on_all([long_pause], "controller", "etcd", "agent"),
     "network": on_one(PARTITIONS, "server", "agent", "controller")
     + on_one([partition("cut_from_agents", True, True, "agent")], "server"),
     "clocks": on_one([step_clock], "server", "agent", "controller"),
 }
+LASTS_LONGER_S: dict[Fault, float] = {
+    long_pause: OUTAGE_S, rolling_restart: ROLLING_S, long_absence: 2, loss_in_an_absence: 2}
 
 
 def play(machine: Machine, groups: list[str], seed: int, rounds: int) -> None:
@@ -164,7 +226,7 @@ def play(machine: Machine, groups: list[str], seed: int, rounds: int) -> None:
             elif machine.name == hosts[number]:
                 inject(machine, fault, role, number, slot)
             replaces_etcd = (fault, role, everywhere) in FAULTS["etcd"]
-            slot += SLOT_S + (OUTAGE_S if fault is long_pause else 2 * SLOT_S * replaces_etcd)
+            slot += SLOT_S + LASTS_LONGER_S.get(fault, 2 * SLOT_S * replaces_etcd)
     time.sleep(max(0, slot - time.monotonic()))
 
 

@@ -7,6 +7,8 @@
 #include <thread>
 
 #include "jobs.h"
+#include "restoring.h"
+#include "training.h"
 
 namespace promise {
 namespace {
@@ -40,7 +42,7 @@ std::atomic<bool> stopping = false;  // NOLINT: a signal handler sets it.
 // Detaches when it ends.
 class Attached : public Session {
  public:
-  Attached(Record& to, Options options) : Session{to} {
+  Attached(Record& to, Options options) : Session{to, options.job.node, options.shared} {
     if (options.no_prefetch) options.job.prefetch = FF_PREFETCH_OFF;
     if (options.readahead) options.job.prefetch = FF_PREFETCH_READAHEAD;
     require(call([&] { return ff_attach(&options.job, &job); }));
@@ -78,6 +80,8 @@ void create_or_audit(Record& record, const Options& options) {
       ff_region* handle = nullptr;
       require(ff_create(session.job, (options.shared + suffix).c_str(), &shared, &handle));
     }
+    Trainer::create_tables(session);
+    Restorer::create_tables(session);
   }
   if (options.create_sealed != 0) {
     require(worker.publish(options.sealed, {nullptr, kSealed, options.create_sealed}, kSealedValue,
@@ -90,6 +94,8 @@ void create_or_audit(Record& record, const Options& options) {
   worker.audit(session.shared);
   worker.audit(session.sealed);
   for (const Region& region : {session.rows, session.counters}) RowWorker(session).audit(region);
+  Trainer(session).audit();
+  Restorer(session).audit();
 }
 
 void record_stats(Session& session) {
@@ -147,6 +153,8 @@ void run(const Options& options) {
   Worker::steps();
   RowWorker::steps();
   JobWorker::steps();
+  Trainer::steps();
+  Restorer::steps();
   std::vector<std::jthread> small_jobs;
   small_jobs.reserve(options.small_jobs.size());
   for (const std::string& thread : options.small_jobs) {
@@ -203,6 +211,8 @@ std::function<void()> bind(const std::string& name, Session& session) {
 std::function<void()> make_step(const std::string& name, Session& session) {
   if (name == "forks") return [&session] { use_workers(session); };
   if (JobWorker::steps().contains(name)) return bind<JobWorker>(name, session);
+  if (Trainer::steps().contains(name)) return bind<Trainer>(name, session);
+  if (Restorer::steps().contains(name)) return bind<Restorer>(name, session);
   return Worker::steps().contains(name) ? bind<Worker>(name, session)
                                         : bind<RowWorker>(name, session);
 }

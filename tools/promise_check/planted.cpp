@@ -1,6 +1,7 @@
 // Preloaded into the client, this breaks the promise that $PLANT names. See test_planted.py.
 #include <dlfcn.h>
-#include <fairfetch/fairfetch.h>
+#include <fairfetch/bags.h>
+#include <fairfetch/snapshots.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -8,6 +9,7 @@
 #include <map>
 #include <random>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 namespace {
@@ -63,4 +65,34 @@ ff_status ff_inherit(ff_job* job) {
   const char* planted = std::getenv("PLANT");  // NOLINT(concurrency-mt-unsafe)
   const bool is_planted = planted != nullptr && std::string_view(planted) == "nothing inherited";
   return is_planted ? FF_OK : real(ff_inherit, "ff_inherit")(job);
+}
+
+ff_status ff_step_bags(const ff_step* steps, const ff_bags* bags, size_t count) {
+  const auto take = real(ff_step_bags, "ff_step_bags");
+  if (strikes("step lost")) return FF_OK;
+  if (strikes("step repeated")) take(steps, bags, 1);
+  std::vector<ff_step> changed(steps, steps + count);
+  if (strikes("state left out")) {
+    changed[0].rule = FF_SGD;
+    changed[0].state = nullptr;
+    changed[0].learning_rate = 1;
+  }
+  if (!strikes("step in two calls")) return take(changed.data(), bags, count);
+  take(steps, bags, 1);
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  return take(steps + 1, bags + 1, count - 1);
+}
+
+ff_status ff_pool_rows(const ff_pooling* parts, size_t count) {
+  std::vector<ff_pooling> changed(parts, parts + count);
+  const ff_bags& bags = parts[0].bags;
+  std::vector<std::uint32_t> starts(bags.starts, bags.starts + bags.count + 1);
+  if (strikes("row left out of a sum")) --starts.back();
+  changed[0].bags.starts = starts.data();
+  if (!std::ranges::is_sorted(starts)) changed[0] = parts[0];
+  return real(ff_pool_rows, "ff_pool_rows")(changed.data(), count);
+}
+
+ff_status ff_restore(const ff_restore_part* parts, size_t count) {
+  return strikes("nothing restored") ? FF_OK : real(ff_restore, "ff_restore")(parts, count);
 }

@@ -1,43 +1,26 @@
 """One function for each promise. Each returns its violations, in words."""
 import re
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from signal import SIGBUS
 
 import numpy as np
 
-from counters import SUM_BITS, Timeline, is_a_sum
+from calls import SHOWN, answered, may_apply, registers, shown
+from counters import wrong_counts
 from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, FULL, HINTED, KEPT, LOST, MODEL, NAMES,
-                    NOT_FOUND, OK, PENDING, READ, ROWS, SEALED, SEALED_VALUE, SECOND, SHARED,
-                    SHARED_HIT, TICK, TIMEOUT, UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array, History,
-                    is_client)
+                    NOT_FOUND, OK, PENDING, POOLED, READ, RESTORE, ROWS, SEALED, SEALED_VALUE,
+                    SECOND, SHARED, SHARED_HIT, STEPPED, TABLE_SPACES, TICK, TIMEOUT, TWINS,
+                    UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array, History, is_client)
+from table_promises import TABLE_PROMISES
 
-SHOWN = 10
 # What a call may take beyond its deadline, on a busy host.
 GRACE_NS = SECOND
-# A fault lasts this long at most, but for an outage.
-FAULT_NS, OUTAGE_NS = 4 * SECOND, 36 * SECOND
-
-
-def shown(history: History, wrong: Array) -> list[str]:
-    indexes = np.flatnonzero(wrong) if wrong.dtype == bool else wrong
-    more = [f"and {len(indexes) - SHOWN} more"] if len(indexes) > SHOWN else []
-    return [history.describe(index) for index in indexes[:SHOWN]] + more
-
-
-def answered(calls: Array) -> Array:
-    return np.asarray(np.isin(calls["kind"], (READ, AUDIT)) & (calls["status"] == OK))
-
-
-def registers(calls: Array) -> Array:
-    return np.asarray(calls["space"].astype("u8") << np.uint64(32) | calls["block"])
-
-
-def may_apply(calls: Array) -> Array:
-    """A batch of rows that meets a lost block may have changed others."""
-    partly = (calls["status"] == LOST) & np.isin(calls["space"], (ROWS, COUNTERS))
-    return np.asarray((calls["kind"] == WRITE)
-                      & (np.isin(calls["status"], (OK, UNKNOWN, PENDING)) | partly))
+# A fault lasts this long at most, but for those named.
+FAULT_S = 4
+LONGER_FAULTS_S = {"long_pause": 36, "rolling_restart": 30, "short_absence": 6, "long_absence": 7,
+                   "loss_in_an_absence": 6}
+# The faults that must fail no call.
+OF_ONE_SERVER = r"(?!slow_link)\S+ server on \S+|rolling_restart every server"
 
 
 class Values:
@@ -46,8 +29,8 @@ class Values:
     def __init__(self, history: History) -> None:
         calls = history.calls
         writes = may_apply(calls)
-        chosen = np.flatnonzero((writes | answered(calls))
-                                & ~np.isin(calls["space"], (SEALED, FRESH, COUNTERS, MODEL, KEPT)))
+        others = SEALED, FRESH, COUNTERS, MODEL, KEPT, *TABLE_SPACES
+        chosen = np.flatnonzero((writes | answered(calls)) & ~np.isin(calls["space"], others))
         register = registers(calls[chosen])
         order = np.lexsort((~writes[chosen], calls["value"][chosen], register))
         self.index = chosen[order]  # By register and value, with the write first.
@@ -103,31 +86,7 @@ def linearizable(history: History) -> list[str]:
 
 def adds(history: History) -> list[str]:
     """A counter holds every acknowledged add, and any that are in doubt, whole and once each."""
-    calls = history.calls
-    index = np.flatnonzero((calls["space"] == COUNTERS) & (may_apply(calls) | answered(calls)))
-    is_torn = calls["value"][index] >> np.uint64(SUM_BITS) != 0
-    found = [f"torn: {text}" for text in shown(history, index[is_torn])]
-    index = index[~is_torn]
-    calls = calls[index]
-    counter, value = np.unique(calls["block"], return_inverse=True)[1], calls["value"]
-    read, add = answered(calls), may_apply(calls)
-    acknowledged = add & (calls["status"] == OK)
-    wrong = {words: np.zeros(read.sum(), bool) for words in ("too little", "too much", "went back")}
-    for start, end in history.clocks(index):
-        least = Timeline(counter, end, start, acknowledged, read).sums(value)
-        wrong["too little"] |= value[read] < least
-        wrong["too much"] |= value[read] > Timeline(counter, start, end, add, read).sums(value)
-        wrong["went back"] |= value[read] < Timeline(counter, end, start, read, read).largest(value)
-    found += [f"{words}: {text}" for words, which in wrong.items()
-              for text in shown(history, index[read][which])]
-    # An add that was doubled could hide behind one in doubt that never took effect.
-    in_doubt = defaultdict(list)
-    for each in np.flatnonzero(add & ~acknowledged):
-        in_doubt[counter[each]].append(int(value[each]))
-    surplus = value - np.bincount(counter, value * acknowledged)[counter]
-    audits = np.flatnonzero((calls["kind"] == AUDIT) & np.isin(counter, list(in_doubt)))
-    odd = [each for each in audits if not is_a_sum(int(surplus[each]), in_doubt[counter[each]])]
-    return found + [f"no sum of its adds: {text}" for text in shown(history, index[odd])]
+    return wrong_counts(history, COUNTERS)
 
 
 def fixed_content(history: History) -> list[str]:
@@ -169,7 +128,7 @@ def deadlines(history: History) -> list[str]:
         is_name = process["space"] == NAMES
         single &= (process["count"] == 1) & ~(is_name & (process["kind"] == WRITE))
         # A call on byte ranges has an entry of its own, beside those of its cells.
-        single &= ~np.isin(process["space"], (ROWS, COUNTERS, MODEL, KEPT))
+        single &= ~np.isin(process["space"], (ROWS, COUNTERS, MODEL, KEPT, *TABLE_SPACES))
         timeouts = 1 + np.where(process["kind"] == CALL, process["block"], 0).astype("i8")
         late.append(single & (taken > timeouts * history.deadline_ns + GRACE_NS))
     return shown(history, np.concatenate(late))
@@ -179,7 +138,8 @@ def recovery(history: History) -> list[str]:
     """Once faults end, every block can be read, copies are restored, and no daemon has died."""
     calls = history.calls
     audit = calls["kind"] == AUDIT
-    used = (calls["kind"] == WRITE) & np.isin(calls["space"], (SHARED, ROWS, COUNTERS))
+    lasting = SHARED, ROWS, COUNTERS, *TABLE_SPACES
+    used = (calls["kind"] == WRITE) & np.isin(calls["space"], lasting)
     missed = np.setdiff1d(registers(calls[used]), registers(calls[audit]))
     return (shown(history, audit & (calls["status"] != OK))
             + ([f"{len(missed)} written blocks were not audited"] if len(missed) else [])
@@ -187,14 +147,14 @@ def recovery(history: History) -> list[str]:
 
 
 def fault_periods(history: History,
-                  kind: str = r"\S+ server on \S+") -> tuple[list[tuple[float, float]], ...]:
+                  kind: str = OF_ONE_SERVER) -> tuple[list[tuple[float, float]], ...]:
     """Those in which one fault of this kind is alone, and the others."""
-    faults = [(time, time + (OUTAGE_NS if "long_pause" in text else FAULT_NS), text)
+    faults = [(time, time + SECOND * LONGER_FAULTS_S.get(text.split()[1], FAULT_S), text)
               for time, text in history.distinct_notes() if re.match(r"FAULT (?!none)", text)]
     lone, others = list[tuple[float, float]](), list[tuple[float, float]]()
     for start, end, text in faults:
         overlapping = sum(other[0] < end and start < other[1] for other in faults)
-        is_lone = overlapping == 1 and re.fullmatch(f"FAULT {kind}", text)
+        is_lone = overlapping == 1 and re.fullmatch(f"FAULT (?:{kind})", text)
         (lone if is_lone else others).append((start, end))
     return lone, others
 
@@ -284,6 +244,15 @@ def faults_ran(history: History) -> list[str]:
     return [text for _, text in history.notes if text.startswith("BOTCHED")]
 
 
+def tables_ran(history: History) -> list[str]:
+    """No promise: a run that trains tables is void unless it also pools, saves and restores."""
+    done = history.calls[history.calls["status"] == OK]
+    kinds = {"pooled lookup": POOLED, "snapshot": TWINS, "restore": RESTORE}
+    trains = np.any((done["space"] == STEPPED) & (done["kind"] == WRITE))
+    return [f"no {words} was checked" for words, kind in kinds.items()
+            if trains and kind not in done["kind"]]
+
+
 def losses_ran(history: History) -> list[str]:
     """No promise: a run that loses two servers is void unless rows were then reported as lost."""
     calls = history.calls[history.calls["status"] == LOST]
@@ -295,7 +264,7 @@ def losses_ran(history: History) -> list[str]:
 
 def promises_for(history: History) -> Sequence[Callable[[History], list[str]]]:
     """After two losses at once, data may be gone. No answer may be wrong even then."""
-    always = [linearizable, adds, fixed_content, deadlines, faults_ran]
+    always = [linearizable, adds, fixed_content, *TABLE_PROMISES, deadlines, faults_ran, tables_ran]
     if any(text.startswith("FAULT lose_two") for _, text in history.notes):
         return always + [losses_ran]
     return always + [nothing_lost, recovery, failover, reattachment, workers, hints, paging,

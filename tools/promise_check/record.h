@@ -32,7 +32,12 @@ inline constexpr std::uint32_t kCounters = 5;  // A write's value is what it add
 // The client knows what these two must hold, and a right read has the value kSealedValue.
 inline constexpr std::uint32_t kModel = 6;  // A private region of byte ranges.
 inline constexpr std::uint32_t kKept = 7;   // A sealed region that has been replaced.
-inline constexpr std::uint32_t kFirstPrivate = 8;
+// In these four, `block` is a table's number and a row's: see row_entry.
+inline constexpr std::uint32_t kStepped = 8;    // A write's value is the amount of its gradient.
+inline constexpr std::uint32_t kStates = 9;     // The states of those rows, which are only read.
+inline constexpr std::uint32_t kRestored = 10;  // A restore writes an earlier value again.
+inline constexpr std::uint32_t kRestoredStates = 11;
+inline constexpr std::uint32_t kFirstPrivate = 12;
 
 inline constexpr std::uint64_t kSealedValue = 1;
 inline constexpr std::uint64_t kGarbage = ~std::uint64_t{0};
@@ -62,6 +67,12 @@ enum class Kind : std::uint8_t {
   kHinted = 8,      // A run of hinted blocks has arrived with no read.
   kWorker = 9,      // A forked worker has ended, with the wait status `value`.
   kSharedHit = 10,  // A worker found a block in the cache that its parent had read.
+  kInBag = 11,      // A row of the next pooled sum.
+  kPooled = 12,     // The sum of the `count` rows before it.
+  kTwins = 13,      // By how much a row differs from its twin in a snapshot.
+  kSnapshot = 14,   // These three calls take as long as they make progress.
+  kCheckpoint = 15,
+  kRestore = 16,
 };
 
 struct Entry {
@@ -76,6 +87,21 @@ struct Entry {
   std::uint16_t unused = 0;
 };
 static_assert(sizeof(Entry) == 40);
+
+inline Entry row_entry(Kind kind, std::uint32_t space, std::size_t table, std::uint64_t row,
+                       std::uint64_t value) {
+  return {0, 0, value, space, static_cast<std::uint32_t>(table << 20 | row), 1, kind};
+}
+
+inline std::vector<Entry> with_outcome(std::vector<Entry> entries, ff_status status,
+                                       std::int64_t start_ns, std::int64_t end_ns) {
+  for (Entry& entry : entries) {
+    entry.start_ns = start_ns;
+    entry.end_ns = end_ns;
+    entry.status = static_cast<std::uint8_t>(status);
+  }
+  return entries;
+}
 
 inline std::int64_t now_ns() {
   timespec time{};
@@ -107,6 +133,7 @@ class Record {
   [[nodiscard]] const std::string& path() const { return path_; }
 
   void add(const Entry& entry) { put({entry, reserve(1)}); }
+  void add(std::span<const Entry> entries) { put(entries, reserve(entries.size())); }
   off_t reserve(std::size_t entries) {
     return size_.fetch_add(static_cast<off_t>(entries * sizeof(Entry)));
   }

@@ -15,7 +15,9 @@ Array = NDArray[Any]
 STORED = [("start", "i8"), ("end", "i8"), ("value", "u8"), ("space", "u4"), ("block", "u4"),
           ("count", "u4"), ("kind", "u1"), ("status", "u1"), ("host", "u2")]
 READ, WRITE, AUDIT, CALL, TICK, STATS, CONTROL, HINTED, WORKER, SHARED_HIT = range(1, 11)
+IN_BAG, POOLED, TWINS, SNAPSHOT, CHECKPOINT, RESTORE = range(11, 17)
 SHARED, SEALED, NAMES, FRESH, ROWS, COUNTERS, MODEL, KEPT = range(8)
+TABLE_SPACES = STEPPED, STATES, RESTORED, RESTORED_STATES = range(8, 12)
 SEALED_VALUE = 1
 STATUSES = ["OK", "PENDING", "INVALID", "NOT_FOUND", "EXISTS", "DENIED", "OUT_OF_RANGE",
             "READ_ONLY", "FULL", "LIMIT", "UNAVAILABLE", "TIMEOUT", "WRITE_UNKNOWN", "DATA_LOST",
@@ -161,7 +163,8 @@ class History:
     def describe(self, index: int) -> str:
         call = self.calls[index]
         verb = {READ: "read", WRITE: "write", AUDIT: "audit", CALL: "call", CONTROL: "control call",
-                WORKER: "worker"}[call["kind"]]
+                WORKER: "worker", IN_BAG: "row in a bag", POOLED: "sum", TWINS: "twins' difference",
+                SNAPSHOT: "snapshot", CHECKPOINT: "checkpoint", RESTORE: "restore"}[call["kind"]]
         times = [(t[index] - self.origin) / SECOND for t in (self.earliest, self.latest)]
         return (f"{verb} {call['space']}/{call['block']} = {call['value']:x} "
                 f"{STATUSES[call['status']]} on {self.hosts[call['host']].name} "

@@ -7,7 +7,6 @@ namespace {
 
 constexpr std::size_t kMostRanges = 4096;
 constexpr std::size_t kMostBytes = 1 << 20;
-constexpr std::size_t kBlocksPerTimeout = 256;
 constexpr std::uint64_t kMostAdded = 1 << 24;
 constexpr std::uint64_t kModelBlocks = 512;
 constexpr std::uint64_t kWatchedRows = 4;
@@ -117,7 +116,7 @@ ff_status RowWorker::call(const Ranges& ranges, const Function& function) {
   for (const std::uint64_t offset : ranges.offsets) {
     blocks += (offset % FF_BLOCK_SIZE + ranges.length - 1) / FF_BLOCK_SIZE + 1;
   }
-  return session_.call(function, Kind::kCall, blocks / kBlocksPerTimeout);
+  return session_.call(function, Kind::kCall, extra_timeouts(blocks));
 }
 
 ff_status RowWorker::gather(const Region& region, Ranges& ranges) {

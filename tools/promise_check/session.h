@@ -21,8 +21,13 @@ inline void require(ff_status status) {
   if (status != FF_OK) throw std::runtime_error(ff_last_error());
 }
 
+// A batch gets another timeout for each 256 blocks.
+inline std::uint64_t extra_timeouts(std::uint64_t blocks) { return blocks / 256; }
+
 struct Session {
   Record& record;
+  std::uint32_t node = 0;
+  std::string prefix;  // Of the names of the tables that all nodes use.
   ff_job* job = nullptr;
   Region shared;
   Region sealed;
@@ -42,6 +47,29 @@ struct Session {
     const Record::Open open = record.begin(kind, 0, extra_timeouts);
     const ff_status status = function();
     record.end(open, status);
+    return status;
+  }
+
+  // Gives an entry for each row, with the value that `value_at` finds, or one for a failure.
+  template <typename Function, typename ValueAt>
+  std::vector<Entry> read_rows(std::uint32_t space, std::size_t table,
+                               std::span<const std::uint64_t> ids, const Function& read,
+                               const ValueAt& value_at) {
+    const std::int64_t start_ns = now_ns();
+    const ff_status status = call(read, Kind::kCall, extra_timeouts(ids.size()));
+    const std::int64_t end_ns = now_ns();
+    std::vector<Entry> entries;
+    for (std::size_t at = 0; at < (status == FF_OK ? ids.size() : 1); ++at)
+      entries.push_back(row_entry(Kind::kRead, space, table, ids[at], value_at(at)));
+    return with_outcome(std::move(entries), status, start_ns, end_ns);
+  }
+
+  template <typename Function>
+  ff_status write_rows(std::vector<Entry> entries, const Function& write, Kind kind = Kind::kCall) {
+    const std::uint64_t timeouts = extra_timeouts(entries.size());
+    Record::Batch batch = record.begin(std::move(entries));
+    const ff_status status = call(write, kind, timeouts);
+    record.end(std::move(batch), status, now_ns());
     return status;
   }
 

@@ -14,9 +14,11 @@ import numpy as np
 import host
 import promises
 from machine import Layout, Machine
-from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, HINTED, LOST, OK, PENDING, READ, ROWS,
-                    SEALED, SHARED, SHARED_HIT, STATS, STORED, TICK, TIMEOUT, UNAVAILABLE, UNKNOWN,
-                    WORKER, WRITE, Clock, History, Host, PagingRun)
+from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, HINTED, IN_BAG, LOST, OK, PENDING,
+                    POOLED, READ, RESTORED, ROWS, SEALED, SHARED, SHARED_HIT, STATES, STATS,
+                    STEPPED, STORED, TICK, TIMEOUT, TWINS, UNAVAILABLE, UNKNOWN, WORKER, WRITE,
+                    Clock, History, Host, PagingRun)
+from table_promises import TABLE_PROMISES
 
 MS = 10**6
 SKEWS_MS = [1000, 1070]  # Each host's clock, when the reference reads 0. Probes take 2 ms.
@@ -95,6 +97,44 @@ RIGHT_SUMS = {
     "two counters": [FIVE, counted(WRITE, 3, 0, 10, block=16), counted(READ, 5, 20, 21),
                      counted(READ, 3, 30, 31, block=16)],
 }
+row, state, restored = (functools.partial(call, space=each) for each in (STEPPED, STATES, RESTORED))
+STEP, STEP_IN_DOUBT = row(WRITE, 3, 0, 10), row(WRITE, 7, 0, 10, UNKNOWN)
+SAVED, CHANGED = restored(WRITE, 1, 0, 5), restored(WRITE, 2, 10, 15)
+RESTORE = restored(WRITE, 1, 20, 30)
+
+
+def pooled(total: int, *rows: int) -> list[Call]:
+    entry = row(POOLED, total, 20, 21)
+    return [*(row(IN_BAG, 0, 20, 21, block=each) for each in rows),
+            (*entry[:5], len(rows), *entry[6:])]
+
+
+# Each history of tables, with the one check that must fail.
+TABLES = {
+    "a step": ("", [STEP, row(AUDIT, 3, 20, 21), state(AUDIT, 9, 22, 23)]),
+    "a step twice": ("steps", [STEP, row(READ, 6, 20, 21)]),
+    "a state without its step": ("states", [STEP, state(READ, 0, 20, 21)]),
+    "a state behind its row": ("states", [STEP_IN_DOUBT, row(READ, 7, 20, 21),
+                                          state(READ, 0, 22, 23)]),
+    "a state before its row": ("", [STEP_IN_DOUBT, state(READ, 0, 18, 19), row(READ, 7, 20, 21)]),
+    "a step in the state alone": ("states", [STEP_IN_DOUBT, row(AUDIT, 0, 20, 21),
+                                             state(AUDIT, 49, 22, 23)]),
+    "sums": ("", [STEP, *pooled(6, 0, 0, 1), *pooled(0), *pooled(3, 1, 0)]),
+    "a stale sum": ("pooled_lookups", [STEP, *pooled(0, 1, 0)]),
+    "a sum behind a read": ("pooled_lookups", [STEP_IN_DOUBT, row(READ, 7, 12, 13), *pooled(0, 0)]),
+    "a row summed twice": ("pooled_lookups", [STEP, *pooled(6, 0, 1)]),
+    "half a step in a snapshot": ("snapshots", [STEP, row(TWINS, 3, 5, 21)]),
+    "half a failed step in a snapshot": ("", [STEP_IN_DOUBT, row(TWINS, 7, 5, 21),
+                                              state(TWINS, 49, 5, 21)]),
+    "a restore": ("", [SAVED, CHANGED, RESTORE, restored(READ, 2, 25, 26),
+                       restored(READ, 1, 27, 28), restored(READ, 1, 40, 41)]),
+    "a row from before a restore": ("restores", [SAVED, CHANGED, RESTORE,
+                                                 restored(READ, 2, 35, 36, host=1)]),
+    "a saved row before its restore": ("restores", [SAVED, CHANGED, RESTORE,
+                                                    restored(READ, 1, 16, 17)]),
+    "a failed restore that replaces a write": (
+        "restores", [restored(WRITE, 1, 0, 5, UNKNOWN), CHANGED, restored(READ, 1, 20, 21)]),
+}
 
 
 class CheckerTest(unittest.TestCase):
@@ -107,6 +147,17 @@ class CheckerTest(unittest.TestCase):
         for name, calls in (WRONG_SUMS | RIGHT_SUMS).items():
             with self.subTest(name):
                 self.assertEqual(bool(promises.adds(history(*calls))), name in WRONG_SUMS)
+
+    def test_each_wrong_history_of_tables_fails_its_own_check(self) -> None:
+        for name, (check, calls) in TABLES.items():
+            with self.subTest(name):
+                failed = [each.__name__ for each in TABLE_PROMISES if each(history(*calls))]
+                self.assertEqual(failed, check.split())
+
+    def test_a_rolling_restart_fails_no_call(self) -> None:
+        refused = call(READ, 0, 20_000, 22_000, TIMEOUT)
+        run = history(refused, faults=("rolling_restart every server",))
+        self.assertTrue(promises.failover(run))
 
     def test_a_lost_row_may_be_refused_but_is_never_zeros(self) -> None:
         def violated(*calls: Call) -> list[str]:
