@@ -5,9 +5,24 @@
  *
  * Checked: a write is acknowledged only once two running servers have it, and every full copy, also
  * one that a merge made, has the last acknowledged write.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * Every server learns of a map at once: reconfiguration.pml has old maps, leases and retries.
+ *
+ * The rules, of which it checks 2 and 3:
+ * 1. The map marks a server that falls silent as *awaited*, unless it was seen to crash, or is
+ *    drained or forgotten. Any controller ends that `absence_ms` after it saw the mark, or after
+ *    the server last said that it is saving or loading. Once the server says that its save is on
+ *    its disk, the map names a longer wait.
+ * 2. A fill is *put off* while its first base is awaited and was a full copy until it went down,
+ *    and any other base is up or awaited too. The backup takes writes as always, and pulls nothing.
+ *    No safety rule depends on when a fill runs.
+ * 3. Each pull lists the backup's next 64 blocks, with their versions and checksums. The source
+ *    leaves out a block only if both match, both ends have just checked its bytes, the backup's is
+ *    not doubtful, and none of its writes belongs to an open call.
+ * 4. A server that keeps a shard's segments only in an awaited one's place fetches none of an
+ *    earlier seal, until a `sync` waits for it. Nor does a shard's third keeper while its group is
+ *    rebuilding shards that have one copy.
  */
 #define WRITES 3
 #define NONE 3

@@ -5,7 +5,23 @@
  *
  * Checked: no change takes effect once a read has been answered without it, or over another head
  * than it was decided on.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A call whose reply is lost must take effect at most once, and never after its caller has been
+ * told that it failed.
+ * 1. A change carries its caller's deadline, which the controller checks after it has read etcd.
+ *    The commit is on condition that nothing else has been committed since that read.
+ * 2. A change that users see is *announced* by a commit before it. A controller that finds an
+ *    announcement answers nothing until the next commit, and after 100 ms makes one itself. So no
+ *    change takes effect after the catalog was seen without it. A full etcd takes only deletions.
+ *    So an announcement leaves a copy of its head, its *guard*, and the change is on condition of
+ *    that copy. Whatever rewrites the head deletes the guard, and so does a controller that must
+ *    answer while etcd is full.
+ * 3. A caller that gets no answer waits until its call has expired, and only then tries another
+ *    controller. If the change fails in doubt, the caller asks for an empty commit, which voids one
+ *    that is held up.
+ * 4. A creation waits, for two leases at most, until the servers know of the deletions whose room
+ *    it may need.
  */
 #define HEADS 7
 #define NONE 0

@@ -6,6 +6,20 @@
  * Checked: a write is expanded only with its own batch's vectors, and none is refused for ever.
  * Each WITHOUT_ macro takes out one rule of src/agent/sent_vectors.h or src/server/bag_vectors.cpp,
  * and the check must then fail.
+ *
+ * The rules:
+ * 1. A program's batch may begin with vectors, and its steps then give each row a list of those
+ *    whose sum is its gradient. The agent sends the vectors to a server ahead of the first write
+ *    that uses them, on the same lane, under a new id that each such write names.
+ * 2. A server keeps each link's latest vectors of each tenant, and may forget them at any time. A
+ *    write holds on to its vectors from when it arrives, and all the rules of writes apply to it.
+ * 3. A write whose id the server lacks is refused whole, to be tried again. After any such refusal
+ *    the agent sends the vectors anew, as it does to a server that a block has moved to.
+ * 4. A write may not expand to more than a program could have sent as rows, nor add up more than 64
+ *    vectors for one row.
+ * 5. The primary passes a vector on to each backup once, with the first row that needs it there. A
+ *    row that would need several new ones goes as its resulting bytes. A backup keeps the vectors
+ *    of a link's last 8 batches, and for 4 leases at most. If it lacks one, it misses the block.
  */
 #define WRITES 4
 #define VECTORS WRITES

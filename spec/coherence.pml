@@ -7,10 +7,45 @@
  * the server's note of the sharer and the invalidations.
  *
  * Checked: a read never returns a value older than the last write acknowledged before it began.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * Clocks are abstract. A lease has a number, and they run out in order. The agent counts from its
  * request, less a margin, so each lease runs out at the agent before it does at the server.
+ *
+ * The rules of reads:
+ * 1. An agent counts a lease from when it asked, less 2% for clock drift, and uses it no longer
+ *    than its permit (permits.pml). A server grants one only to an agent whose map is at least as
+ *    new as its own.
+ * 2. A cached block is good only while the agent holds leases from both copies. A program checks
+ *    that after it has copied the block, by the agent's clock, and then checks that the cache entry
+ *    has not changed.
+ * 3. The primary notes the sharer before it reads the block, and refuses a writable block if the
+ *    sharer's link has closed. It may take others for sharers too.
+ * 4. Invalidations and grants share the demand lane, so a grant can't overtake an invalidation. An
+ *    answer on the bulk lane can be overtaken, so an invalidation voids the block's requests there,
+ *    and a block that is being written there is not cached.
+ * 5. When its link to a primary closes, the agent drops that server's writable blocks. It drops a
+ *    shard's by raising a number that programs check after the leases.
+ * 6. The agent reads the clock after it has taken a request. An answer that makes it no sharer,
+ *    such as "lost", goes only to the reads that came before the request was sent.
+ *
+ * The rules of pieces:
+ * 1. One message asks a server for pieces of many blocks. The asker becomes a sharer of each whole
+ *    block, and an invalidation ends all of that block's cached pieces. A program may ask for rows
+ *    that it is about to change as *uncached*. They make no sharer and reach no cache, and all the
+ *    other rules hold for them.
+ * 2. A program wrote the list of pieces, so the server refuses the whole message unless each lies
+ *    within its block, its region and the map's shards, and their lengths add up to what the agent
+ *    admitted.
+ * 3. An answer goes to the read that asked for it if the agent holds both leases when it arrives.
+ *    It is cached only if its block has not been invalidated since the request. Other reads of the
+ *    piece take it from the cache, or ask again.
+ * 4. A server derives a sum for each 128 bytes from a block that has passed its writer's checksum,
+ *    and the agent checks the pieces against those. A primary keeps them through a write only if
+ *    the bytes that it builds on match theirs. A backup drops them, since nobody reads its copy of
+ *    a writable block.
+ *
+ * Those of writes are in reconfiguration.pml.
  */
 #define WRITES 2
 #define LEASES 2

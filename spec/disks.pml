@@ -4,8 +4,41 @@
  * leaves out is draining, or has a failing disk and goes on trying to write.
  *
  * Checked: once `sync` has returned, three disks have a copy that a loss of power would leave whole.
- * Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  * searches.pml and synced_names.pml have the other rules.
+ *
+ * A *segment* is a region's blocks in one shard and one range: about 4 MiB, and one file. A shard's
+ * *keepers* are its primary and its backup if they are up, and then other servers of its group
+ * until there are three, on other hosts and racks where it has them, and more often large ones. A
+ * failing disk is passed over if a sound one can take its place. The map alone says who they are.
+ * Sealed bytes never change, and files are named by the region's id and random key, so any copy
+ * that passes its checksums is as good as any other.
+ *
+ * The rules, of which it checks 2 to 4:
+ * 1. The catalog numbers each seal, and the controllers tell each server of those in its bands. A
+ *    keeper writes each of its shards' segments, from its memory or from any server that has it.
+ *    Those transfers share the link as rebuilding does. One that only replaces an awaited keeper
+ *    puts off those of earlier seals.
+ * 2. A file is synced before it gets its name, and counts as kept only once its folder has been
+ *    synced. One that a server finds when it starts counts only once it has been read and checked,
+ *    and the folder synced again. It is served even if that sync fails.
+ * 3. Each heartbeat says up to which seal the server's disk has all that its map asks of it. `sync`
+ *    returns once every keeper has said so under the current map.
+ * 4. A server that is no longer a keeper deletes a file only once every keeper has said that it has
+ *    it, under the map that this server still has.
+ * 5. A shard that has lost its copies is reset as always. Its copies then load its segments, from
+ *    their own disks or from any other server. A missing block of such a shard reads as zeros only
+ *    once its whole segment has been loaded.
+ * 6. The same holds for the segments that a save has left out, and until they are loaded the server
+ *    fills no other copy of their shard, and puts off its own fill. If no copy of one is found, its
+ *    blocks count as damaged.
+ * 7. While no full copy of a shard is up and no merge can finish, nodes also ask its first keeper
+ *    for sealed blocks. That server keeps them apart from its own shards, and drops them when it
+ *    needs the room, be it for other such blocks.
+ * 8. The map says of each disk whether it is failing, whether a drain has emptied it, and how often
+ *    files have turned up on it. Any change makes every server look again for what it had found
+ *    lost. A failing disk gives up what it kept for others, and counts as sound again once it has
+ *    written its own share of all that was sealed before its last failure.
  */
 #define EPOCHS 3
 #define ALL 15

@@ -6,7 +6,17 @@
  *
  * Checked: an open version is freed only by the operator, and only while its agent is away or knows
  * nothing of it.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A node stores its hold on a sealed version only once that is replaced. The version is freed when
+ * no record holds it, and each node that may have it open has stored its holds since the
+ * replacement. A controller on the same host does that for a dead agent, from a file. Elsewhere,
+ * after `reap_after_ms`, such a version is *doubted*: it stays until the node speaks again, or an
+ * operator deletes it. A call that lacks its room is refused. So is one that a paused agent may
+ * hold, once the node has been absent for that long. If an agent starts without its predecessor's
+ * files, on the same host or another, every older region is doubted once it is replaced. The node's
+ * record names the predecessor's machine and boot, and only a start on that machine in another boot
+ * ends the doubt.
  */
 bool is_open = true, agent_knows = true, agent_runs = true;
 /* Where the last agent started, and which machines have rebooted since one started there. */

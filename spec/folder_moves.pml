@@ -6,7 +6,12 @@
  *
  * Checked: those records always put every region in the folder where it would be if each renaming
  * changed all names in one step.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A folder's renaming is one numbered *move*, in a commit of its own, however many regions it has.
+ * A region's name is its stored one, as changed by each move that came after it got that name.
+ * Controllers then store the new names between other changes, and erase the moves in their order,
+ * each once no record needs it. Nothing waits for that.
  */
 #define REGIONS 3
 #define MOVES 3

@@ -5,7 +5,12 @@
  * heard. Any other could not be told from a reboot.
  *
  * Checked: nothing is freed while the program runs, and after a plain reboot nothing is kept.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * These add to the rules of doubts.pml. An exact image of a machine has its name too. So a start in
+ * another boot is registered only once the last agent has ended, has been silent for 2 s, or is
+ * heard again. If it is heard, its boot is doubted with no machine's name, and no agent in another
+ * boot is told of that boot's private regions.
  */
 bool program_runs = true, has_had_an_image;
 /* The catalog: the last start's boot, and the doubt about boot 0. */

@@ -4,7 +4,12 @@
  * refused for any time. A rival call gives the second name to a third region.
  *
  * Checked: every lookup shows the names as they would be if each change took one step.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A change that is too large for one commit is checked whole, and committed as an *intent*.
+ * Whichever controller finds one commits its steps before anything else, each on condition that
+ * nothing else has been committed since it read etcd. Meanwhile lookups are answered as if the
+ * steps had been taken.
  */
 #define NEW 1
 #define RIVAL 2

@@ -5,10 +5,30 @@
  *
  * Checked: the overwrite is never applied after a write that began after its program's end, and its
  * agent is asked twice at most.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * There is one clock, since the agent's estimate of the server's is never ahead. A write's start and
  * its arrival are one step: one that starts sooner is a successor less often.
+ *
+ * Nobody waits for a killed program's write, so its deadline can't order it before its successor's.
+ * These rules keep it from replacing that. They apply to *overwrites*: writes that set or swap
+ * bytes, or set an optimizer's state.
+ *
+ * 1. The agent reads its clock, finds that the program lives, and sends that time with the write,
+ *    by the server's clock as grants and acknowledgements show it.
+ * 2. The primary notes for each block when the writes that changed it arrived, and from which
+ *    program. It applies an overwrite at once unless another program's has arrived since that time,
+ *    or the shard's epoch has changed since. Those notes are in a table of fixed size. A block that
+ *    it has forgotten counts as changed when the oldest note in its place was made, which can only
+ *    cause a needless question. So can an add or a step in a region that nobody has overwritten for
+ *    100 ms, which is noted once for all the region's blocks.
+ * 3. Otherwise it asks the agent whether the program still lives, and applies the overwrite only if
+ *    it does. Until then the overwrite *holds* the block: other programs' overwrites that arrive
+ *    after the question wait, and ask their own agents meanwhile.
+ * 4. Adds and steps replace nothing, so nobody asks about them, and they pass a hold. The overwrite
+ *    then asks a second time, and that hold stops them too.
+ * 5. A hold ends with its write: at once if the link closes, and about a lease after the agent has
+ *    fallen silent.
  */
 #define LAST_TICK 4
 #define OTHERS 3

@@ -5,9 +5,34 @@
  * Checked: no opening gets the old version once the replacement has returned, or a controller has
  * shown it to anybody. That version is not freed while the node has it open, and is not read once
  * the deletion has returned.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * permits.pml shows that a map comes into force. Here that is one step.
+ *
+ * Opening a region commits nothing, and the map lists no regions. Instead a controller remembers
+ * what each node has opened, and tells the node when that is renamed, given another time, replaced,
+ * grown or deleted.
+ * 1. One controller at most, the node's *lessor*, has its random token in the node's record. When
+ *    the node turns to a controller, that one commits its token, waits for the node's earlier
+ *    openings, and *collects* the list of all that it has open. Any other controller takes the node
+ *    to have every region open, and erases the token before it opens anything for the node, unless
+ *    it listens where the lessor did, in the same boot and network namespace, which shows that the
+ *    lessor has ended.
+ * 2. News covers a range of commits, and a node confirms how far it has heard with no gap. After a
+ *    gap it is collected again, and so learns what it has missed. News that overtakes an opening is
+ *    applied when that ends.
+ * 3. A node opens a name from memory only if it has heard all up to a controller's read of etcd
+ *    less than 2 s ago. A change of a name returns once each node that may know an earlier meaning
+ *    has confirmed, or after those 2 s. An opening, a listing or a refusal that shows a change of
+ *    the last 2 s waits in the same way, for all changes to that tenant's names. So nobody sees an
+ *    old meaning after anybody has seen a new one. The agent shows that time and each change in
+ *    shared memory before it confirms, so `ff_open_cached` follows the same rule with no call.
+ * 4. A deletion or a growth must also reach open handles. If a node has not confirmed it after half
+ *    a lease, a map lists it as a *recall*, and is enforced as a revocation is. A map has 512
+ *    recalls at most. In place of the rest it names a commit, and a node that has not heard that
+ *    far renews no permit.
+ *
+ * doubts.pml has the rules for freeing a replaced version.
  */
 #define NOBODY 2
 #define REPLACED 1

@@ -8,7 +8,19 @@
  * - It is no older than what was settled when it began, and no write that may yet be undone.
  * - No later write of the row is settled unless the reader's session has been invalidated since it asked.
  * - It touches no extent that has been freed.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A lock covers only a server's choice of what to send next, so that no read waits for a thread
+ * that has lost its core. Pieces are then copied with no lock.
+ *
+ * 1. A reader notes the sharer, takes the block's count of changes, copies, and checks that the
+ *    count and the map are still the same. Otherwise it reads again.
+ * 2. A write marks each 128 bytes that it changes as *unsettled*, and only then takes the block's
+ *    sharers. So a reader either sees the mark or is invalidated.
+ * 3. For a piece with an unsettled byte, demand waits until the write has committed, and a prefetch
+ *    is dropped. Any other piece is served at once.
+ * 4. The readers of an extent that was never written become its sharers when it is made.
+ * 5. The server frees memory only after every reader that could have found it has finished.
  */
 #define WRITES 2
 #define READERS 2

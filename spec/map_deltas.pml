@@ -4,7 +4,18 @@
  *
  * Checked: the daemon's map is the one that was stored under its epoch; no more than the window and
  * one message is under way; and once all is quiet, the daemon has the controller's map.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * The rules:
+ * 1. A controller or a peer sends a map as a *delta*: the fields, and the elements of lists, that
+ *    it has seen change since the receiver's epoch. A receiver with no map, or an older one than
+ *    any that the sender has had, gets the whole.
+ * 2. A delta carries a digest of the map that it should make. A receiver that arrives at another
+ *    map discards it, and asks for the whole.
+ * 3. A controller has at most 16 KiB of maps and catalog news under way to each daemon, and 1 MiB
+ *    to all together, and one message more. A ping follows the bytes, and its answer makes room.
+ * 4. What has no room is not queued. The daemon waits in a queue, and then gets one delta to the
+ *    newest map. Permits don't wait for room.
  */
 #define EPOCHS 5
 #define WINDOW 2

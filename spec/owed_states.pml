@@ -3,7 +3,7 @@
  * block. Failures are left to steps.pml.
  *
  * Checked: once a row can be read, neither the server nor the cache gives its state without the step.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of steps.pml, and the check must then fail.
  */
 byte rows, state;                   /* Sets of steps: those that can be read, and those that are paid. */
 byte unpaid_steps;

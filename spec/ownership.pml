@@ -4,7 +4,11 @@
  * An operator gives the records to either.
  *
  * Checked: a commit takes effect only if its cluster has owned the records ever since it read them.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A copy of a cluster can have everything that the original has, except its addresses. So the
+ * records list their controllers' addresses, and a controller that is not listed refuses them. Only
+ * `fairfetch adopt` takes one off the list, and no commit that was decided before that can land.
  */
 #define COMMITS 3
 #define ADOPTIONS 3

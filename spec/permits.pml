@@ -9,9 +9,44 @@
  * Each server, the agent and a second controller learn of maps at any time, or never.
  *
  * Checked: once the command has returned, the job is served no more, and no write of it is applied.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * Times are counted down, so they are all relative, and clocks do not drift.
+ *
+ * Reads pass no controller, and a sealed hit passes no server. So an agent must end its jobs'
+ * rights from the map alone, and must stop serving when it can't tell that its map is current.
+ *
+ * 1. The map counts each tenant's replaced credentials and lost grants. The catalog gives each
+ *    right together with that count, and the right holds until the map shows a higher one. A job
+ *    with an older credential is expelled. A handle on another tenant's region is *suspended*: its
+ *    calls wait until the agent has opened the region again.
+ * 2. An agent that ends or suspends a handle sets a bit in the job's cache, which programs check
+ *    after each copy, until those blocks are gone.
+ * 3. An agent serves only while it has a *permit*, which lasts under 5 s. Programs look at it every
+ *    50 ms before a hit, and no server applies a write after the permit under which it was sent.
+ * 4. A controller gives a permit under the map that it has read from etcd, counted from that read.
+ *    Leases from more than half of the map's *voters* make one too. Every server votes unless it is
+ *    drained or forgotten.
+ * 5. A node confirms a map once its agent has it, and no write that it forbids can still be
+ *    applied. A command succeeds when every node has confirmed, or 5 s after at least half of the
+ *    voters have the map. If neither is in sight after `suspect_ms` and a lease, it fails in doubt.
+ * 6. When the voters change, the old set stays in the map, and a command needs half of it too. It
+ *    is dropped once half of it, or every node, has seen the change. A successor takes a server's
+ *    place there at once only if it runs in that server's folder, which shows that the process has
+ *    ended. A copy of the folder, or its disk on another machine, shows that only if it holds that
+ *    server's save.
+ * 7. The map lists a node as *absent* when no controller or server has heard it for 30 s. It then
+ *    renews no permit until it is heard and taken off the list, so 5 s later commands stop waiting
+ *    for it.
+ * 8. Nor do they wait for an agent whose end the catalog has recorded. One that stops cleanly says
+ *    so once its writes are over and its programs have dropped their caches. A controller on the
+ *    host of a crashed one says so after 5 s. A program keeps a crashed agent's cache only while
+ *    that agent's socket file is in place, since any later agent may have confirmed a map.
+ * 9. An agent *takes over* if it has another folder than its predecessor, or another boot id, which
+ *    an image of a running machine has too, unless that one's end is recorded. The map lists that
+ *    start, and no earlier one takes such a map. The new agent serves and confirms nothing until 5
+ *    s after half of the voters have it. Of a set that has mostly been replaced, the rest are
+ *    enough.
  */
 #define NEVER 9
 #define TERM 2

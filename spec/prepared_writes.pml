@@ -4,7 +4,18 @@
  * frees its record, and takes the row in again from another copy, into whichever record is free.
  *
  * Checked: each step builds on the whole row as the step before left it.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * Most of a write's work is *prepared* with no lock, at both copies and by several threads: finding
+ * and checking its blocks, and working out their new bytes, checksums and sums.
+ *
+ * 1. Preparing changes nothing. It notes each block's record and count of changes, as a reader
+ *    does, and passes over a block that is being changed.
+ * 2. The rules of writes in reconfiguration.pml are applied afterwards, under the lock. What was
+ *    prepared for a block is used only if its record and its count are still the same, and is
+ *    otherwise worked out again there.
+ * 3. No record is freed while a prepared write names it.
+ * 4. A backup applies each link's patches in the order of their lane, whichever is prepared first.
  */
 #define STEPPERS 3
 #define FILLED 100

@@ -4,7 +4,14 @@
  * are forgotten.
  *
  * Checked: it takes effect once at most, and whatever its caller is told of that is true.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * The rules:
+ * 1. A deletion, a renaming or an operator's change is committed with a *receipt*, which answers
+ *    its repeats. A repeat is refused if its receipt may have been forgotten. The mount chooses its
+ *    renamings' ids itself, so its repeats are answered even after its agent's death.
+ * 2. A deletion takes the latest of the versions that have replaced each other under its name, and
+ *    no later region of that name.
  */
 #define COMMITS 6
 #define KEPT 2

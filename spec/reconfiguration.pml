@@ -4,11 +4,69 @@
  * suspect any server at any time.
  *
  * Checked: the block is linearizable, and the shard is not reset after a single crash.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * An exchange between two servers is one step, and so is an invalidation: coherence.pml has the
  * messages. One agent keeps its leases and its cache for any length of time. All others take their
  * leases, do one thing and let the leases run out, in one step.
+ *
+ * A server acts only under a map that names its own incarnation, and only for an asker whose map
+ * gives the shard the same epoch. Whoever sees a higher map number in a message asks for that map.
+ * A link is made only to the incarnation that the dialler's map names.
+ *
+ * A map lists its last 32 *terms*: the first epoch that each controller process committed. An
+ * agent, or a server that has joined, takes no map that puts its own in another term, as after a
+ * restore. Controllers refuse an etcd that does so with a server's.
+ *
+ * src/controller/transitions.h has the changes of a shard. The rules of writes:
+ * 1. A write is patches to one or more blocks. Each block's patches take effect together.
+ * 2. The primary applies them under a new version (epoch, sequence), marks the block *doubtful*,
+ *    sends them to the backup, and invalidates every sharer, the writer included. Reads of the
+ *    changed bytes wait.
+ * 3. The backup applies patches only to the very version that the primary patched. Otherwise it
+ *    takes the whole block, and only a higher version. So patches go to it on their write's lane,
+ *    unless the block's last ones are still on the other.
+ * 4. The primary clears the mark once the block's earlier writes have ended, the backup has this
+ *    one, and each sharer has confirmed or its lease has run out. It acknowledges when that holds
+ *    for all the write's blocks. A closed link does not end a lease. With no backup, writes wait,
+ *    unless the cluster has only ever had one server.
+ * 5. The mark travels with the block. Before a primary serves a block that was left doubtful, it
+ *    replicates it again under the present epoch, so that it outranks any unfinished write on
+ *    another copy.
+ * 6. A version lists the writes in it that may still be retried, and the list is replaced with the
+ *    block. A retry that is on the list is acknowledged as in 4, and not applied. A server forgets
+ *    a write on its agent's word, and only under a map as new as that agent's.
+ * 7. A lost block takes only patches that set all that its region has of it. A copy moves a block's
+ *    checksum by the difference that a patch makes, and never computes it anew, so a damaged block
+ *    stays damaged until it is replaced or repaired.
+ * 8. A write of one block may end a hop sooner, on a *receipt* from each copy that it holds the
+ *    write under the same epoch. The primary gives one only if no other agent is a sharer and no
+ *    earlier write is unfinished, and sends it behind the writer's own invalidation. The block
+ *    stays doubtful until 4 is done.
+ * 9. A write that was sent and misses its deadline is reported as unknown, and only once no primary
+ *    will apply it any more. So it never replaces a write that begins later.
+ * 10. To that end a write carries its deadline, by the server's clock as the grants show it, less
+ *     2%. The primary also needs its link to be open, and the agent to *vouch* for it. The agent
+ *     does so a lease ahead, with its renewals, and first names the writes that it or their
+ *     programs have given up. A program whose agent is dead or silent waits until that time. The
+ *     deadline is the program's, so an agent that comes late to a write doesn't send it.
+ * 11. If the backup has turned down a block's first write, as when it is full, the block reads as
+ *     unwritten until that write can be finished. Further writes of it are tried again.
+ *
+ * The rules for forgetting a server:
+ * 1. The operator's word only marks the server in the map, so it may be committed while the
+ *    controllers wait after a full stop. A process that sees its mark serves nothing more.
+ * 2. The next map in which some server is heard takes the marked one for gone, and names no
+ *    incarnation for its id. Any start of that id joins empty.
+ * 3. A reset, or a merge of a shard that has been without a backup, fences nobody who could end the
+ *    old primary's leases, and that process may only be cut off. So none of the shard's servers
+ *    counts as fenced until a later map says that this one is *in force*: every node has confirmed
+ *    it or has no permit left, as for a revocation in permits.pml. Neither an address nor an
+ *    operator's word stands in for that. Meanwhile the catalog answers no agent with an older map,
+ *    so that no new region is written to the old servers.
+ * 4. A successor that comes empty at another address waits for the operator's word while its
+ *    predecessor has part of a shard with no other full copy, and the predecessor counts as
+ *    suspected.
  */
 /*
  * spec/check.py sets the bounds:

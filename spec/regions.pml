@@ -4,9 +4,23 @@
  * the reader's agent learns of maps, and of the deletion, at any time.
  *
  * Checked: a sealed read gives what was loaded, and no call succeeds once the deletion has returned.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * Every daemon is up and heard. Exchanges are single steps: the other models have the messages.
+ *
+ * Sealing succeeds only when all the region's writes are acknowledged, and records the map's
+ * number. Any full copy under a map at least that new has every block, and serves it with no lease.
+ * So does a base that was still a full copy at the seal. A sealed block never changes and a
+ * region's id is never reused, so a cached one stays right under any later map. disks.pml has the
+ * rules by which it is kept on disks.
+ *
+ * A seal may name the only version that it is to replace, and is refused if the name has another.
+ * The mount's appends use that, and go again on the newer version.
+ *
+ * The controllers tell every server the ids of deleted regions. It frees their blocks, and refuses
+ * them from then on. Each map says how many regions had been deleted, and a server takes no map
+ * before it knows of so many. So it never takes a block that another copy had freed for an
+ * unwritten one.
  */
 #define NEVER 9
 

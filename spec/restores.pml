@@ -7,7 +7,23 @@
  *
  * Checked: the program never reads old bytes, and keeps its region if there was no restore and the
  * folder has stayed.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A restore takes back etcd and every disk, but must not silently take back what a running program
+ * has to itself. So the witnesses are in the memory of the program's host:
+ *
+ * 1. A controller that finds no holder of a copy still running records a full stop, before it
+ *    commits anything else. Every restore is one.
+ * 2. An agent notes the epoch and term of each map in its host's shared memory, before it uses that
+ *    map.
+ * 3. At an agent's first start after a full stop, its node's private and unpublished regions are
+ *    deleted if that note or its folder shows a history that the catalog lacks. They are also
+ *    deleted if neither has provably been kept since the last start. A folder proves that by a
+ *    file's time of change, which no copy can have.
+ * 4. A process that returns to an agent shows the newest map that it was served under. If the
+ *    catalog's history lacks that, its private and unpublished regions are deleted.
+ * 5. It also shows each region's size and placement. A handle that knows of a growth which the
+ *    catalog doesn't is refused.
  */
 #define EPOCHS 4
 #define RECORDS 3

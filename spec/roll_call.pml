@@ -6,7 +6,29 @@
  * Checked: no bytes from before an acknowledged write are served while there is a witness. That is
  * a holder which has joined since the backup, and has not been restored, emptied or forgotten. One
  * that has not joined is as if it had been restored.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A server that stopped cleanly presents its old incarnation with its saved blocks. If the map
+ * still names that one, or a later one that stopped before it saw the map, the server keeps its
+ * roles, under new epochs, and waits out the longest lease that it may have granted. With any other
+ * data it counts as gone, since it may have taken writes that the data lacks. A heartbeat can be
+ * late, so the controller admits an incarnation only after that has seen the map that it would
+ * change. A server that finds its id at another address, and has none of that process's data, asks
+ * for the id only once the process no longer answers there.
+ *
+ * After a full stop, etcd and any number of servers may have come back from a backup, and only a
+ * server that has not can show it. So a controller that has just started answers and commits
+ * nothing until it has heard every primary, backup and base that is not forgotten. Half of the
+ * servers are enough in two cases, which no backup can produce:
+ *
+ * - They still run as the incarnations that the map names, and one holds a copy. This doesn't count
+ *   if the controller's own folder has been put back, since they may have been paused since the
+ *   backup.
+ * - They are two at least, and their folders show that those incarnations were the last to join
+ *   there, and left no save. That is what a loss of power leaves.
+ *
+ * A server that starts after a crash names the last map that it joined, and the controllers refuse
+ * an etcd that lacks it.
  */
 #define EPOCHS 3
 #define ALL 7

@@ -4,7 +4,12 @@
  * the shard is merging, the copy may be in parts, in memory, so that neither has one to offer.
  *
  * Checked: a copy is sound, absent or unknown, and the segment is never called lost while one is
- * unknown. Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ * unknown. Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A sealed block reads as lost only once every server has said that it has no sound copy. While one
+ * can't read its disk, or is down and was neither drained to the end nor forgotten, the read waits,
+ * and `status` names that server. It also waits for a server that was forgotten only to let a new
+ * process take its id. Rule 8 of disks.pml makes servers search again.
  */
 #define EPOCHS 9
 

@@ -7,7 +7,36 @@
  *
  * Checked: the snapshot has all or none of each call or step that succeeds, all of one that had
  * ended before the snapshot began, and the first call if it has the second.
- * Each WITHOUT_ macro takes out one rule of docs/snapshots.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * The rules, which tests/sim/snapshots_test.cpp also runs under faults:
+ * 1. A program tells its agent which writes belong to one call. Ranks that share a step keep their
+ *    calls open until all have written.
+ * 2. A server takes each write that it learns of as an *open call* of that agent in that region.
+ *    Only that agent's word ends it. One write of an open call stays on its block's list, so the
+ *    news of it reaches new copies and saved files with the data.
+ * 3. A server also forgets an open call once its agent has been silent for the time that the write
+ *    names. By then the agent, or the program if the agent has gone, fails the call. A new copy is
+ *    told how much of that time is left. A call that loses its right to write fails too, and is no
+ *    longer open. The next agent would not know of that, so a grantee's call also fails if it
+ *    changes agents.
+ * 4. The snapshot's agent asks each primary to *mark* the regions. The primary waits for the open
+ *    calls that it has, and then says whether it has any new ones, and how many changes it has
+ *    counted. From then on it keeps the old bytes of each 128 that a write changes.
+ * 5. The agent asks in turns, until every primary has had no open call twice in a row, with no
+ *    change in between. All the marks then show the moment between those two turns. As for a read,
+ *    the agent must then hold the leases of both copies of each shard.
+ * 6. The program reads the sizes before and after the marks, and asks for more turns until both
+ *    agree. It then creates hidden regions whose blocks lie in the same shards as the sources'.
+ *    Each primary writes its marked blocks there, as ordinary writes in the tenant's share of the
+ *    link. Such a write may only name the source's version, whose frame both copies then share; a
+ *    backup that lacks that version is sent the block whole. It waits for a doubtful block as a
+ *    read does. Last, the program seals the regions.
+ * 7. A new epoch of one of the shards, or a closed link, ends the try. The next has new marks and
+ *    new regions.
+ *
+ * Busy writers would leave no such moment, so agents also hold back calls that have not begun, for
+ * 12 ms at first and 0.1 s at most. None of the rules depends on this.
  */
 #define BIT(agent) (1 << (agent))
 #define TURNS 3

@@ -10,6 +10,16 @@
  * Checked: a hit gives nothing older than the last write acknowledged before it began, and none
  * begins after the agent has confirmed the end of the right. Each WITHOUT_ macro takes out one
  * rule of src/cache/stamps.h or row_reader.h, and the check must then fail.
+ *
+ * The rules:
+ * 1. Programs cache pieces themselves, so the agent ends them by *stamps*, which programs can only
+ *    read. It numbers each invalidation, each change of a shard's copies or link, and each end of a
+ *    job's right to a region, and writes the number beside that block, shard or region. It then
+ *    confirms at once, and waits for no program.
+ * 2. A program notes the latest number before it asks for a piece, and keeps that with the piece.
+ * 3. A hit is good if, after the copy, the permit and both leases hold, and no later number stands
+ *    beside its block, shard or region. Stamps are read after leases, so a lease that came after an
+ *    invalidation can't vouch for the piece.
  */
 #define WRITES 2
 #define EMPTY 255

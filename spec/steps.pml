@@ -7,7 +7,36 @@
  *
  * Checked: each step builds on the state that the step before it left, and a step is acknowledged
  * only once no reader of the state can miss it. Nor can one miss a step that a failure has left.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * The primary works a step out, and sends the backup each block's resulting bytes, or its gradients
+ * if those are shorter. The backup keeps what it makes of either only if that moves the block's
+ * checksum as the primary's moved. Otherwise it is sent the block whole, so nothing counts on the
+ * two computing alike.
+ *
+ * A table that was stored for its optimizer has each row's state in the padding of the row's block,
+ * so a step is an ordinary write, which keeps the two together. Only the state that was made with
+ * the table may use the padding, and the catalog says which that is.
+ *
+ * Any other state is a region in the same shards as its table. A row and its state are then in two
+ * blocks, and a failure may undo the last write of either. So the row's block alone decides whether
+ * a step has happened.
+ *
+ * 1. The primary turns a step's gradients into patches that set the rows. The same version of the
+ *    block carries each row's new state, as a *debt*. Debts travel with the block, and are replaced
+ *    with it.
+ * 2. A step builds on the row's last debt, and on the state's block only if there is none.
+ * 3. Once that version is committed, the primary *pays*: it writes the block's committed debts, as
+ *    they are at that moment, to the state. Once that is committed too, both copies drop them, and
+ *    the step is acknowledged.
+ * 4. Whoever has seen a row's step must find it in the state too. So a step *withholds* the state's
+ *    blocks from when it makes its debts until their payment has ended, and its rows commit only
+ *    once no cache has those blocks. A read of such a block waits, and further steps that would owe
+ *    to it wait behind the read.
+ * 5. A primary pays of its own accord the debts that it has from before its map, or whose payment
+ *    has failed. Until then it refuses reads of the state's blocks that they are owed to.
+ * 6. A debt that release 0.3.0 saved doesn't show which block it is owed to. The primary refuses
+ *    reads of that whole state until an agent that has it open has told the length of its blocks.
  */
 #define STEPS 4
 #define FAILURES 2

@@ -4,7 +4,13 @@
  *
  * Checked: once a sync has returned, the name always has a version on disk. And a sync that fails
  * while its version is still being written holds up no replacement.
- * Each WITHOUT_ macro takes out one rule of docs/disks.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * A name that has been synced keeps a version on disk. A sealed region that replaces it, by a seal,
+ * a snapshot or a renaming, is first synced itself. So that call waits for the disks, unless a
+ * `sync` has already covered the new region. If it fails as a `sync` would, the old version stays.
+ * A `sync` that fails before its regions are on the disks makes no name count as synced. A writable
+ * region is never on disk, so replacing a synced region with one gives that up, as a deletion does.
  */
 #define VERSIONS 4
 

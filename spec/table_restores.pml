@@ -7,7 +7,24 @@
  *
  * Checked: each step builds on the state that belongs to its row. After a restore that has succeeded,
  * nobody finds the first step. A step that begins after any restore has returned is not undone.
- * Each WITHOUT_ macro takes out one rule of docs/snapshots.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
+ *
+ * The rules, which tests/sim/table_restores_test.cpp also runs under faults:
+ * 1. The program first writes to each table within one call, which stays open and so holds
+ *    snapshots off until the end. Its agent then asks each primary, while it holds the leases of
+ *    both copies, as for a read.
+ * 2. A primary restores its blocks by ordinary writes, which end every cached copy. Where a state
+ *    lies apart, they are steps that set the row and make the state its debt. No step can be taken
+ *    on a lost block, so lost blocks of the state are first written whole, and then those of the
+ *    table.
+ * 3. It leaves alone what has the right bytes, unless the block is doubtful or has debts. Nor may
+ *    the shard's epoch have changed since both the block's last write and the snapshot, since an
+ *    earlier primary might have an unfinished write.
+ * 4. Of any write that was made before the restore began and comes later, the primary asks whether
+ *    its program lives, also if it only adds or steps.
+ * 5. The primary's writes have a term, which ends 0.5 s after the program last asked about them.
+ *    After a try that has failed, the call waits out that term before it returns. So no write of it
+ *    replaces a later one.
  */
 #define FIRST 1
 #define SECOND 2

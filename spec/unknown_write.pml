@@ -4,9 +4,11 @@
  *
  * Checked: the primary never applies the write once its program has been told that the outcome is
  * unknown. So it never replaces a write that begins afterwards.
- * Each WITHOUT_ macro takes out one rule of docs/protocol.md, and the check must then fail.
+ * Each WITHOUT_ macro takes out one rule of writes, and the check must then fail.
  *
  * There is one clock: the margin for drift makes a time no later at the server than at the agent.
+ *
+ * The rules are 9 and 10 of writes, in reconfiguration.pml.
  */
 #define LAST_TICK 7
 #define LEASE 2
