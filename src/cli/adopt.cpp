@@ -22,9 +22,21 @@ void adopt(const ClusterConfig& config) {
   }
 }
 
+constexpr const char* kAdoptHelp = R"(
+The records in etcd list their controllers' addresses, and a controller at any
+other address refuses them. So does one with another secret, unless its file
+controller-N.mark shows that it has used them before. A listed controller that
+starts adds the others in its cluster file.
+
+This command gives the records to this file's controllers and secret, and takes
+them from all others. Use it to move or retire controllers, or to try a backup.
+It needs only etcd. Nothing can check that it is meant: with a copy's file and
+the live etcd, it hands the live cluster to the copy.)";
+
 void add_adopt(CLI::App& app) {
   add_cluster_command(app, "adopt", "Give etcd's records to this file's controllers and secret",
-                      adopt);
+                      adopt)
+      ->footer(kAdoptHelp);
 }
 
 const Command kAdopt(add_adopt);

@@ -116,14 +116,85 @@ void revoke(const OperatorClient& cluster, const CatalogArguments& arguments) {
   set_permission(cluster, arguments, Permission::kNone);
 }
 
+constexpr const char* kTenantSetHelp = R"(
+A weight reaches every link with the next map. A quota of 0 is no limit, and a
+lower quota refuses new regions but deletes none.
+
+After --new-credential, as after `tenant remove`, every job that attached with
+the old credential gets FF_DENIED, also for its private regions. For a local
+cluster's tenant `default`, put the new one in the file `credential`.)";
+
+constexpr const char* kRegionListHelp = R"(
+Regions are named OWNER/NAME. In other commands, a name with no slash, or with a
+leading one, is the tenant `default`'s.
+
+The JSON also gives each region's `servers`, and its `lost_blocks`. Those are
+its blocks in shards that have no copy up, or that lost every copy after it was
+made. Controllers see no writes, so a lost block still counts after it has been
+written again. A sealed region has none while the disks have all of it.)";
+
+constexpr const char* kRegionDeleteHelp = R"(
+A name takes its replaced versions with it, and calls on any of them then give
+FF_NOT_FOUND. --id is for a replaced version, a private region, or one that is
+being loaded.
+
+A replaced version of a sealed region keeps its room, and counts towards the
+quota, for as long as a program may have it open, and for reap_after_ms once its
+last reader has lost its grant. The cluster can't tell whether a program has it
+open if the node has gone silent, if its agent has crashed and lost its folder,
+or if its id has been started on another host. A creation, a growth or a drain
+that lacks that room gives FF_FULL, and names the nodes.
+
+With --kept-for you state that no program on those nodes needs a version that
+the cluster knows nothing of. One that is kept for several nodes goes only if
+you name them all, and a program that had it open after all gets FF_NOT_FOUND.
+After a lost folder or a move, each region from before then is kept once it is
+replaced, until an agent of that id starts on the earlier host after its reboot.
+So the command may be needed again.
+
+`region revoke --help` says how long this waits for silent nodes.)";
+
+constexpr const char* kGrantHelp = R"(
+A grant survives `put`, and ends when the region is deleted. 'OWNER/*' covers
+every region, future ones included. It is refused while TENANT has a folder
+OWNER, which would hide it.
+
+A grant or a revocation that names a region overrides one on '*', also for a
+table's optimizers' states. An exception that gives less than '*' would be
+useless if it ended with the region, so it also binds the next region of that
+name, until you grant that name what '*' gives. It follows the region to a new
+name too, unless that name has its own entry for the tenant. Once the new name
+and its open versions are gone, that copy of the exception is dropped with the
+owner's next renaming, deletion or grant.)";
+
+constexpr const char* kRevokeHelp = R"(
+Revoking 'OWNER/*' removes all of the owner's grants to the tenant. A folder
+can't be revoked: name its files.
+
+Once this has returned, the tenant's calls on any version of the region give
+FF_DENIED, or its writes FF_READ_ONLY if a grant was only narrowed to reading.
+That includes cached blocks, but not bytes that are in the program's own memory,
+such as a mapping's local pages. On a node that has not heard why, the calls
+give FF_TIMEOUT instead. The tenant's calls on other granted regions wait until
+a controller has confirmed those grants.
+
+If any node's agent has crashed, is paused or reaches no controller, this takes
+5 s. So do deletions, replacements and changes of credentials. They stop waiting
+for a node once no daemon has heard it for 35 s, or 5 s after a crash on a
+controller's host, and never wait for an agent that was stopped cleanly. If more
+than half of the servers can't be reached either, those may be serving that
+node, so the command fails with FF_UNAVAILABLE and "the change is made". Repeat
+it when they or the node are back.)";
+
 class CatalogCommands {
  public:
   void add_tenant_commands(CLI::App& app) {
     CLI::App& group = *app.add_subcommand("tenant", "Manage tenants")->require_subcommand(1);
     with_settings(add(group, "add", "Add a tenant, and print its credential", add_tenant));
     with_settings(add(group, "set", "Change a tenant, while its jobs run", set_tenant))
-        .add_flag("--new-credential", arguments_->new_credential,
-                  "Replace it, and print the new one");
+        .footer(kTenantSetHelp)
+        ->add_flag("--new-credential", arguments_->new_credential,
+                   "Replace it, and print the new one");
     with_tenant(add(group, "remove", "Remove a tenant", remove_tenant))
         .add_flag("--delete-regions", arguments_->delete_regions, "Delete its regions too");
     with_json(add(group, "list", "List the tenants", list_tenants));
@@ -131,8 +202,10 @@ class CatalogCommands {
 
   void add_region_commands(CLI::App& app) {
     CLI::App& group = *app.add_subcommand("region", "Manage regions")->require_subcommand(1);
-    with_json(add(group, "list", "List every tenant's regions", list_regions));
+    with_json(
+        *add(group, "list", "List every tenant's regions", list_regions).footer(kRegionListHelp));
     CLI::App& remove = add(group, "delete", "Delete a region", delete_region);
+    remove.footer(kRegionDeleteHelp);
     CLI::Option* name = remove.add_option("REGION", arguments_->region, "TENANT/NAME");
     CLI::Option* id =
         remove.add_option("--id", arguments_->region_id, "For one that is hidden")->excludes(name);
@@ -142,8 +215,10 @@ class CatalogCommands {
         ->type_name("NODE")
         ->excludes(name, id);
     with_grant(add(group, "grant", "Let another tenant open a region", grant))
-        .add_flag("--write", arguments_->write, "For writing too");
-    with_grant(add(group, "revoke", "Stop another tenant from opening a region", revoke));
+        .footer(kGrantHelp)
+        ->add_flag("--write", arguments_->write, "For writing too");
+    with_grant(add(group, "revoke", "Stop another tenant from opening a region", revoke))
+        .footer(kRevokeHelp);
   }
 
  private:

@@ -109,6 +109,39 @@ void up(const UpArguments& arguments) {
   }
 }
 
+constexpr const char* kUpHelp = R"(
+The cluster lives in FAIRFETCH_DIR. By default that is ~/.local/state/fairfetch
+in the account's home, whatever $HOME says, or /var/tmp/fairfetch-UID if that
+can't be made for the user alone. It may be the user's own link.
+
+One server is only for trials, since it can keep no second copy. A server takes
+its memory only as blocks are written. Either of --link-gbps and --delay-us
+turns the emulator on, and the other then defaults to 25 or 0. Threads keep
+cores to themselves only if each daemon can have one, with four left for
+programs.
+
+After `down`, this brings back the regions and tenants. It starts forgotten
+servers too, and forgets killed ones by itself. While the cluster is partly
+running, it starts the daemons that have stopped.
+
+An option that is left out keeps its last value, and so do edits of
+cluster.toml, but for its addresses and threads. Servers and capacity can grow
+but not shrink, and --controllers can't change. Another `directory` is refused:
+move the whole folder instead.
+
+It refuses a cluster file that was written by hand, and a folder with another
+cluster's data or daemons. It gives a copied or moved folder addresses of its
+own, and until then daemons and operators' commands refuse that folder. A copy
+needs its own etcd/, and not a link to the original's.)";
+
+constexpr const char* kDownHelp = R"(
+It refuses if the disk has no room for the regions. A server that fails to save
+keeps running with its blocks: fix the cause, and run `down` again, or `up`.
+--erase refuses a cluster file that was written by hand.)";
+
+constexpr const char* kStartHelp = R"(
+An etcd member that has no data, or old data, is replaced.)";
+
 void add_up(CLI::App& cluster) {
   auto arguments = std::make_shared<UpArguments>();
   CLI::App* command = cluster.add_subcommand("up", "Start it, with the regions that it last had");
@@ -123,6 +156,7 @@ void add_up(CLI::App& cluster) {
                       "Stretch every timeout by this factor, for many daemons on few cores");
   add_size_option(*command, "--capacity", arguments->capacity_bytes,
                   "Each server's memory. Default: an equal part of 3/4 of this machine's");
+  command->footer(kUpHelp);
   command->callback([arguments] { up(*arguments); });
 }
 
@@ -131,6 +165,7 @@ void add_down(CLI::App& cluster) {
   CLI::App* command =
       cluster.add_subcommand("down", "Save the regions to disk, and stop everything");
   command->add_flag("--erase", *erase, "Delete the regions, the tenants and the logs instead");
+  command->footer(kDownHelp);
   command->callback([erase] {
     if (has_cluster()) return *erase ? attach().erase() : attach().down();
     if (has_running_daemon(default_directory())) {
@@ -153,8 +188,9 @@ void start(LocalCluster& cluster, Role role, std::size_t id) {
 
 void stop(LocalCluster& cluster, Role role, std::size_t id) { cluster.stop(role, id); }
 
-void add_process_command(CLI::App& cluster, const std::string& name, const std::string& description,
-                         void (*action)(LocalCluster&, Role, std::size_t)) {
+CLI::App* add_process_command(CLI::App& cluster, const std::string& name,
+                              const std::string& description,
+                              void (*action)(LocalCluster&, Role, std::size_t)) {
   std::map<std::string, Role> roles;
   for (const Role role : kRoles) roles.emplace(role_name(role), role);
   auto target = std::make_shared<std::pair<std::string, std::size_t>>();
@@ -165,6 +201,7 @@ void add_process_command(CLI::App& cluster, const std::string& name, const std::
     LocalCluster attached = attach();
     action(attached, roles.at(target->first), target->second);
   });
+  return command;
 }
 
 void add_cluster(CLI::App& app) {
@@ -172,7 +209,8 @@ void add_cluster(CLI::App& app) {
   cluster->require_subcommand(1);
   add_up(*cluster);
   add_down(*cluster);
-  add_process_command(*cluster, "start", "Start one process again, or add the next server", start);
+  add_process_command(*cluster, "start", "Start one process again, or add the next server", start)
+      ->footer(kStartHelp);
   add_process_command(*cluster, "stop", "Stop one process cleanly", stop);
 }
 

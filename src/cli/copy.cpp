@@ -61,6 +61,35 @@ void get(const CopyArguments& arguments) {
   output.commit();
 }
 
+constexpr const char* kPutHelp = R"(
+It loads a hidden region, and then swaps it in for any old one of that name. So
+it needs room for both, a failure changes nothing, and only the owner can do it.
+Open handles of the old region give FF_NOT_FOUND, unless it was sealed: then its
+readers keep it until they close it.
+
+A file may have any length, zero included. An unsealed region is padded so that
+no row of up to 4 KB spans blocks. A .npy file states its rows' size, and
+--row-bytes does for bare rows. `get` gives the same file back.
+
+Given a folder, it copies all that is below it to names that begin with NAME/.
+Each file appears whole or not at all, and replaces any of its name, so an
+interrupted copy can be run again. Other regions stay. Links to files are
+followed. A link to a folder, a special file, or a name that no region can have
+stops it before it copies anything.
+
+A table's optimizers' states come back from the file .fairfetch-states/NAME
+beside it. They are refused if the table's file has other bytes than they were
+copied with, as it may after a killed `get`.)";
+
+constexpr const char* kGetHelp = R"(
+It replaces a file only once it has every byte, and writes straight to a pipe, a
+device or a descriptor such as /dev/fd/3. The file keeps its mode and ACL, and
+its owner and group where the user may give them. The copy is no snapshot, since
+each block is read at its own moment.
+
+In a folder, a table's optimizers' states go to the file .fairfetch-states/NAME
+beside it.)";
+
 void add_copy(CLI::App& app) {
   auto arguments = std::make_shared<CopyArguments>();
   const auto add = [&](const char* name, const char* description,
@@ -74,14 +103,15 @@ void add_copy(CLI::App& app) {
     return command->callback([arguments, run] { run(*arguments); });
   };
   CLI::App* command =
-      add("put", "Copy a file or a folder into regions, creating or replacing them", put);
+      add("put", "Copy a file or a folder into regions, creating or replacing them", put)
+          ->footer(kPutHelp);
   command->add_flag("--seal", arguments->shape.seals,
                     "Make it read-only, which makes it faster to read");
   command
       ->add_option("--row-bytes", arguments->shape.row_bytes,
                    "The file is bare rows of this size: keep each within one block")
       ->check(CLI::Range(std::size_t{1}, kBlockBytes));
-  add("get", "Copy a region to a file, or a folder of them", get);
+  add("get", "Copy a region to a file, or a folder of them", get)->footer(kGetHelp);
 }
 
 const Command kCopy(add_copy);

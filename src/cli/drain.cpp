@@ -71,6 +71,15 @@ void wait_for_other_disks(const OperatorClient& cluster, ServerId id) try {
        error.what());
 }
 
+constexpr const char* kDrainHelp = R"(
+It returns when the server holds nothing, in memory or on disk, and no save in
+its folder has blocks of lost shards. If its disk can't be listed, it waits
+until the other disks have every sealed region. If the server is down, it waits
+until that has no part in any shard, and no shard is degraded.
+
+A drained server takes copies again if it restarts, or if no other server can.
+So check that its `shards_held` is 0 before you stop it.)";
+
 void add_drain(CLI::App& app) {
   auto server = std::make_shared<ServerId>();
   auto cancel = std::make_shared<bool>(false);
@@ -93,6 +102,7 @@ void add_drain(CLI::App& app) {
     }
   };
   CLI::App* command = add_cluster_command(app, "drain", "Move every copy off a server", drain);
+  command->footer(kDrainHelp);
   command->add_option("SERVER", *server, "Its id")->required();
   command->add_flag("--cancel", *cancel, "Let it take shards again");
   command->add_flag("--together", *together,

@@ -95,10 +95,37 @@ void forget_and_report(const ClusterConfig& config, const std::set<ServerId>& id
   for (const std::string problem : status["problems"]) fmt::print(stderr, "Problem: {}\n", problem);
 }
 
+constexpr const char* kForgetHelp = R"(
+With this you state that those servers' processes have ended. It asks for
+confirmation on a terminal, and changes nothing if one of them is up or unknown,
+or answers at its admin port. Keep their lines in the cluster file.
+
+Shards that have another copy are rebuilt. The rest start again on other
+servers, and their blocks that no disk has read as FF_DATA_LOST until they are
+written whole. A node that can't be reached may still be using the old servers,
+so those shards wait 5 s for it. If more than half of the servers are forgotten,
+or start without their folders, they wait until that node is heard, and `status`
+names it. If it is gone for good too, start its agent once on any host, and stop
+it.
+
+If both of a shard's servers are missing, bring back whichever you can before
+you forget the other. Once both are forgotten, either can give the blocks back,
+unless the shard had gone on without it. Started again, it joins empty, and
+gives them back from any save in its folder. A forgotten process that turns up
+takes no part and keeps its blocks: restart it. If its id has moved, stop it,
+add the files of its server-N.sealed to the new folder's, and copy its save
+there as server-N.data.unused-2.
+
+If etcd has been restored from a backup, a missing server may be the only one
+that knows of later writes, and forgetting it accepts the backup. If it then
+returns with that later save, the controllers refuse etcd and name it. To go on
+with the backup, stop that server, empty its `directory`, and start it again.)";
+
 void add_forget(CLI::App& app) {
   auto ids = std::make_shared<std::set<ServerId>>();
   add_cluster_command(app, "forget", "Give up servers that are gone for good",
                       [ids](const ClusterConfig& config) { forget_and_report(config, *ids); })
+      ->footer(kForgetHelp)
       ->add_option("SERVER", *ids, "Their ids")
       ->required();
 }

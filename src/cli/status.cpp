@@ -111,6 +111,59 @@ void print_status(const Json& status) {
   for (const std::string problem : status["problems"]) fmt::print("Problem: {}\n", problem);
 }
 
+constexpr const char* kStatusHelp = R"(
+It fails only if a controller refuses its secret or version, or if none answers
+and no daemon runs on this host. A controller that is cut off says so, and shows
+the servers that it can't hear as unknown.
+
+The members of the JSON:
+  processes: The role, id and pid of each daemon that runs from this host's
+    directory.
+  problems: Messages, such as etcd's error. With no controller, or one that has
+    no map, the members below are missing.
+  degraded_shards: Shards that one more failure could lose or put out of use, or
+    null if that is unknown. They include those with a damaged block that is
+    being repaired, or whose sound copy may be on a server that is down: start
+    or forget that server, or write the block whole.
+  loading_shards: Shards that are degraded only until a copy has loaded its
+    sealed blocks, or checked their files.
+  unavailable_shards: Shards with no full copy on a server that is up and that
+    this controller hears. `problems` names the servers that they wait for.
+  shards_on_one_host: Degraded shards that have both copies, but on one host
+    while another is up.
+  shards_in_one_rack: The same for a named rack.
+  shards_away: Shards with a copy outside their own group.
+  shards_without_room: Shards that can't get or complete a second copy until
+    there is room.
+  moving_shards: Shards that are being moved, and could survive a failure
+    meanwhile.
+  lost_shards: Shards that lost every copy while a region that still exists was
+    in the cluster.
+  corrupt_shards: Shards with a damaged block of which no server has a sound
+    copy. It reads as FF_CORRUPT until it is written whole.
+  current: The controller read etcd after it was asked.
+  balanced: Nothing is degraded, moving or left to move.
+  placed: The same, but for loading_shards and what `drain --together` has done.
+  version: The controller's wire version.
+  epoch, shards, copies, tenants, regions: The map's number, and counts.
+  room_bytes, reserved_bytes: What regions may take in all, and what they have
+    taken.
+  unsaved_bytes, unloaded_bytes: Estimates of the sealed regions' copies that
+    are still to be written to disk, and to be loaded from it.
+  lost_sealed_regions: How many sealed regions have blocks that no server has.
+
+Each of `servers` has id, address, host, rack, group, up, heard, draining,
+forgotten, slow, map_epoch, shards_led, shards_held, used_bytes, capacity_bytes,
+disk_bytes, unsaved_bytes, disk_listed, disk_failing, damaged_files_total, and:
+  runs_unheard: It answers only at its admin port.
+  emptied: Its drain has ended.
+  has_needed_save: A save in its folder has lost blocks to give back.
+  awaited: Unavailable shards wait for it.
+  rebuilds_put_off: The shards that await it during a short absence.
+  saved_wait_seconds: For how long after its save they do.
+  scrub_age_seconds: The time since its last whole check of its blocks began, or
+    null.)";
+
 void add_status(CLI::App& app) {
   auto json = std::make_shared<bool>(false);
   const auto show = [json](const ClusterConfig& config) {
@@ -122,6 +175,7 @@ void add_status(CLI::App& app) {
     *json ? print_json(status) : print_status(status);
   };
   add_cluster_command(app, "status", "Show the servers, shards and processes", show)
+      ->footer(kStatusHelp)
       ->add_flag("--json", *json, "Print it as JSON");
 }
 

@@ -181,11 +181,43 @@ void top(const ClusterConfig& config, const TopArguments& arguments) {
   }
 }
 
+constexpr const char* kTopHelp = R"(
+It shows the busiest rows first. Reads and misses count blocks, or rows where a
+program reads rows. Prefetches, and all that a link sends or drops, count bytes
+over 4,137, which is a block with its header.
+
+The columns, with their names in the JSON:
+  hits (hit_rate): Reads that found their block in the cache. A late prefetch is
+    a miss.
+  p99 us (demand_p99_us): Of misses, timed inside the agent, on the tenant's
+    worst node.
+  accuracy (accuracy): Prefetches used, over those settled. On a link it is the
+    scheduler's own estimate.
+  share due (share_due): Weight times accuracy, as a part of that of all tenants
+    that prefetch on the link. It binds only while they all ask for more than
+    they get.
+  share got (share_got): The tenant's part of the prefetches that the link
+    carried.
+  skipped full, stale, down (skipped_*_per_s): The agent never sent the
+    prefetch, since the job's queue was full, it waited too long, or its server
+    could not be asked.
+  dropped full, late, busy (dropped_*_per_s): The server refused it, since the
+    tenant's queue was full, its deadline passed, or the block was being
+    written.
+  busy (utilization): Bytes carried, over the configured rate.
+
+With --jobs, `waiting` is the seconds waited in each second, so a job of several
+threads can pass 100%. In the JSON, each of `jobs` has name, id, tenant, node,
+table, cause and all its advice. It and each of its `tables` have waiting,
+hit_rate, used, slowest_server, read_bytes_per_s, fetched_bytes_per_s,
+prefetched_bytes_per_s and written_bytes_per_s.)";
+
 void add_top(CLI::App& app) {
   auto arguments = std::make_shared<TopArguments>();
   CLI::App* command =
       add_cluster_command(app, "top", "Watch each tenant and link, or each job",
                           [arguments](const ClusterConfig& config) { top(config, *arguments); });
+  command->footer(kTopHelp);
   command->add_option("--interval", arguments->interval_s, "Seconds between looks. Default: 1")
       ->check(CLI::Range(0.1, 3600.0));
   command->add_flag("--jobs", arguments->jobs, "Show each job, and why it waits");
