@@ -1,4 +1,17 @@
-"""Tables of strings, bytes or lists. docs/formats.md describes how one lies in its region."""
+"""Tables of strings, bytes or lists.
+
+Each is one sealed region, with little-endian integers. tests/python/test_ragged.py has one of each
+format, which every release must open. By offset, it has:
+- At 0 (8 bytes): The byte 0x93, and `FFRAGGD`.
+- At 8 (4 bytes): The format's number, which is 1.
+- At 12 (2 bytes): 0 for strings in UTF-8, 1 for bytes, 2 for lists.
+- At 14 (1 byte): 1 if Arrow's type had offsets of 64 bits.
+- At 16 and 24 (8 bytes each): The numbers of rows and of values.
+- At 32 (32 bytes): The values' dtype as NumPy writes it, such as `<i4`, and then zeros.
+- At 4,096: The values.
+- At the next multiple of 4,096: Each row's start and stop among the values, counted from 1, or 0
+  and 0 for a null. They have 4 bytes each, or 8 if there are 2³² − 1 values or more.
+"""
 
 import struct
 import tempfile

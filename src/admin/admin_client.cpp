@@ -1,3 +1,9 @@
+// A caller sends GET /challenge, and the daemon answers with its admin address, its wire version
+// and a challenge. If that is the address that was dialled, the caller POSTs its call, which the
+// daemon takes once, within 10 s. All three bodies are encrypted with AES-256-GCM, under keys that
+// come from the secret and both sides' nonces. The challenge ends with the number of the daemon's
+// open connections. For each 128 of those, a controller's caller waits one more timeout, up to
+// eight.
 #include "admin/admin_client.h"
 
 #include <absl/strings/str_join.h>

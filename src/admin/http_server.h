@@ -1,5 +1,21 @@
 // An HTTP server that strangers can reach. One thread reads and writes every connection, so a slow
-// peer holds up nobody, and docs/limits.md has the bounds on what peers can make it keep.
+// peer holds up nobody, and what peers can make it keep is bounded.
+//
+// The bounds of an admin port:
+// - The first line and headers of a request or a reply: 16 KiB. Past that, it answers with status
+//   431, or the call fails.
+// - A request's body: 1 MiB with one of the daemon's challenges, and 4 KiB without. Past that, it
+//   answers with status 413. A body with no `Content-Length` gets 411.
+// - A reply's body: 4 KiB until the daemon has proved itself, then 64 MiB. Past that, the call
+//   fails.
+// - `Range` is ignored, and the whole reply is sent.
+// - Time to send a request, or to take its reply: 10 s. Past that, the connection closes.
+// - Connections with no request being served: 512. Past that, the one that has waited longest is
+//   closed.
+// - `/metrics` being made or sent: 16. Past that, the slowest reader's connection is closed. If all
+//   are being made, status 503.
+// - `/ready` and `/serving` being answered: 128. Past that, it answers with status 503.
+// - Calls under way, which need the secret: 4,096. Past that, new connections wait.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,6 @@
 // Leads the snapshots that this node's jobs take. It asks every primary to mark the regions, again
 // and again, until all have found no call half done twice in a row, with no change in between. All
-// the marks then show one moment. docs/snapshots.md has the rules.
+// the marks then show one moment. spec/snapshots.pml has the rules.
 #pragma once
 
 #include "agent/node.h"

@@ -7,7 +7,7 @@
 
 namespace ff {
 
-// Writes operations.csv for --record, as docs/benchmarks.md describes it.
+// Writes operations.csv for --record, as scenarios/README.md describes it.
 class AccessLog {
  public:
   AccessLog(const std::filesystem::path& directory, const Scenario& scenario);

@@ -30,7 +30,7 @@ LinkRecord end_link_record(const LocalCluster& cluster);
 // A tenant's accuracy on a link is that of the blocks which that link carried.
 std::vector<Timeline> uses_of_blocks_from(ServerId server, std::vector<Timeline> agents);
 
-// Writes links.csv and tenants.csv, with times counted from `origin`. docs/fairness.md gives the
+// Writes links.csv and tenants.csv, with times counted from `origin`. The drills' help gives the
 // format.
 void write_link_record(const LinkRecord& record, const std::vector<Guest>& guests, Nanos origin,
                        const std::filesystem::path& directory);

@@ -1,3 +1,15 @@
+// Each job learns how soon its blocks are used again, and evicts the least promising of a small
+// sample. A block counts for less in a region whose fetches are mostly prefetched in time. These
+// rules come first:
+// - A prefetched block waits on probation for its first use. Probation takes from 1/64 to 1/8 of a
+//   large cache, and up to a third of a small one, as it pays. Wrong guesses don't flush the cache.
+// - While almost every new block is one that was never seen, the newest that was used once goes. A
+//   scan leaves the hot set in place, and a loop keeps a fixed part of itself.
+// - A block that keeps coming back soon goes last. A small hot set survives an incast.
+// - While due blocks are being fetched, those that the pass has read go first. They are not needed
+//   before the next pass.
+//
+// It takes 100 bytes for each cached block, and 20 KB a job.
 #include "cache/eviction_learned.h"
 
 #include "base/expect.h"

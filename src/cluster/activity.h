@@ -24,7 +24,7 @@ nlohmann::json busiest_first(nlohmann::json rows, const char* key);
 
 // An object with the arrays "tenants", "links", "nodes" and "shares" (one row for each tenant that
 // prefetches on each link), busiest first, and "silent", the daemons that missed either look.
-// docs/cli.md lists the members. A ratio of nothing to nothing is null.
+// `fairfetch top --help` lists the members. A ratio of nothing to nothing is null.
 nlohmann::json describe_activity(const Snapshot& before, const Snapshot& after, double link_gbps);
 
 }  // namespace ff

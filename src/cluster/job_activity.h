@@ -9,7 +9,7 @@ namespace ff {
 Snapshot take_snapshot_of_jobs(const ClusterConfig& config);
 
 // An object with the array "jobs", the one that waited most first, and "silent" as in
-// describe_activity. docs/cli.md lists the members.
+// describe_activity. `fairfetch top --help` lists the members.
 nlohmann::json describe_jobs(const Snapshot& before, const Snapshot& after);
 
 }  // namespace ff

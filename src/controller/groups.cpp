@@ -1,3 +1,24 @@
+// Each group has *bands* of 32 shards, and a region names the bands that it is hashed over.
+//
+// - A region takes one group, or more if it would fill over half of one.
+// - A tenant's regions go to the same group until that is 80% promised, since one call may read
+//   dozens of them. Then the emptiest group is next, with each of its tenants counted as of average
+//   size at least, since newcomers grow.
+// - A creator that needs more bandwidth asks for a least number of servers: `ff_create_wide` in C,
+//   and `min_servers=` in Python's `create` and `store`.
+// - A new region leaves out the shards that wait for dead servers, so it can be loaded meanwhile.
+//
+// What the controllers change:
+// - When a server joins, they put it in the smallest group. With several groups the cluster gains
+//   32 shards for it, up to 16,384.
+// - When a group passes 12 servers, they split it, with each rack shared out evenly.
+// - When draining or forgetting leaves a group with 4, they merge it with the smallest other. A
+//   server that is only down keeps its place.
+// - When a group's servers are over 92% full, they put copies in other groups, and bring them back
+//   when there is room.
+// - When a group's links are over half full with reads, they lend its hottest shards to cooler
+//   groups, once each has served twice its size. They return when the load has been low for
+//   minutes.
 #include "controller/groups.h"
 
 #include <map>

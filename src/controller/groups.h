@@ -1,4 +1,4 @@
-// Which servers form a group, and which bands each group has. See docs/groups.md.
+// Which servers form a group, and which bands each group has. See groups.cpp.
 #pragma once
 
 #include "protocol/cluster_map.h"

@@ -8,7 +8,7 @@
 
 namespace ff {
 
-// One controller's view of a founded cluster. docs/cli.md lists the members. `reports` has one
+// One controller's view of a founded cluster. cli/status.cpp lists members. `reports` has one
 // entry for each server in the map at least. A controller that is cut off gives the servers as the
 // map has them, and no count of degraded shards.
 nlohmann::json describe_cluster(const Ledger::State& state,

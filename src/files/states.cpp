@@ -1,3 +1,10 @@
+// `.fairfetch-states/NAME` has each state's bytes, then a footer, and then the footer's length (4).
+// The footer is the MessagePack array `["fairfetch states 1", table, [states], checksum]`, in which
+// each region is `[rule, size, bytes in a block, bytes in the first block, [blocks in an extent,
+// blocks in the first], [bytes in a row, bytes in its state]]`. The last pair is missing or zeros
+// unless the table keeps that state in its own blocks. Its bytes are then its region's one block,
+// and all the rows' states back to back. The checksum is the CRC32C of the table's file, from 0 and
+// with no inversion.
 #include "files/states.h"
 
 #include <algorithm>

@@ -2,6 +2,23 @@
 //
 // One lock guards the machine. Threads make their system calls outside it, each lane has its own
 // threads and connections, and the demand thread gets the lock first.
+//
+// The bounds on what peers can make a daemon keep:
+// - A frame: 16 MiB. Past that, it is not sent.
+// - Connecting and the handshake: 4 s. Past that, the attempt fails.
+// - Unfinished incoming handshakes: 1,024. Past that, the oldest is dropped.
+// - A peer on another host that takes nothing: 4 s, or two leases if longer. Past that, the link
+//   closes.
+// - Bytes that wait on one lane: 256 MiB. Past that, the link closes.
+// - A tenant's reads that wait at a server: 256 MiB on each lane, and 128 MiB of prefetches. Past
+//   that, prefetches are dropped, and the rest tried again.
+// - A node's unanswered writes to one server: 8 MiB for a tenant on each lane, and past 32 MiB in
+//   all, one message. Past that, they wait at the agent.
+// - A primary's unanswered patches to one backup: 32 MiB. Past that, batches wait.
+// - A tenant's writes that wait at a server: 64 MiB. Past that, the agent tries again.
+// - Looking up a peer's name: 4 s. Past that, the attempt fails. Addresses that were found before
+//   stay in use.
+// - Lines that wait for a daemon's log: 1 MiB. Past that, they are dropped, and counted in the log.
 #pragma once
 
 #include <memory>

@@ -1,3 +1,12 @@
+// What it fetches:
+// - After a read that ends inside a column chunk: the rest of that chunk, up to a 128th of the
+//   cache ahead, and 4 MiB at most.
+// - After a read that begins a row group with a page's header, as DuckDB's does: the other columns
+//   that the last two row groups were read for, in whichever file.
+// - After a read that begins the row group after the one before: the same columns of the next.
+//
+// The footer is taken from the program's own reads, or prefetched if the name ends in `.parquet`.
+// No read waits for it, and a file whose footer makes no sense is read as any other.
 #include "predict/columns.h"
 
 #include <algorithm>

@@ -1,3 +1,30 @@
+// Some jobs read each block once a pass in an order that can't be told, as reshuffled epochs and
+// pointer chases do. `auto` then trades the blocks that the pass has read for *due* blocks, which
+// it has not.
+//
+// - Is a guess worth it? On an idle link it needs a chance of 13% in a job that seldom waits, and
+//   32% in one that always does. On a busy link that rises to as much as 47% and 74%, and no due
+//   blocks are fetched.
+// - How far ahead? 2.5 round trips, at the pace the job would have if it never waited. That is at
+//   most 256 blocks or a fifth of the cache, and in a fast scan 1,024 blocks or an eighth.
+// - What if the cache is roomy? While a cache of over 60% of the job's regions first fills, a miss
+//   also fetches its aligned 8 blocks. This costs up to a fifth more traffic on random reads.
+//
+// Its limits:
+// - Replay needs a first pass to learn from.
+// - Due blocks need about 15% of the region local to gain much, and records that don't share
+//   blocks. A first pass that ends early wastes up to one cache of fetches. They often wait over
+//   200 ms, so a link counts them against the tenant's accuracy.
+// - The predictor takes at most 5% of the cache's bytes, but at least 64 KiB and at most 256 MiB.
+//   That holds about 40 reads of history for each cached block. A longer loop is replayed in part.
+// - It tells apart 4 to 64 streams, one for each 80 cached blocks. Each thread is a stream unless
+//   it is labelled.
+// - It starts afresh after one region for each 5 cached blocks (128 at least), or 2³² blocks of
+//   regions in all.
+// - A sweep that reads under about a fifth of its blocks is not fetched. One that is may double the
+//   job's traffic.
+// - The first block of a run is a miss, and so is most of the wait for the second. Runs of under
+//   about 10 blocks gain little over Leap.
 #include "predict/ensemble.h"
 
 #include "predict/chain.h"

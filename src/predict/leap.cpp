@@ -1,3 +1,5 @@
+// Leap (ATC 2020). On a miss it follows the majority of the last 8, 16 or 32 deltas, or else
+// fetches the aligned cluster, in a window of 4 or 8 blocks. `leap64` has windows of up to 64.
 #include "predict/leap.h"
 
 #include <algorithm>

@@ -1,3 +1,5 @@
+// Linux 6.12's file readahead, with a region as the file: windows of 4 to 32 blocks, the next
+// fetched when a marked block is read.
 #include "predict/readahead.h"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The wire format of messages. docs/formats.md lays it out.
+// The wire format of messages. docs/design/formats.md lays it out.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// What the servers are asked to do for a restore. docs/snapshots.md has the rules.
+// What the servers are asked to do for a restore. spec/table_restores.pml has the rules.
 #pragma once
 
 #include "protocol/snapshot_messages.h"

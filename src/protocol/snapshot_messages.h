@@ -1,5 +1,5 @@
 // The messages by which an agent has regions copied as they were at one moment. All take the demand
-// lane. docs/snapshots.md has the rules.
+// lane. spec/snapshots.pml has the rules.
 #pragma once
 
 #include "protocol/region.h"

@@ -1,4 +1,4 @@
-// The steps in which a program takes a snapshot, or restores one. docs/snapshots.md has the rules.
+// The steps in which a program takes a snapshot, or restores one. See spec/snapshots.pml.
 #pragma once
 
 #include <algorithm>

@@ -1,6 +1,6 @@
 // A primary's part in snapshots: it marks regions once no call is half done in them, and then has
 // them copied as they were. Any change to one of its shards ends the cut, so a cut lives in this
-// process's memory alone. A restore is a cut that only copies. docs/snapshots.md has the rules.
+// process's memory alone. A restore is a cut that only copies. spec/snapshots.pml has the rules.
 #pragma once
 
 #include "server/region_copier.h"

@@ -1,4 +1,4 @@
-// Finds and copies single pieces of an order, with no lock. docs/protocol.md has the rules.
+// Finds and copies single pieces of an order, with no lock. See spec/lock_free_reads.pml.
 #pragma once
 
 #include <absl/base/dynamic_annotations.h>

@@ -1,3 +1,8 @@
+// When about 16 nodes read one sealed extent hard, its copies send them on to other servers, the
+// *relays*. A relay fetches the blocks once, checks them, and keeps 16 MiB of them at most. Its
+// answers take their turns on its own link. If a relay fails or is slow, the reader asks a copy.
+//
+// Pieces, writable regions and clusters of one or two servers have no relays.
 #include "server/relay.h"
 
 #include "server/range_reader.h"

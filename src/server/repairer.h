@@ -1,5 +1,26 @@
 // Replaces a server's damaged blocks with other servers' sound copies. A
 // server that has lost its part in a shard keeps the blocks until the primary wants none of them.
+//
+// These rules see to it that a damaged block is repaired while any sound copy exists, and that no
+// move or write makes its bytes pass for sound.
+// 1. A server checks a block when it loads it, sends it whole or first changes it in an epoch, and
+//    when an agent has found it damaged. A *scrubber* checks all the others in the background.
+// 2. A copy that knows a block to be damaged asks the shard's other servers for a sound one. The
+//    shard counts as degraded until all have answered. That includes one that is down, unless it is
+//    known to have crashed without a save.
+// 3. No copy makes a new version from bytes that it knows to be damaged. Reads and partial updates
+//    wait for those answers, and then give `FF_CORRUPT`. For a server that is down they wait ten
+//    times `suspect_ms`.
+// 4. A sound copy of the same version is always taken. If the damaged version is of an earlier
+//    epoch, the primary takes any version from a server that had all of that epoch's acknowledged
+//    writes, since the two differ only by unfinished ones. If a block with unfinished writes can't
+//    be repaired, the primary asks for a new epoch, in which that undoes them.
+// 5. So that there always is such a server, a primary first *seeds* a backup that may lack a block:
+//    before the block's first write of an epoch, the backup confirms it as it stands.
+// 6. Bytes that replace a damaged block of an earlier epoch stay doubtful, and in that epoch, until
+//    the backup has them. So whoever could repair the block still can.
+// 7. A server that has lost its part in a shard offers its blocks to the primary, and frees them
+//    only when that wants no more.
 #pragma once
 
 #include <map>

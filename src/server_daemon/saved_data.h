@@ -1,4 +1,4 @@
-// A stopped server's blocks and map, as one file. docs/formats.md lays it out.
+// A stopped server's blocks and map, as one file. docs/design/formats.md lays it out.
 #pragma once
 
 #include <filesystem>

@@ -2,6 +2,26 @@
 //
 // A folder can be emptied, restored or given to another process while a server runs. So the server
 // leaves a note there, and never deletes or replaces data that it has not taken over.
+//
+// What a server does with the save that it finds at its start:
+// - If that is sound, or damaged in one copy of a section, the server loads all of it. The map
+//   decides whether the data is current. If so the file is deleted on joining, and otherwise
+//   renamed to `server-N.data.unused`, from which lost blocks come back.
+// - If that is damaged among the blocks' bytes, or from format 3 on cut short there, the server
+//   does the same, and repairs the damaged blocks from their other copies.
+// - If that is missing, the server joins empty.
+// - If that is without a sound copy of some section, the server uses none of it, renames it to
+//   `server-N.data.damaged`, and joins empty.
+// - If that gives a read error, is a link to nothing, is not understood, is another server's or is
+//   too large, the server refuses to start, and leaves it alone.
+//
+// `server-N.owner` is `ffno`, a CRC32C of the rest in eight hexadecimal digits, and `[the
+// incarnation that last started here, up to 1,000 earlier ones, [cluster, epoch, term] of the map
+// in which the last joined, old trailers, the last that joined unless it has written a save, a hash
+// of its machine and folder]`. A damaged one counts as missing. One with only the array is read
+// too. The fourth member is for saves of format 3 or earlier, which have no trailers of their own.
+// A server that finds an owner there that is none of its predecessors, and joined under no earlier
+// map, saves to `server-N.data.stray`. A name that is taken gets `-2`, and so on.
 #pragma once
 
 #include "server_daemon/saved_data.h"

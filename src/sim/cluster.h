@@ -46,7 +46,7 @@ class Cluster {
   bool run_until(const std::function<bool()>& condition, Nanos step_ns, Nanos limit_ns);
   // Whether every shard has its full copies, and the map takes no stopped server to be up.
   [[nodiscard]] bool is_whole() const;
-  // The same, but shards may be moving: docs/guarantees.md then allows another loss.
+  // The same, but shards may be moving: docs/reference/guarantees.md then allows another loss.
   [[nodiscard]] bool can_take_a_loss() const;
   [[nodiscard]] bool has_died_unnoticed(std::size_t id) const;
   [[nodiscard]] const ClusterMap& map() const { return *control.map(); }

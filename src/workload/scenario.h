@@ -1,4 +1,4 @@
-// A cluster, its data and its jobs, as docs/benchmarks.md describes them.
+// A cluster, its data and its jobs, as scenarios/README.md describes them.
 #pragma once
 
 #include <filesystem>

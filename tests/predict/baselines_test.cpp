@@ -1,4 +1,4 @@
-// The baselines do exactly what docs/prefetching.md says, or comparisons with them mean nothing.
+// The baselines do exactly what their sources say, or comparisons with them mean nothing.
 #include <gtest/gtest.h>
 
 #include <map>

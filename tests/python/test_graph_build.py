@@ -167,7 +167,7 @@ def test_memory_is_bounded_and_progress_is_shown(job):
 
 
 def format_1():
-    """Written from docs/formats.md. Vertex 0 has 40 edges to 1, and that has one to each."""
+    """Written from the format's text. Vertex 0 has 40 edges to 1, and that has one to each."""
     parts = [
         struct.pack("<8sIHHQQ", b"\x93FFGRAPH", 1, 4, 4, 2, 42),
         struct.pack("<3q", 0, 40, 42),

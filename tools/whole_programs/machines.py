@@ -1,4 +1,4 @@
-"""Runs the main job on many machines, with a tenant on each node. docs/benchmarks.md has the steps.
+"""Runs the main job on many machines, with a tenant on each node. README.md has the steps.
 
 Every machine is given the same command, but for --own. They share only their clocks and the
 cluster's secret, and each leaves a file of results.

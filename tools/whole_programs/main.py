@@ -1,6 +1,6 @@
 """Times whole programs on fairfetch, on its alternatives and in local memory, in turn.
 
-Every run starts with empty caches, and its result is checked. docs/benchmarks.md describes them.
+Every run starts with empty caches, and its result is checked. README.md describes them.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Prints where a main job's time went. docs/benchmarks.md explains the tables."""
+"""Prints where a main job's time went. README.md explains the tables."""
 
 import collections
 import statistics

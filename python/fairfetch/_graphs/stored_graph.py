@@ -1,4 +1,35 @@
-"""How a graph lies in one region. docs/formats.md describes it, and every release must read it."""
+"""How a graph lies in one region.
+
+`Graph.from_edges` makes one sealed region in format 1, and `Graph.from_edge_index` one in format 2,
+where a vertex's edges are those that lead to it. It begins with a header of 34 bytes, whose
+integers are little-endian:
+- At 0 (8 bytes): The byte 0x93, and `FFGRAPH`.
+- At 8 (4 bytes): The format's number, which is 1 or 2. A release refuses a later one, and reads
+  every earlier one.
+- At 12 (2 bytes): The bytes of a target: 4, or 8 if there are over 2³¹ vertices.
+- At 14 (2 bytes): The bytes of a weight: 4 or 8, or 0 if there are none. In format 2, those of an
+  edge's id: 4 or 8.
+- At 16 (8 bytes): V, the number of vertices.
+- At 24 (8 bytes): E, the number of edges.
+- At 32 (1 byte): 1 if the edges are known to lie in the order in which they were given, and else 0.
+- At 33 (1 byte): 1 if each edge is known to be there both ways with the same weight, and else 0.
+
+These arrays follow. Each begins at the next multiple of 4,096 bytes, after zeros, and the region
+ends with the last. Only a graph with weights has `weights` and `marks`, and only format 2 has
+`edge_ids`.
+- `indptr` (V + 1 entries): A signed integer of 8 bytes. Vertex v has the edges from `indptr[v]` up
+  to `indptr[v + 1]`.
+- `indices` (E entries): An edge's target, as a signed integer. Within a vertex's edges these never
+  fall.
+- `weights` (E entries): An IEEE float that is finite and not negative.
+- `marks` (E / 32 entries, rounded up): An IEEE float of 8 bytes. Entry k is about the vertex that
+  has edge 32k: the sum of its weights before that edge, over the sum of all of them, or 0 if that
+  is 0.
+- `edge_ids` (E entries): The edge's column in `edge_index`, as a signed integer. `indices` then has
+  its source.
+
+`tests/python/test_graph_build.py` has a graph of each format, which every release must open.
+"""
 
 import struct
 from typing import Any, NamedTuple

@@ -5,6 +5,11 @@ The length is the first number of the shape. The rest is a comment, which NumPy 
     # REGION:OUSTED:MARK:MARK... MARK:START:STOP:TERM:BEAT MARK:START:STOP:TERM:BEAT...
 
 It counts only in the region whose id it begins with, so a copy of the table inherits no claim.
+
+OUSTED is how many appends have lost their place, and the marks of up to the last 24 follow. Each
+other word is an append: a random mark, the start and the stop of its rows, its term in
+milliseconds, and how often it has renewed that. The first 2,048 bytes change only by
+`ff_compare_swap`.
 """
 
 import math

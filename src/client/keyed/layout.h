@@ -4,6 +4,9 @@
 //
 // The index is an extendible hash table. Bucket n, at depth d, has the keys whose hashes end with
 // the d bits of n. A split gives those whose next bit is set to a new bucket, n + 2^d.
+//
+// The header has 4,096 bytes, and begins with the byte 0x93 and `FFKEYS1`. search.h has the rule by
+// which the blocks change. The function that gives an id's initial value is a part of the format.
 #pragma once
 
 #include <array>

@@ -2,7 +2,7 @@
 //
 // It stands beside the protocol that keeps a shard's copies alike, and changes nothing in it. After
 // a loss of power the shards are reset as before. But a block of a sealed region that would then
-// read as lost is first looked for on the disks. docs/disks.md has the rules.
+// read as lost is first looked for on the disks. spec/disks.pml has the rules.
 #pragma once
 
 #include "server/disk/loader.h"

@@ -1,4 +1,4 @@
-// A segment as it lies on a disk, and as servers pass it on. docs/formats.md lays it out.
+// A segment as it lies on a disk, and as servers pass it on. See docs/design/formats.md.
 #pragma once
 
 #include <optional>

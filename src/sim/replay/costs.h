@@ -1,5 +1,6 @@
-// What real processes spend outside the emulated wire, on loopback. docs/scale.md compares the
-// result with `fairfetch bench`, and journal/simulating-scale.md has each figure's source.
+// What real processes spend outside the emulated wire, on loopback. docs/reference/performance.md
+// compares the result with `fairfetch bench`, and journal/simulating-scale.md has each figure's
+// source.
 #pragma once
 
 #include "protocol/requests.h"
