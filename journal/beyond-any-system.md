@@ -5,8 +5,19 @@ A reader could not tell which to expect mended, and each review tried the same r
 
 **The rule.** A case leaves the list of bugs only with a proof of this form. There are two histories, B (the bad case) and G (one that must be served).
 Everything that the deciding process can read is the same in both, so it acts alike in both, and the act that G needs is wrong in B.
-It then becomes an assumption in [guarantees.md](../docs/guarantees.md#what-is-assumed), and keeps its test, which shows that the case is still as described.
+It then becomes an assumption in [guarantees.md](../docs/reference/guarantees.md#what-is-assumed), and keeps its test, which shows that the case is still as described.
 Calling a case rare, or saying that other systems have it too, is not enough. That would have removed 21 of the 34 with no code.
+
+## What each assumption protects against
+
+| assumption | otherwise |
+|---|---|
+| Each host's `CLOCK_BOOTTIME` runs within 1% of real time. Clocks need not agree, and time namespaces and steps of the wall clock do no harm. | On a virtual machine whose clock stood still while it was frozen, a program can read a stale block for up to one lease. Restart its daemons and programs instead of resuming it. |
+| A restore leaves a witness: the [backup](../docs/operate/repair.md#backups) was of a stopped cluster, and some server that held a copy, and has run since, is neither restored, emptied nor forgotten. | Nothing shows that there were later writes, so the cluster serves the backup. With every host restored, that is how a restore is meant to work. It also happens if half of the servers have stayed paused since the backup, and a controller starts with an empty folder. |
+| No node's file system is rolled back under running programs. | If its agent also gets a new `/dev/shm`, a private region can lose the writes of a worker that has ended. |
+| Servers that still run are not both replaced and forgotten. | If most are cut off with a node, and exact images of their machines are started elsewhere, or they and its agent all are, that node gets stale reads and loses its writes. An exact image of a node whose agent is cut off, paused or stopped passes for its reboot, which frees its programs' private regions and replaced versions. |
+| No exact copy of a stopped cluster is started at the same addresses, on the same etcd. | It passes for the cluster after a move, and takes its records. The original's shards then read as lost, and `status` says how to get them back. |
+| An unprivileged program leaves a [mapping](../docs/guide/paging.md) to the library. | After its own guard pages, `vmsplice` or `MADV_DOFORK`, or a move of those pages, it can read other bytes there. Outside `run`, so can any program that advises them through io_uring, which no filter sees. |
 
 ## A clock that stands still
 

@@ -58,7 +58,7 @@ The misses have two causes:
   so they nearly are under `readahead`.
 
 The p99 ratio is each job's own, among jobs with 10,000 demand reads or more. Waits for late prefetches count as demand
-reads. [fairness.md](../docs/fairness.md) has the effect on other tenants.
+reads. [performance.md](../docs/reference/performance.md#the-promises) has the effect on other tenants.
 
 The host's other tenants move these times by a fifth. With the same predictors in a quieter hour, the predictor took 0.42 µs and the worst job
 1.03 of `off`'s time, and the ratio to Leap was the same.

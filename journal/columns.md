@@ -12,7 +12,7 @@ A trace of the mount's requests showed how each engine reads a row group:
 
 ## The rule
 
-The library takes the layout from the footer, inside `ff_gather` of one range, so the mount, fsspec, `File` and C programs share it with no new call. [prefetching.md](../docs/prefetching.md) has the three rules.
+The library takes the layout from the footer, inside `ff_gather` of one range, so the mount, fsspec, `File` and C programs share it with no new call. [prefetching.md](../docs/design/prefetching.md) has the three rules.
 Reads that the layout explains take whole blocks, and the predictors skip them. Others, such as a copy's, go as before.
 
 | option | outcome |

@@ -34,7 +34,7 @@ Its median is above the old range, and so, barely, is that of the columnar progr
 | fairfetch-best at 0c74b1da | 11.89, 10.23, 10.34 | 13.88, 12.79, 12.69 | 15.80, 15.13, 14.65 |
 | fairfetch-best at edbd1d6d | 10.71, 9.94, 10.49 | 12.52, 11.97, 13.48 | 14.38, 14.83, 14.79 |
 
-The other stores ran only at edbd1d6d. [performance.md](../docs/performance.md) has the medians, and [those of 0.3.0](full-scale-figures.md) were taken on another day.
+The other stores ran only at edbd1d6d. [performance.md](../docs/reference/performance.md) has the medians, and [those of 0.3.0](full-scale-figures.md) were taken on another day.
 
 | program | store | seconds | CPU seconds |
 |---|---|---|---|

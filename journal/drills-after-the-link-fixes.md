@@ -1,7 +1,7 @@
 # Every run made while mending floods, weights and tries
 
 All ran on 32-core EPYC VMs with nothing else, by `tools/repeat_drills.py`. "Withheld" is the cores that the host kept back. Times are the worst reader's p99.9 and longest read, in ms.
-[fairness.md](../docs/fairness.md#results) has the runs of the final code. The files on [floods](bugs/flood-of-reads-queues-others-for-threads.md), [the lock](bugs/single-reads-wait-for-a-preempted-batch-thread.md),
+`docs/fairness.md` at c5affe9c has the runs of the final code. The files on [floods](bugs/flood-of-reads-queues-others-for-threads.md), [the lock](bugs/single-reads-wait-for-a-preempted-batch-thread.md),
 [the order of sends](bugs/single-reads-go-in-their-sockets-order.md) and [a server's death](bugs/servers-death-breaks-p99.md) have their own comparisons. These are the rest. Most had tracing on, and many floods were a third as long as usual.
 
 | code | case | Gb/s | p99 ratio | link | times | withheld |

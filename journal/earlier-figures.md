@@ -6,7 +6,7 @@ These stood in the manual until the read path that they measured had been replac
 
 From here on, figures are of release 0.1.0, from real processes at full rate on a 32-core AMD EPYC virtual machine, with a quarter of each job's data local
 and, unless said otherwise, emulated 25 Gb/s links. Every read was checked, and none was wrong. A job's time is its median over three
-alternating runs, and means are geometric. [benchmarks.md](../docs/benchmarks.md#scenarios) describes the jobs.
+alternating runs, and means are geometric. [scenarios/README.md](../scenarios/README.md) describes the jobs.
 
 ![Times as fast as the best alternative, by class](headline.svg)
 
@@ -155,7 +155,7 @@ Not measured: separate machines at full rate, and one daemon on each of 520 mach
 
 With release 0.1.0, on 11 AMD EPYC VMs with a round trip of 3 ms, six runs checked 96 million reads and 21 million writes of blocks and rows, under 102 faults: power losses,
 partitions, pauses, clock steps, restarts, bad disks, and two servers lost at once. No read was wrong, no add was lost or repeated, and no call failed for one
-server's fault. One run failed the check of hints after a drain, which [has not shown again](../docs/fairness.md#results).
+server's fault. One run failed the check of hints after a drain, which has not shown again.
 
 The table includes batches, of up to 256 blocks or 4,096 rows. With an agent cut off, the slowest write of a single block took 504 ms.
 

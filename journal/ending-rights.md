@@ -4,7 +4,7 @@
 Four known issues came of that. With one controller hung and a node that reached only the servers, `region revoke` succeeded and the job wrote on for [6 s a server](bugs/revocation-by-servers-waits-for-each-server.md).
 A node that was cut off served its cache for ever, and the command tried to find that out by how a connection to its admin port failed.
 
-**The rule** is in [protocol.md](../docs/protocol.md#taking-rights-away). Rights carry the tenant's count of losses, and the map ends them. Serving needs a permit that only a current map renews.
+**The rule** is in [catalog.md](../docs/design/catalog.md#taking-rights-away). Rights carry the tenant's count of losses, and the map ends them. Serving needs a permit that only a current map renews.
 [An earlier lease of this kind](bugs/revocation-leaves-open-handles.md) was taken out because it stopped every tenant of a node while the agent asked, and because an added server hid a node. Now only the loser's granted handles wait, and changes of the voters are tracked.
 
 ## Choices

@@ -177,7 +177,7 @@ These were on 11 virtual machines (AMD EPYC, 48 cores in all, a round trip of 2 
 | 26b87f2 | `losses`: 3. One of the four audits was cut short by mistake. | 2.9, 0.8 | |
 | 3b0bb69 without 2538407 | `servers clocks agents`: 18 | 16.1, 3.5 | |
 
-[guarantees.md](../docs/guarantees.md#the-independent-check) sums up the last three. A batch of 256 block writes ran on each agent about twice a second.
+[README.md](../tools/promise_check/README.md) sums up the last three. A batch of 256 block writes ran on each agent about twice a second.
 
 | fault, in those | slowest read, write, gather, scatter, add, in ms |
 |---|---|
@@ -243,7 +243,7 @@ for clang 14. One compute host paged without `UFFDIO_MOVE`, and so through the a
 about 4,500. Three agents finished a run of hints again just before the load stopped, and one did not. So it is not only a matter of overloaded hosts. Moves go ahead of
 prefetches, but whether a wrongly learnt limit also slowed them is not known. The run was not repeated.
 
-[guarantees.md](../docs/guarantees.md#the-independent-check) has the slowest calls of the four runs with one fault at a time.
+[README.md](../tools/promise_check/README.md) has the slowest calls of the four runs with one fault at a time.
 
 - **A cut-off agent costs a single write one lease.** In ten cuts, 292 single writes waited over 250 ms, and two of them over 500, the longest 504. The slowest batch of writes took 691 ms, and one of
   reads 675. The table has never told batches from single calls, so the earlier 710 ms may have been a batch too.

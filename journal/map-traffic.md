@@ -55,7 +55,7 @@ Choosing by measured heat, and counting threads' time as heat, were not built: t
 ## A million files
 
 `catalog_load 4 250000 900` ran once, on one machine at a load of 60 to 130, so its rates are low. With 860,000 files etcd's database took 260 MB, and its process 1.1 GB more, most of it presumably the last 10,000 to 15,000 commits.
-It is now told to keep 5,000 to 6,000. That was not measured again. [scale.md](../docs/scale.md#the-control-plane) has the rest.
+It is now told to keep 5,000 to 6,000. That was not measured again. `docs/scale.md` at c5affe9c has the rest.
 
 ## The questions for separate machines
 

@@ -1,7 +1,7 @@
 # Restoring a table in place, and checkpoints as commands
 
 **Problem.** The only way back to a snapshot was a writable copy that replaced the table. Every open handle then gave `FF_NOT_FOUND`, so resuming a trainer ended the programs that served its tables.
-It needed the table's room a second time. And a power cut lost all that the trainer had not itself saved and synced. [docs/snapshots.md](../docs/snapshots.md) has the rules that came of this.
+It needed the table's room a second time. And a power cut lost all that the trainer had not itself saved and synced. [snapshots.md](../docs/guide/snapshots.md) has the rules that came of this.
 
 ## Designs that were weighed
 

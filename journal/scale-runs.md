@@ -1,7 +1,7 @@
 # The scale runs of the first release
 
 These were the manual's figures at bdab308. The link's controller, the agent and the write path have been rebuilt since, so they are history, and
-[docs/scale.md](../docs/scale.md) keeps only what broke. The commands still work.
+[performance.md](../docs/reference/performance.md) keeps only what broke. The commands still work.
 
 Tarnwell Compute has 400 nodes, 120 servers and 900 jobs, which fetch 40 million blocks a second. Figures are from AMD EPYC
 virtual machines. Every read of every run was checked: none was wrong, and no acknowledged write was lost.
@@ -22,7 +22,7 @@ virtual machines. Every read of every run was checked: none was wrong, and no ac
     fairfetch sim scenarios/tarnwell.toml --promises
 
 `sim` runs the production servers, agents, controller, predictors and scheduler on a simulated network. It takes the
-[scenarios and most options of `bench`](../docs/benchmarks.md), with up to 2^28 blocks of regions and caches. `--promises` adds
+[scenarios and most options of `bench`](../scenarios/README.md), with up to 2^28 blocks of regions and caches. `--promises` adds
 open-loop probes, runs again with prefetching off, and exits 1 if a promise broke. `--unprotected` turns the scheduler and
 admission off. `--threads` changes its speed, never its results. This run takes 6 GiB and 70 processor-minutes, or 170 s on 32 cores.
 
@@ -131,7 +131,7 @@ and the kill ran without that change.
 
 **The machines' stalls set these tails.** A one-core machine that handles over about 7,000 packets a second is stopped by its host for part of every
 100 ms: 12 to 18% of the time under scans without prefetching, at 2.1 packets a block. A node that sees such stalls
-[waits for a prefetch's turn](../docs/protocol.md) before it promotes it. A block then takes 1.3 to 1.6 packets, and stalls take 5% of the time at 13 and 10% at 52.
+[waits for a prefetch's turn](../docs/design/protocol.md) before it promotes it. A block then takes 1.3 to 1.6 packets, and stalls take 5% of the time at 13 and 10% at 52.
 A scan that waits and then meets a stall pays for both.
 
 Servers with two cores are held up 1 to 2% of the time without prefetching and 3 to 5% with it, which is too little for nodes to wait. Most of their blocks are
@@ -148,7 +148,7 @@ promoted singly, at 2.4 packets each, and the promise breaks. The slowest call, 
 
 The killed server was the only one suspected, the slowest call took 5.9 s, and copies were restored in 8 s. A server had 940 open files and an
 agent 270. Under the light load alone they took 1.6% and 1.0% of a core, and the controller 0.9%. On 130 machines at 1b8048f, the incast's ratios
-were 1.22 to 1.36 and 0.32 to 0.47. [guarantees.md](../docs/guarantees.md#the-independent-check) has faults on separate machines.
+were 1.22 to 1.36 and 0.32 to 0.47. [README.md](../tools/promise_check/README.md) has faults on separate machines.
 
 ## Slow paths
 

@@ -6,7 +6,7 @@ Those moves were still under way when the manual's rolling restart stopped the n
 
 **The choice.** The protocol had nearly all the parts. A filling backup already takes new writes at once, and a removed copy already stays a base, so that the two together have every acknowledged write.
 So the stand-in is an ordinary filling backup that doesn't pull yet, and the returning server is an ordinary choice of the next backup. `spec/reconfiguration.pml` allowed both before this change.
-The one new rule is that a fill leaves out a block whose version and checksum the backup has listed. [The protocol](../docs/protocol.md#short-absences) has the rules, and `spec/absences.pml` checks them.
+The one new rule is that a fill leaves out a block whose version and checksum the backup has listed. [The protocol](../docs/design/protocol.md#short-absences) has the rules, and `spec/absences.pml` checks them.
 Most of this was first built in b8856dd9, which never landed.
 
 | how to find what changed | |

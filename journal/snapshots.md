@@ -2,7 +2,7 @@
 
 A trainer had no checkpoint: reading its tables while others wrote them gave rows from different steps. A snapshot must have each call wholly or
 not at all. But a call is up to thousands of messages, which the program hands over one by one, and it may be stopped between any two.
-[docs/snapshots.md](../docs/snapshots.md) has the rules that came of this.
+[snapshots.md](../docs/guide/snapshots.md) has the rules that came of this.
 
 ## Designs that were weighed
 

@@ -5,7 +5,7 @@ At Tarnwell's size that was 192,000 connections, and attaching 900 jobs on one m
 
 ## The design
 
-The agent counts its open regions by band, and works the servers out from the map. [protocol.md](../docs/protocol.md#the-servers-that-a-node-uses) has the rules. No message changed, and no rule that the models check.
+The agent counts its open regions by band, and works the servers out from the map. [server_links.cpp](../src/agent/server_links.cpp) has the rules. No message changed, and no rule that the models check.
 
 | question | chosen | why not the other |
 |---|---|---|

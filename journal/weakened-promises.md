@@ -14,8 +14,8 @@ A weaker promise is no fix, so each was looked at again. The states come from re
 
 | what changed | state today |
 |---|---|
-| The five promises held in the simulator at Tarnwell's size, and then "have not been shown" to. | **Restored** for right answers, writes and shares, by [a new run](../docs/scale.md#simulated). **Still open** for p99, which broke for 85 of 368 readers. In a quarter of that cluster [the waits are for threads](bugs/link-promises-still-broken.md#run-again-on-040), and the simulator has fewer kinds of those than the daemons. |
-| Demand p99 held beside a flood of demand reads (1.11 times) and on a slow path (1.48), and then broke (13 and 2.5). | **Still open**, and much narrower. After [the flood's fix](bugs/flood-of-reads-queues-others-for-threads.md), [five runs](../docs/fairness.md#results) gave 1.22 to 1.33, but a flood of just eight reads a node gives up to 1.8. After [the slow path's](bugs/tries-overshoot-a-slow-hop.md), five gave 1.11 to 1.29, but a few simulated seeds of 100 still break it, since [finding a slower hop takes one queue](first-queue.md). |
+| The five promises held in the simulator at Tarnwell's size, and then "have not been shown" to. | **Restored** for right answers, writes and shares, by a new run. **Still open** for p99, which broke for 85 of 368 readers. In a quarter of that cluster [the waits are for threads](bugs/link-promises-still-broken.md#run-again-on-040), and the simulator has fewer kinds of those than the daemons. |
+| Demand p99 held beside a flood of demand reads (1.11 times) and on a slow path (1.48), and then broke (13 and 2.5). | **Still open**, and much narrower. After [the flood's fix](bugs/flood-of-reads-queues-others-for-threads.md), five runs gave 1.22 to 1.33, but a flood of just eight reads a node gives up to 1.8. After [the slow path's](bugs/tries-overshoot-a-slow-hop.md), five gave 1.11 to 1.29, but a few simulated seeds of 100 still break it, since [finding a slower hop takes one queue](first-queue.md). |
 | Programs could only read their job's cache. Then any of its processes could spoil it for the others. | **[Restored](bugs/stray-write-spoils-a-jobs-cache.md)** where the processor has memory protection keys. **Still open** elsewhere, because programs fill the cache themselves, and so must be able to write it. |
 | A job took at most 18% more memory than its cache, and then up to a third. | **[Still open](bugs/a-job-takes-more-than-a-fifth-over.md).** The rows' index, the spare pages and each thread's buffers lie outside the budget. Of three remedies, one saves too little, one nearly halves the cache for short rows, and the third was not built. None bounds the threads' buffers. |
 | Rebuilding 512 GiB took 3 s by arithmetic, and then 25 s, so a second loss has longer to strike. | **Still open.** It is the price of [groups](groups.md), in which 7 servers share a rebuild, and two deaths can harm only one group. |

@@ -1,6 +1,6 @@
 # Where the time goes
 
-Repeat this before choosing what to speed up, and after each big change. [benchmarks.md](../docs/benchmarks.md#where-the-time-goes) has the commands, and says how each figure is counted.
+Repeat this before choosing what to speed up, and after each big change. [The programs' README](../tools/whole_programs/README.md#where-the-time-goes) has the commands, and says how each figure is counted.
 
 ## One machine
 
@@ -53,7 +53,7 @@ Nearly all the rest was waiting for messages. The alternatives were held back by
 1. **The servers' two cores.** They take 80 CPU seconds, against the alternatives' 25 to 31. That is as much as in 0.6.0, since the flooder now gets twice the bytes. Doubling the links' rate changes training from 12.2 s to 11.9, and halving it to 13.1.
    So the links decide the alternatives' times and hardly ours, and the mean is 0.49, 0.76 and 0.95 at 2, 4 and 8 Gb/s.
 2. **The flood takes cores from demand.** With prefetching off the servers take 53 CPU seconds, `ff-batch` waits 0.26 in place of 0.40, and the programs are a tenth faster. That alone would give a mean of about 0.67.
-   It may also be why the probe's p99 [broke](../docs/performance.md#the-main-job), though the probe's own core is a suspect too: its threads run 0.59 and wait 0.85. Neither was traced.
+   It may also be why the probe's p99 broke, though the probe's own core is a suspect too: its threads run 0.59 and wait 0.85. Neither was traced.
 3. **Training's step** is 85% of its time, and training takes 10.2 s even with no flood. Then `ff-write` runs 0.63 and hardly waits, the servers' cores are 66% busy and its link 34%, so too little may be in flight.
    A window of 3 MiB [gained a sixth](serving-and-the-nodes-side.md) for training alone, but weakened a promise. [A step's cost](prepared-writes.md#what-stands-in-the-way) has no large part left.
 4. **Serving's own work** is unchanged, at 21 CPU seconds against 7.5 with local data. Four cores need 5.2 s for that, which is nearly all that a mean of 0.5 allows it.

@@ -2,7 +2,7 @@
 
 The earlier tools timed one table in one thread, against a Redis client written in Python or against the last release. By them fairfetch looked
 close to local memory. Real programs have dozens of tables, several processes and hundreds of files, and their users have better choices. `./dev bench`
-times four such programs, and fairfetch takes 3.8 to 8.6 times as long as the best alternative. [performance.md](../docs/performance.md) has today's figures.
+times four such programs, and fairfetch takes 3.8 to 8.6 times as long as the best alternative. [performance.md](../docs/reference/performance.md) has today's figures.
 
 ## Design
 

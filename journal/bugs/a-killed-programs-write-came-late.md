@@ -24,7 +24,7 @@ Only the primary sees both writes, so it would have to learn that the first prog
 | It refuses a write that was sent before the block's last change, and the agent sends it again if the program lives | A time for each block, which must survive a failover. On a hot block a write would seldom find a gap, and could starve. |
 | It holds such a write and asks the agent, with later writes behind it | That is right, and starves nobody. But every write to a hot row takes the second round trip, and a paused agent stops the block for a lease. |
 
-[protocol.md](../../docs/protocol.md#writes-of-programs-that-have-ended) has the rules. These choices keep the third way's cost small:
+[protocol.md](../../docs/design/protocol.md#writes-that-time-out) has the rules. These choices keep the third way's cost small:
 
 - What counts is when another write *arrived*, and not when it was applied. One that arrived before the question can't be a successor's. So the questions about a hot block overlap, and each overwrite takes one more round trip however many wait.
 - The notes of arrivals need not survive a failover. A new primary asks about every overwrite that was sent before it took the map.

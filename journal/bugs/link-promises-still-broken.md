@@ -43,7 +43,7 @@ Not run again: separate machines, 520 daemons, and anything at full rate, real r
 ## Tracing real processes
 
 A throwaway build stamped each of a probe's reads at twelve points, and logged every thread's long gaps, long holds of the lock and warming steps. `perf record --switch-events` said who took a core.
-0.2.1 had broken 7 of 15 cases in one round on 32 idle cores. [fairness.md](../../docs/fairness.md#results) has the runs since.
+0.2.1 had broken 7 of 15 cases in one round on 32 idle cores. [performance.md](../../docs/reference/performance.md#the-promises) has the runs since.
 
 | cause | whose | cases |
 |---|---|---|

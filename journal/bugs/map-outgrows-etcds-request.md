@@ -4,7 +4,7 @@
 
 **How it showed.** With 16,384 shards, all servers lost their memory three times. The map grew from 213 KB to 0.93 and 1.2 MB, and the third could not be committed: "request is too large". No server joined.
 
-**Cause.** The fix that lets [saved data come back](../../docs/protocol.md#data-that-turns-up-later) keeps up to 8 eras for each shard. Nobody had multiplied that by the limit on shards. etcd takes 1.5 MiB in a request.
+**Cause.** The fix that lets [saved data come back](../../docs/design/protocol.md#lost-shards) keeps up to 8 eras for each shard. Nobody had multiplied that by the limit on shards. etcd takes 1.5 MiB in a request.
 
 **Fix.** A map of over 1 MiB is deflated, with the library that already gives the checksums. Incarnations are random and don't shrink, so past 4,681 shards each also keeps fewer eras, down to 3.
 The oldest and the newest always stay. With every other limit reached too, and twelve cuts:

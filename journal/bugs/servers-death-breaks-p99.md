@@ -28,7 +28,7 @@ Each figure is a p99 ratio of `kill` at 12.5 Gb/s, with the cores that the host 
 | Those two, and batches may share the cores of prefetches | 1.36 (0.03), 22 (0.98), 0.78 (0.07) | 74 to 93% | Batches' cores |
 | **Those two, and prefetches leave a quarter free** | 1.19 (0.09), 3.1 (0.47; control 2.9), 1.14 (0.07) | 77 to 85% | The host |
 
-Beside the rows, the last four rows gave the probes 3.5, 1.05, 0.88 and 1.12, pooled over two runs each. [fairness.md](../../docs/fairness.md#results) has the runs of the final code.
+Beside the rows, the last four rows gave the probes 3.5, 1.05, 0.88 and 1.12, pooled over two runs each. `docs/fairness.md` at c5affe9c has the runs of the final code.
 
 **Wrong guesses.** In the rows with yielding, agents' main threads yielded too. Beside the rows that put shares 13 to 46% off in twelve runs of twelve, against 0.3, 0.4, 9 and 21% for the old code in turn with them, so it is undone.
 Without it they were 1.4, 6, 13 and 20% off. Letting those threads, or all that prefetch, claim any core again gave 0.4 to 90%.

@@ -61,7 +61,7 @@ def test_restarting_each_server_in_turn_copies_only_what_was_written_meanwhile()
 
 def manuals_procedure(loop):
     """The manual's loop, for six servers in three racks that `fairfetch cluster` runs."""
-    page = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/operate/repair.md").read_text()
     (block,) = [each for each in re.findall(r"(?s)```sh\n(.*?)```", page) if loop in each]
     return f"""
         fairfetch() {{ '{FAIRFETCH}' "$@"; }}

@@ -1,4 +1,4 @@
-"""The first cluster of docs/operations.md, made from its text, outlasts a host and a restore."""
+"""The manual's first cluster, made from its text, outlasts a host and a restore."""
 
 import os
 import re
@@ -11,7 +11,7 @@ import pytest
 from harness import FAIRFETCH, SOURCE, attempt, output
 
 pytestmark = pytest.mark.timed
-MANUAL = (SOURCE / "docs" / "operations.md").read_text()
+MANUAL = "".join(page.read_text() for page in sorted(SOURCE.glob("docs/operate/*.md")))
 HOSTS = 1, 2, 3
 # Has the manual's certificate signed by an intermediate authority, as a company's would be.
 CHAIN = """

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# keys.sh FOLDER CONTROLLER...: makes the cluster's secret and etcd's key, as docs/operations.md does.
+# keys.sh FOLDER CONTROLLER...: makes the cluster's secret and etcd's key, as the manual does.
 set -euo pipefail
 mkdir "$1"
 fairfetch secret "$1/secret"
