@@ -35,7 +35,7 @@ Writing:
 
   fsync, O_SYNC and O_DSYNC also wait for the servers' disks. `sync FILE` saves the changes of
   this mount's writers, or gives EBUSY while one is changing published bytes. `sync FOLDER` saves
-  the folder's published files. A plain `sync` never reaches the mount.
+  the folder's published files. syncfs and a plain `sync` never reach the mount.
 
   If the cluster has no room, `write` gives ENOSPC until the file is opened again, and that
   writer's unpublished changes are dropped. If a publication fails, or the mount ends while a file
@@ -51,6 +51,8 @@ Names and attributes:
   A sealed file keeps the time that a program gives it, and otherwise has that of its publication.
   An unsealed region's time changes at each lookup, and a folder's after each listing, so that no
   program takes them for unchanged. Times of access are not kept. The free space is $TMPDIR's.
+  st_nlink is 1 until this mount unlinks or replaces the file, and st_ctime is the publication's.
+  Truncating by name gives ESTALE if others keep replacing the file meanwhile.
   The mount's programs together can have 4,096 versions open, and then get ENFILE.
 
 Locks:

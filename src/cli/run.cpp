@@ -49,7 +49,7 @@ So does all the memory of a process that:
     without the privilege or the environment
 
 A seccomp filter, which descendants inherit, refuses some system calls that are made directly
-and not through the C library, because they would bring old bytes back:
+and not through the C library or its `syscall`, because they would bring old bytes back:
   - mremap from or onto far memory (ENOMEM)
   - madvise with MADV_GUARD_INSTALL, MADV_DONTFORK, MADV_DOFORK or unknown advice, and shmat with
     SHM_REMAP, on far memory; process_madvise with such advice anywhere (EINVAL)
@@ -61,7 +61,8 @@ CAP_SYS_PTRACE, the child of a direct fork may get SIGSEGV on far memory.
 Other differences from a plain run:
   - Each process has one more thread and 1 TiB of addresses, and `ulimit -d` counts far memory.
   - A seccomp filter of the program's own must allow the paging's calls, and can't be strict mode.
-  - A debugger can't read evicted pages, and a core dump has no far memory.
+  - A debugger can't read evicted pages, and a core dump has no far memory. To mincore, they are
+    as if swapped out.
   - `open` turns O_DIRECT into ordinary I/O.
   - If every thread ends by the exit system call, the status is the first thread's.)";
 
