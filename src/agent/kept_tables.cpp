@@ -1,3 +1,13 @@
+// Rows of under 64 bytes, such as a graph's edges, are costly as rows: each miss brings 64 bytes,
+// and they take 80. So the cache pins a sealed table of them by itself, once it has had about eight
+// misses for each block, over half of its blocks. Each further miss brings a whole block.
+// - Up to 32 are kept. They and the program's own pins together take at most 7/8 of `local_bytes`.
+// - In a region of several tables, as a stored graph is, all that comes before the table is kept
+//   with it.
+// - It is let go if less than half of its blocks are read while the job misses three times
+//   `local_bytes` of other data. Each time that it returns, that span grows fourfold, up to 64
+//   times.
+// - A new pin by the program ends all of them. Those that still fit return in the same way.
 #include "agent/kept_tables.h"
 
 #include "cache/table_demand.h"

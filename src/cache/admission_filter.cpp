@@ -1,3 +1,13 @@
+// Which rows are kept:
+// - Rows that are missed while the cache has room: always.
+// - Rows that are missed when it is full: on their second recent miss, since most are never read
+//   again. If many of a region's missed rows come back, all are kept.
+// - Rows that are hinted: until they are read, or until new rows have filled at least 3/8 of the
+//   cache.
+// - Rows that are read by `ff_read_rows_to_change`, or by a module that learns: never, since the
+//   write that follows would end them.
+// - Rows that are rewritten again and again: seldom, so that training doesn't fill the cache with
+//   dead copies. When the writes end, a thread passes over at most 4,096 more of the region's rows.
 #include "cache/admission_filter.h"
 
 namespace ff {

@@ -113,6 +113,17 @@ void restore_latest(const CheckpointArguments& arguments) {
   }
 }
 
+constexpr const char* kCheckpointHelp = R"(
+It takes a snapshot to FOLDER/checkpoint-NUMBER/. That counts only once it is on
+disks, which an empty region .whole-COUNT there says, and only then are older
+ones deleted. A folder in place of a table stands for all the writable regions
+below it. With --every, it goes on until SIGTERM, and reports failures and tries
+again.
+
+It deletes only the subfolders that it has marked, so others may be called
+checkpoint-500. Put nothing into one of its own: that one is then kept for good,
+and `restore` refuses it.)";
+
 void add_checkpoints(CLI::App& app) {
   auto arguments = std::make_shared<CheckpointArguments>();
   const auto add = [&](const char* name, const char* description,
@@ -125,6 +136,7 @@ void add_checkpoints(CLI::App& app) {
   };
   CLI::App* command =
       add("checkpoint", "Take a snapshot of tables, and wait until it is on disks", checkpoint);
+  command->footer(kCheckpointHelp);
   command->add_option("TABLE", arguments->tables, "Writable tables, or folders of them")
       ->required();
   command
