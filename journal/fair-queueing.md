@@ -91,3 +91,13 @@ tenant goes from half of the link to 87%. Demand's p99 is the same either way, s
 Outcomes fade exponentially, because a checker can then reproduce the value at any moment. With buckets, being one
 half-bucket out of step was worked out to cost up to 8% during a change. Fading stops at 16 outcomes, so silence clears no
 record. The price is that a tenant with about 10 blocks a second needs 1.2 s to recover, not 1.
+
+## What the scheduler cannot do
+
+[The design](../docs/design/prefetching.md#limits) lists the limits that users meet. These are narrower:
+
+- A tenant that is due a whole link, through one node that also uses other servers, loses each turn for which it is late.
+- Long batches, large gathers of rows, many writes at once, and reads beside their own tenant's prefetches share the bulk lane's sockets with prefetches.
+- A hop that queues each flow apart may be missed. Demand is then fast, but weights are ignored.
+- Single reads that fill a slow hop, or reach one node from several servers, go first come, first served.
+- Jobs that outrun the link turn their prefetches into demand. A crowd on one sealed extent is relayed, but on a writable one, hints gain it nothing.
