@@ -1,6 +1,7 @@
 // Marks the tests that are about faults or time. Their clusters have real timers, and CTest labels
 // them `timed`, so that `./dev test` runs them with nothing heavy beside them. Any other test must
-// pass however long it waits for a core. docs/install.md says which is which.
+// pass however long it waits for a core. Its cluster has leases of 25 s and waits 15 s for a
+// silent server, and the fixtures fail it if it stops or pauses a daemon.
 #pragma once
 
 #include <gtest/gtest.h>

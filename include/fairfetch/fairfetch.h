@@ -8,8 +8,19 @@
  * agent until its deadline, and then gives FF_UNAVAILABLE; with the default timeout, at once if
  * another has just done so. A write that was under way in a crash gives FF_WRITE_UNKNOWN.
  *
- * Every call has a deadline. One that needs a controller and fails with FF_UNAVAILABLE may have
- * taken effect: open the name to find out. */
+ * Cached blocks of sealed regions can be read for the first 4 s that a crashed agent is away, and
+ * never after 5 s, since they may have been revoked. Following a new agent takes about 120 MiB of
+ * spare addresses and 2% of the cache's size, and calls give FF_UNAVAILABLE until there are some.
+ *
+ * A call that runs out of memory gives FF_LIMIT, and has no effect. If it had already sent a write,
+ * it gives FF_WRITE_UNKNOWN instead, and after a change to the catalog FF_UNAVAILABLE.
+ *
+ * Standard streams that are closed stay unusable, and no descriptor gets their numbers after an
+ * attach: use dup2 to open one again.
+ *
+ * Every call has a deadline. Time in which the thread was stopped, or did not poll, doesn't count
+ * against an operation that no agent had yet. A call that needs a controller and fails with
+ * FF_UNAVAILABLE may have taken effect: open the name to find out. */
 #ifndef FAIRFETCH_FAIRFETCH_H
 #define FAIRFETCH_FAIRFETCH_H
 
@@ -84,12 +95,14 @@ FF_API void ff_detach(ff_job* job);
  * that process may write a region that is to be sealed. A job may have 5,120 threads in all. */
 
 /* In a forked child, before any thread uses the job: makes it and its open regions work there. It
- * never waits, since the child joins at its first use. Pending tickets are not inherited. */
+ * never waits, since the child joins at its first use. Pending tickets are not inherited. From now
+ * on the child has the sealed regions open, and so keeps their replaced versions. */
 FF_API ff_status ff_inherit(ff_job* job);
 /* Text for ff_join, which lasts as long as the handle. It holds no secret. */
 FF_API const char* ff_job_token(const ff_job* job);
 /* Needs the job's credential, which has the same default as in ff_job_options. If no process is
- * attached any more, it starts the job again with an empty cache. */
+ * attached any more, it starts the job again with an empty cache. On a host that has another agent
+ * in place of the job's, it starts a new job with the same options. */
 FF_API ff_status ff_join(const char* token, const char* credential, ff_job** job);
 
 /* A range of ff_gather is one read. Ranges that move by themselves count as the blocks that their
@@ -116,7 +129,14 @@ FF_API ff_status ff_stats(ff_job* job, ff_job_stats* stats);
  * name begins with it, and a name that ends with '/' keeps one that is empty.
  *
  * Another tenant's region is named "TENANT/NAME", and needs a grant. If the job's own tenant has a
- * folder TENANT, the name means that instead. So does any name that is given a leading '/'. */
+ * folder TENANT, the name means that instead. So does any name that is given a leading '/'.
+ *
+ * A new name that would hide another gives FF_INVALID: a region below another region, a region with
+ * a folder's name, or a folder TENANT while that tenant has granted anything to the job's.
+ *
+ * A node remembers the names that it has opened, so opening one again asks no controller. In
+ * return, changing a name waits up to 2 s for a node that has opened it and is silent. A process
+ * makes its calls on names one at a time, so use ff_open_many and the like in place of threads. */
 
 typedef struct ff_region ff_region;
 
@@ -173,7 +193,9 @@ FF_API ff_status ff_reopen(ff_job* job, uint64_t id, const char* name, ff_region
 FF_API ff_status ff_seal(ff_region* region);
 /* Waits until all that the tenant has sealed is on the servers' disks, where it outlasts a loss of
  * power. It takes as long as they keep writing. FF_UNAVAILABLE or FF_TIMEOUT name the disk or
- * server that is in the way, and FF_DATA_LOST a region that was lost before it was written. */
+ * server that is in the way, and FF_DATA_LOST a region that was lost before it was written.
+ * Regions are written in the order of their seals. A name that has been synced keeps a version on
+ * disk, so a sealed region that replaces it is first synced, and that call can fail likewise. */
 FF_API ff_status ff_sync(ff_job* job);
 /* The same for one sealed region. */
 FF_API ff_status ff_sync_region(ff_region* region);

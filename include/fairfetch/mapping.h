@@ -3,9 +3,19 @@
  *
  * If a page can't be fetched or stored, the process prints why and ends with SIGBUS. A forked child
  * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted or
- * untouched page fails with EFAULT, unless the user has the privilege of docs/unmodified.md.
+ * untouched page fails with EFAULT, unless the user has the privilege of docs/guide/paging.md.
  * Don't move a mapping with mremap, or replace a sealed one's pages: where the process may have a
- * seccomp filter, its first mapping installs one that refuses those calls, and vmsplice. */
+ * seccomp filter, its first mapping installs one that refuses those calls, and vmsplice. That takes
+ * CAP_SYS_ADMIN or no_new_privs, which the library doesn't set, since it would take sudo from the
+ * program. A process that moves a mapping all the same ends with SIGBUS. `fairfetch run --help`
+ * lists the other calls to avoid. Don't advise a mapping through io_uring either.
+ *
+ * The loss of one server, or the agent's restart, only delays a fault. If the process lacks the
+ * addresses or about ten descriptors to follow a new agent, it waits for the job's timeout.
+ *
+ * Pages of a private mapping stay local while they are locked, read-only or executable, and so does
+ * a sealed page that the program makes writable and changes. mlockall doesn't lock a later mapping.
+ * Lock the page of a robust or priority-inheritance mutex, since the kernel doesn't wait for it. */
 #ifndef FAIRFETCH_MAPPING_H
 #define FAIRFETCH_MAPPING_H
 
@@ -20,10 +30,11 @@ extern "C" {
 
 typedef struct ff_mapping ff_mapping;
 
-/* In both calls, options->cache_blocks caps the mapping's local memory, buffers included. */
+/* In both calls, options->cache_blocks caps the mapping's local memory, buffers included. Its
+ * page table and predictor take up to 0.6% of the data and 5% of the cap besides. */
 
 /* Maps a sealed region read-only. A region that can still be written is refused with FF_INVALID,
- * because a mapped page can't check a lease. */
+ * because a mapped page can't check a lease. It may be just under 8 TiB at most. */
 FF_API ff_status ff_map_sealed(const ff_job_options* options, const char* name,
                                ff_mapping** mapping);
 /* Maps a new private region read-write. It starts as zeros, and is gone with the mapping.

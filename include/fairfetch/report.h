@@ -14,7 +14,8 @@ extern "C" {
 FF_API ff_status ff_wait_seconds(ff_job* job, double* seconds);
 
 /* An account of those waits by table, with their likely causes, for people to read. It covers the
- * time since the job or its agent started. Give the text to ff_report_free. */
+ * time since the job or its agent started. Give the text to ff_report_free. Python's Job.report
+ * defines the columns. */
 FF_API ff_status ff_report(ff_job* job, char** text);
 FF_API void ff_report_free(char* text);
 

@@ -1,4 +1,4 @@
-// A job's account as text. docs/slow-jobs.md explains each column.
+// A job's account as text. The docstring of Python's Job.report explains each column.
 #pragma once
 
 #include "account/account.h"

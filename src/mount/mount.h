@@ -1,4 +1,5 @@
-// A tenant's regions as files and folders, through FUSE. docs/files.md has the contract.
+// A tenant's regions as files and folders, through FUSE. docs/guide/files.md and the help text in
+// cli/mount.cpp have the contract.
 #pragma once
 
 #include <cstdint>
