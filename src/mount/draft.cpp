@@ -410,9 +410,14 @@ void Draft::publish() {
   publish_locked(/*is_awaited=*/true);
 }
 
-void Draft::publish_remains() {
+void Draft::publish_if(const std::function<bool()>& is_due) {
   const std::scoped_lock lock(mutex_);
-  publish_locked(/*is_awaited=*/false);
+  if (is_due()) publish_locked(/*is_awaited=*/true);
+}
+
+void Draft::publish_remains(const void* handle) {
+  const std::scoped_lock lock(mutex_);
+  if (share_of({handle}) != Share::kNothing) publish_locked(/*is_awaited=*/false);
 }
 
 bool Draft::publish_unless(const std::function<bool(Change)>& must_wait) {
@@ -500,11 +505,20 @@ void Draft::sync() {
   sync_published();
 }
 
-// Another node may have renamed its version, or replaced it.
+void Draft::sync_changes_of(const void* handle) {
+  publish_if([&] { return share_of({handle}) != Share::kNothing; });
+  sync_versions(std::unique_lock(mutex_));
+}
+
 void Draft::sync_published() {
   std::unique_lock lock(mutex_);
+  if (!path_.empty()) check_alive();
+  sync_versions(std::move(lock));
+}
+
+// Another node may have renamed its version, or replaced it.
+void Draft::sync_versions(std::unique_lock<PatientMutex> lock) {
   if (path_.empty()) return;
-  check_alive();
   const Version own = version_;
   const Version latest = store_.open(path_);
   lock.unlock();

@@ -113,8 +113,11 @@ class Draft {
   void set_time(std::optional<Nanos> modified_at);
   // Does nothing if it is published or has no name.
   void publish();
-  // The same for a writer that has gone. After an outage, it leaves another's later version alone.
-  void publish_remains();
+  // The same for one writer's sake. While it waited for its turn, another may have published its
+  // changes and begun new ones, whose failure is not its own. So `is_due` is asked only then.
+  void publish_if(const std::function<bool()>& is_due);
+  // Likewise for a handle that has gone. After an outage, it leaves another's later version alone.
+  void publish_remains(const void* handle);
   // Does nothing and returns false if `must_wait` says so.
   bool publish_unless(const std::function<bool(Change)>& must_wait);
   // Does nothing if it has any other change.
@@ -126,6 +129,8 @@ class Draft {
   void put_off() { has_tried_to_publish_ = true; }
   // Publishes it, and returns once it is on the servers' disks.
   void sync();
+  // The same, but it fails only if the changes of that handle do.
+  void sync_changes_of(const void* handle);
   // The same for what has been published already.
   void sync_published();
   // Calls `change` while none of them is being published, and then gives each its path.
@@ -167,6 +172,7 @@ class Draft {
   void publish_appends();
   void note_publication();
   void publish_locked(bool is_awaited);
+  void sync_versions(std::unique_lock<PatientMutex> lock);
   void note_author(const Author& author);
   bool is_open_only_to_append();
 

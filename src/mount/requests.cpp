@@ -349,20 +349,27 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
     if ((info->flags & O_APPEND) == 0) place = offset;
     if (!place) tree(request).publish_earlier_appends(file);
     written = file.draft->write({&file, info->lock_owner}, place, all);
-    if ((info->flags & O_DSYNC) != 0) file.draft->sync();
+    if ((info->flags & O_DSYNC) != 0) file.draft->sync_changes_of(&file);
   }
   fuse_reply_write(request, written);
+}
+
+// Whether the process that closes it may have unpublished changes.
+bool may_have_changed(const fuse_file_info* info) {
+  const OpenFile& file = file_of(info);
+  const Draft::Share share = file.draft->share_of({&file, info->lock_owner});
+  // The kernel writes a page through the handle of any mapping, whichever has changed it.
+  const bool may_have_mapped = (*file.mode & O_RDWR) != 0 && file.draft->has_mapped_changes();
+  return share == Draft::Share::kOwnWrites || share == Draft::Share::kUnsignedChanges ||
+         may_have_mapped;
 }
 
 // The kernel reports the closing of every descriptor, also of one that a child has merely
 // inherited, or that a shell has just duplicated for `command > file`.
 bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* info) {
   const OpenFile& file = file_of(info);
-  const Draft::Share share = file.draft->share_of({&file, info->lock_owner});
-  if (share == Draft::Share::kOwnWrites) return true;
-  // The kernel writes a page through the handle of any mapping, whichever has changed it.
-  const bool may_have_mapped = (*file.mode & O_RDWR) != 0 && file.draft->has_mapped_changes();
-  if (share != Draft::Share::kUnsignedChanges && !may_have_mapped) return false;
+  if (file.draft->share_of({&file, info->lock_owner}) == Draft::Share::kOwnWrites) return true;
+  if (!may_have_changed(info)) return false;
   if (are_of_one_process(caller(request), file.process)) {
     if (file.draft->size_bytes() != 0) return true;
     tree(request).releases().await([&](const OpenFile* each) { return each->draft == file.draft; });
@@ -372,13 +379,16 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
 }
 
 // A caller that can't be seen may be exiting, and then no signal would end its wait.
-void publish_for_close(fuse_req_t request, Draft& draft) {
-  if (caller(request) != kUnknownCaller) return draft.publish();
+void publish_for_close(fuse_req_t request, const fuse_file_info* info) {
+  const auto publish = [&] {
+    file_of(info).draft->publish_if([&] { return may_have_changed(info); });
+  };
+  if (caller(request) != kUnknownCaller) return publish();
   const Nanos began_at = clock_now();
   const auto is_overdue = [&] { return Patience::has_met_outage() && Exits::is_overdue(began_at); };
   const Patience patience([&] { return is_overdue() || is_given_up(request, began_at); });
   try {
-    draft.publish();
+    publish();
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::interrupted || !is_overdue()) throw;
     // Programs take EINTR from a close for success.
@@ -395,7 +405,7 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   };
   if (file.draft && ends_changes(request, inode, info)) {
     served(request).exits.has_let_go(caller(request)) ? file.draft->put_off()
-                                                      : publish_for_close(request, *file.draft);
+                                                      : publish_for_close(request, info);
   }
   std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
@@ -424,7 +434,7 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
   const auto& draft = file->draft;
   if (draft && draft->has_changes() && draft->share_of({file.get()}) != Draft::Share::kNothing) {
     const Patience patience = patience_of_kernel(request);
-    draft->publish_remains();
+    draft->publish_remains(file.get());
   }
   std::move(finish).Invoke();
   fuse_reply_err(request, 0);
@@ -447,7 +457,8 @@ Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock&
 // As on NFS, an unlocking publishes what its handle has written, so that the next holder finds it.
 void unlock(fuse_req_t request, const OpenFile& file, const Lock& range) {
   const absl::Cleanup in_any_case = [&] { served(request).locks.set({range, {}, {}, [](int) {}}); };
-  if (file.draft && file.draft->share_of({&file}) != Draft::Share::kNothing) file.draft->publish();
+  const auto has_changes = [&] { return file.draft->share_of({&file}) != Draft::Share::kNothing; };
+  if (file.draft && has_changes()) file.draft->publish_if(has_changes);
 }
 
 void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock lock, bool waits) {

@@ -67,6 +67,12 @@ def append(path, number):
         file.write(bytes([number]))
 
 
+def set_and_append(path, slots):
+    for slot in slots:
+        until_done(write, path, slot, os.O_WRONLY)
+        until_done(append, path, slot)
+
+
 def increment_in_place(path, lock, unlocks):
     with open(path, "r+b", 0) as file:
         lock(file, fcntl.LOCK_EX)
@@ -109,6 +115,17 @@ def test_changes_on_two_mounts_add_up_as_on_a_local_disk(here, there, tmp_path, 
         return content[:SLOTS], sorted(content[SLOTS:])
 
     assert outcome(here, there) == outcome(tmp_path, tmp_path)
+
+
+def test_an_append_whose_close_fails_is_not_in_the_file(here, there):
+    """Many on each mount publish each other's appends, and then begin changes that conflict."""
+    folders, slots = [here, there] * 8, range(128)
+    (here / "file").write_bytes(b"." * len(slots))
+    run_all([(set_and_append, each / "file", slots[at::len(folders)])
+             for at, each in enumerate(folders)])
+    content = (there / "file").read_bytes()
+    assert content[:len(slots)] == b"x" * len(slots)
+    assert sorted(content[len(slots):]) == list(slots)
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
