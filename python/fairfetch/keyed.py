@@ -119,11 +119,10 @@ class KeyedTable(Table):
         self._refuses_writes, self._layout, self._rows = False, layout, _ANY_ID
         self.shape: Any = None, self.dim
 
-    def _require_rows(self, end: int, has_written: bool = False) -> bool:
+    def _require_rows(self, end: int) -> None:
         """It has all ids."""
-        return True
 
-    def _confirm(self, end: int, has_written: bool = False, /) -> None:
+    def _confirm(self, end: int, /) -> None:
         """Likewise."""
 
     def __repr__(self) -> str:

@@ -152,21 +152,19 @@ class Table(Rows):
             raise ValueError(f"region '{self.region.name}' is shorter than its .npy header says")
         return self._grow_to(rows)
 
-    def _require_rows(self, end: int, has_written: bool) -> bool:
-        """For the base class, once a restore may have shortened it. False if the header is lost,
-        so that any such restore comes after the write."""
+    def _require_rows(self, end: int) -> None:
+        """A restore may have shortened the table."""
+        if (length := self.__len__()) < end:
+            raise IndexError(f"a restore has left the table only {length} rows")
+
+    def _require_rows_to_write(self, end: int) -> None:
+        """Every write begins with it, since nothing but the header tells of such a restore. While
+        the header is lost, the restore that brings it back has yet to begin writing."""
         try:
-            length = len(self)
+            self._require_rows(end)
         except Error as error:
-            if not has_written:
+            if error.status not in (Status.DATA_LOST, Status.CORRUPT):
                 raise
-            if error.status in (Status.DATA_LOST, Status.CORRUPT):
-                return False
-            raise Error(Status.WRITE_UNKNOWN, f"can't confirm the write: {error}") from error
-        if length < end:
-            others = ", and only those were written" if has_written else ""
-            raise IndexError(f"a restore has left the table only {length} rows{others}")
-        return True
 
     def append(self, rows: ArrayLike) -> range:
         """Adds rows at the end, and gives their ids. Any number of nodes may do so at once.

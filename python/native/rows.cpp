@@ -55,16 +55,12 @@ PyObject* shorten(PyObject* self, PyObject* given) {
   return lengthen(self, given);
 }
 
-// _confirm(end, has_written=False) raises unless the table still has the rows below that.
+// _confirm(end) raises unless the table still has the rows below that, which have been read.
 PyObject* confirm(PyObject* self, PyObject* arguments) {
   long long end = 0;
-  int has_written = 0;
-  if (PyArg_ParseTuple(arguments, "L|p", &end, &has_written) == 0) return nullptr;
+  if (PyArg_ParseTuple(arguments, "L", &end) == 0) return nullptr;
   return with_table(self, [&](const Rows& table, PyObject* handle) {
-    return handle == Py_None || still_has(
-                                    table, end, [&] { return end; }, has_written != 0)
-               ? none()
-               : nullptr;
+    return handle == Py_None || still_has(table, end, [&] { return end; }) ? none() : nullptr;
   });
 }
 

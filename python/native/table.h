@@ -8,7 +8,6 @@
 #define Py_LIMITED_API 0x03090000
 #include <Python.h>
 #include <fairfetch/rows.h>
-#include <fairfetch/snapshots.h>
 
 #include <algorithm>
 #include <array>
@@ -52,30 +51,23 @@ struct Rows {
   long long rows;  // -1 if it is keyed, and any 64 bits are an id.
   long long row_bytes;
   long long offset;
-  bool may_grow;              // Only Table can tell then where a negative id counts from.
-  std::uint64_t reopenings;   // Of the region, when its length was last confirmed.
-  std::uint64_t header_term;  // Likewise its ff_region_first_block_term, after a write.
+  bool may_grow;             // Only Table can tell then where a negative id counts from.
+  std::uint64_t reopenings;  // Of the region, when its length was last confirmed.
   Numpy numpy;
   std::size_t row_axes;
   std::array<Py_ssize_t, Numpy::kMaxAxes> row_shape;
 };
 
-// A restore from a backup, or after its header's loss, can undo appends. So a call that has used
-// rows below `end()`, trusting a length of `known`, ends with this. False, with an exception set,
-// if the table lacks them.
+// A restore from a backup can undo appends. So a read of rows below `end()`, which has trusted a
+// length of `known`, ends with this. False, with an exception set, if the table lacks them.
 template <typename End>
-bool still_has(const Rows& table, long long known, const End& end, bool has_written = false) {
+bool still_has(const Rows& table, long long known, const End& end) {
   if (!table.may_grow) return true;
   const std::uint64_t reopenings = ff_region_reopenings(table.address);
-  const std::uint64_t term = has_written ? ff_region_first_block_term(table.address) : 0;
-  const bool has_kept_header = !has_written || (term != 0 && term == table.header_term);
-  if (reopenings == table.reopenings && known <= table.rows && has_kept_header) return true;
-  PyObject* result = PyObject_CallMethod(table.self, "_require_rows", "Ki",
-                                         static_cast<unsigned long long>(end()), int{has_written});
-  if (result != nullptr && result != Py_False) {
-    reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
-    reinterpret_cast<Rows*>(table.self)->header_term = term;
-  }
+  if (reopenings == table.reopenings && known <= table.rows) return true;
+  PyObject* result =
+      PyObject_CallMethod(table.self, "_require_rows", "K", static_cast<unsigned long long>(end()));
+  if (result != nullptr) reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
   Py_DecRef(result);
   return result != nullptr;
 }
@@ -113,8 +105,16 @@ class RowIds {
   [[nodiscard]] std::uint64_t end() const {
     return all_.empty() ? 0 : std::ranges::max(all_) + (known_ - most_);
   }
-  [[nodiscard]] bool are_still_within(bool has_written = false) const {
-    return still_has(table_, known_, std::bind_front(&RowIds::end, this), has_written);
+  [[nodiscard]] bool are_still_within() const {
+    return still_has(table_, known_, std::bind_front(&RowIds::end, this));
+  }
+  // A write trusts no length, and begins with this. False, with an exception set, if they aren't.
+  [[nodiscard]] bool are_within_now() const {
+    if (!table_.may_grow) return true;
+    PyObject* result = PyObject_CallMethod(table_.self, "_require_rows_to_write", "K",
+                                           static_cast<unsigned long long>(end()));
+    Py_DecRef(result);
+    return result != nullptr;
   }
   [[nodiscard]] Shape shape() const { return shape_; }
   [[nodiscard]] ff_rows part(void* data) const {

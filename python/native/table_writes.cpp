@@ -54,12 +54,11 @@ PyObject* update(PyObject* /*nothing*/, PyObject* arguments) {
       if (is_taken != Py_True) return is_taken;
       Py_DecRef(is_taken);
     }
+    if (!std::ranges::all_of(updates.all_ids, &RowIds::are_within_now)) return nullptr;
     const bool succeeded =
         updates.last_table == nullptr ||
         succeeds_without_gil(*updates.last_table, [&] { return updates.write(); });
-    const auto is_within = [](const RowIds& ids) { return ids.are_still_within(true); };
-    if (!succeeded || !std::ranges::all_of(updates.all_ids, is_within)) return nullptr;
-    return PyBool_FromLong(1);
+    return succeeded ? PyBool_FromLong(1) : nullptr;
   });
 }
 

@@ -201,16 +201,5 @@ ff_status ff_restore(const ff_restore_part* parts, size_t count) {
   });
 }
 
-// Whatever loses a block ends the leases under which a node could have cached it.
-uint64_t ff_region_first_block_term(const ff_region* region) {
-  std::uint64_t term = 0;
-  std::ignore = ff::guarded([&] {
-    ff::require(region);
-    ff::Cursor& cursor = region->job->client.cursor();
-    const ff::LeaseTable& leases = cursor.agent().leases();
-    const std::uint32_t shards = std::max(leases.routes.shard_count(), 1U);
-    const ff::Lessors held = leases.lessors(region->handle->info().shard_of(0, shards));
-    if (leases.covers(held, cursor.lease_time())) term = held.term;
-  });
-  return term;
-}
+// A node isn't told when a block is damaged, so no number could vouch for one.
+uint64_t ff_region_first_block_term(const ff_region* /*region*/) { return 0; }

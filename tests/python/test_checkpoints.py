@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import signal
 import subprocess
 import threading
 import time
@@ -12,11 +13,19 @@ from pathlib import Path
 import fairfetch
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, local_cluster, output, wait_for
-from test_disks import lose_every_server
+from fairfetch._tables.row_steps import Method, Step, Terms, take
+from harness import FAIRFETCH, attempt, local_cluster, output, pause, wait_for
+from test_disks import lose_every_server, status
 
 pytestmark = pytest.mark.timed
 SHAPE = 20_000, 16
+WRITES = {
+    "set": lambda table, row: table.__setitem__(row, 6),
+    "add": lambda table, row: table.add([row], np.ones((1, SHAPE[1]))),
+    "step": lambda table, row: take(
+        [Step(table, np.array([row]), np.ones((1, SHAPE[1])), Terms(Method.SGD))]
+    ),
+}
 
 
 @pytest.fixture
@@ -261,3 +270,48 @@ def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job, writes_while
     with pytest.raises(IndexError, match=f"only {row} rows"):
         table[row] = 7
     assert len(job.table("a")) == len(table) == row
+
+
+def pages_with(block, pid, memory):
+    anonymous = re.findall(r"(?m)^(\w+)-(\w+) rw-p 0+ 00:00", Path(f"/proc/{pid}/maps").read_text())
+    for begin, end in anonymous:
+        for page in range(int(begin, 16), int(end, 16), len(block)):
+            with contextlib.suppress(OSError):  # It has been unmapped.
+                if os.pread(memory, len(block), page) == block:
+                    yield page
+
+
+def damage_every_copy(block):
+    """Flips a bit in the servers' memory, while none of them can repair another's copy."""
+    servers = [each["pid"] for each in status()["processes"] if each["role"] == "server"]
+    with contextlib.ExitStack() as stack:
+        try:
+            files = [stack.enter_context(open(f"/proc/{pid}/mem", "r+b")) for pid in servers]
+        except PermissionError:
+            pytest.skip("it needs the right to debug the servers")
+        memories = {pid: file.fileno() for pid, file in zip(servers, files)}
+        places = [(each[1], page) for each in memories.items() for page in pages_with(block, *each)]
+        for pid in servers:
+            stack.callback(os.kill, pid, signal.SIGCONT)
+            pause(pid)
+        for memory, page in places:
+            os.pwrite(memory, bytes([block[0] ^ 1]), page)
+
+
+@pytest.mark.parametrize("write", WRITES)
+def test_a_handle_that_knew_a_damaged_table_longer_loses_no_write(write):
+    with local_cluster("--capacity", "256M"), fairfetch.Job(timeout_ms=60_000) as job:
+        table = job.store("a", np.ones(SHAPE), writable=True)
+        output(FAIRFETCH, "checkpoint", "run", "a")
+        (row,) = table.append(np.ones((1, SHAPE[1])))
+        WRITES[write](table, row)
+        damage_every_copy(bytes(table.region.read(0)))
+        with fairfetch.Job(node=1, timeout_ms=60_000) as other:
+            with pytest.raises(fairfetch.Error) as damage:
+                other.table("a")
+        assert damage.value.status == fairfetch.Status.CORRUPT
+        WRITES[write](table, 0)
+        output(FAIRFETCH, "restore", "run", "--node", 1)
+        with pytest.raises(IndexError, match=f"only {row} rows"):
+            WRITES[write](table, row)
+        assert len(job.table("a")) == len(table) == row

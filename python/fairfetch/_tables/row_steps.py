@@ -144,26 +144,15 @@ def _take_in_memory(array: NDArray[Any], step: Step) -> None:
 
 def _take_at_servers(steps: list[Step]) -> None:
     described = [each.with_bags_for_c() for each in steps]
-    for each in steps:  # A spare row's state would keep the step, so that needs the length first.
-        if each.state is not None and isinstance(each.table, Table):
-            each.table._require_rows(int(each.ids.max(initial=-1)) + 1, has_written=False)
+    for each in steps:
+        if isinstance(each.table, Table):
+            each.table._require_rows_to_write(int(each.ids.max(initial=-1)) + 1)
     try:
         check(lib.ff_step_bags(*(b"".join(map(bytes, x)) for x in zip(*described)), len(steps)))
     except Error as error:
         if error.status == Status.INVALID:
             require_finite(steps)
         raise
-    try:
-        _confirm_rows(steps)
-    except Error as error:
-        raise in_doubt(error) from error
-
-
-def _confirm_rows(steps: list[Step]) -> None:
-    """Raises if a restore has undone the append of one."""
-    for each in steps:
-        if isinstance(each.table, Table):
-            each.table._confirm(int(each.ids.max(initial=-1)) + 1, True)
 
 
 def _adding(steps: list[Step]) -> list[Write]:
