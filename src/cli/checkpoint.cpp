@@ -22,6 +22,7 @@ struct CheckpointArguments {
   std::vector<std::string> tables;
   double every_seconds = 0;
   std::size_t kept = 2;
+  bool is_forced = false;
   std::uint32_t node = 0;
 };
 
@@ -74,6 +75,7 @@ Nanos take_checkpoint(const CheckpointFolder& folder, const CheckpointArguments&
 
 void checkpoint(const CheckpointArguments& arguments) {
   const CheckpointFolder folder = open_folder(arguments, "checkpoint");
+  if (arguments.is_forced) folder.accept_as_they_are(arguments.tables);
   if (arguments.every_seconds != 0) keep_taking(folder, arguments);
   take_checkpoint(folder, arguments);
 }
@@ -150,6 +152,8 @@ void add_checkpoints(CLI::App& app) {
           ""));
   command->add_option("--keep", arguments->kept, "Delete all but so many. Default: 2")
       ->check(CLI::Range(1, 1'000'000));
+  command->add_flag("--force", arguments->is_forced,
+                    "First give up any restore of the tables that has stopped half-way");
   add("restore", "Take tables back to the latest whole checkpoint in a folder", restore_latest);
 }
 

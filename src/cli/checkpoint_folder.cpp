@@ -2,18 +2,17 @@
 
 #include <set>
 
+#include "client/c_api_snapshots.h"
 #include "client/c_api_sync.h"
 #include "client/cut_calls.h"
 #include "client/keyed/restoring.h"
-#include "fairfetch/snapshots.h"
+#include "client/restore_marks.h"
 #include "protocol/checkpoint_names.h"
 
 namespace ff {
 namespace {
 
 constexpr const char* kBegunMark = ".begun";
-constexpr const char* kRestoringMark = ".restoring";
-constexpr const char* kRestoredMark = ".restored";
 
 bool is_mark(std::string_view name) {
   return name == kBegunMark || number_after(kWholeMarkPrefix, name);
@@ -60,6 +59,19 @@ OwnedRegions snapshot_as(const Regions& regions, const std::vector<std::string>&
   require_ok(ff_snapshot(regions.data(), c_strings(names).data(), regions.size(), &options,
                          copies.data()));
   return owning(copies);
+}
+
+// Throws if a restore of one has not finished. Otherwise it gives what each restore changes.
+std::vector<RestoreMark> last_restores(ff_job& job, const Regions& tables) {
+  std::vector<RestoreMark> marks = read_restore_marks(job, tables);
+  for (std::size_t at = 0; at < marks.size(); ++at) {
+    if (marks[at] != kRestoreUnfinished) continue;
+    fail(FF_UNAVAILABLE,
+         "a restore has not ended, so '{}' may have rows of two moments: if it has stopped, repeat "
+         "it, or give `checkpoint` --force to keep the tables as they are",
+         tables[at]->handle->name);
+  }
+  return marks;
 }
 
 }  // namespace
@@ -122,32 +134,11 @@ CheckpointFolder::Checkpoint CheckpointFolder::next_checkpoint() const {
   return next;
 }
 
-std::optional<std::uint64_t> CheckpointFolder::id_of(std::string_view mark) const {
-  const std::string name = folder_ + std::string(mark);
-  std::optional<std::uint64_t> id;
-  job_.list(name, false, [&](const ff_entry& entry) {
-    if (entry.name == name) id = entry.id;
-  });
-  return id;
-}
-
-// In this order, a mark that is renamed meanwhile is seen under one of its names.
-std::optional<std::uint64_t> CheckpointFolder::last_restore() const {
-  if (id_of(kRestoringMark)) {
-    fail(FF_UNAVAILABLE,
-         "a restore has not ended, so the tables may have rows of two moments: if it has stopped, "
-         "repeat it, or delete '{}{}' to keep them as they are",
-         folder_, kRestoringMark);
-  }
-  return id_of(kRestoredMark);
-}
-
 void CheckpointFolder::add_mark(const std::string& name) const {
   job_.create('/' + name, {.kind = FF_REGION_SEALED, .replace = 1}).seal();
 }
 
 CheckpointFolder::Checkpoint CheckpointFolder::take(const std::vector<std::string>& names) const {
-  const std::optional<std::uint64_t> restored = last_restore();
   Checkpoint made = next_checkpoint();
   made.tables = tables_in(names);
   made.marks = {kBegunMark};
@@ -161,15 +152,20 @@ CheckpointFolder::Checkpoint CheckpointFolder::take(const std::vector<std::strin
     for (const Checkpoint& each : left_over) remove(each);
     take_snapshot(made);
   }
-  if (last_restore() != restored) {
-    remove(made);
-    fail(FF_UNAVAILABLE, "the tables were restored while the checkpoint was taken");
-  }
   made.count = made.tables.size();
   made.marks.push_back(fmt::format("{}{}", kWholeMarkPrefix, made.tables.size()));
   add_mark(made.path + made.marks.back());
   remove(made.path, {kBegunMark});
   return made;
+}
+
+void CheckpointFolder::accept_as_they_are(const std::vector<std::string>& names) const {
+  const OwnedRegions tables = open_named(job_.get(), tables_in(names), /*needs_all=*/true);
+  const std::vector<RestoreMark> marks = read_restore_marks(*job_.get(), joined({}, tables));
+  for (std::size_t at = 0; at < marks.size(); ++at) {
+    const bool is_shared = tables[at]->handle->kind == RegionKind::kShared;
+    if (is_shared && marks[at] == kRestoreUnfinished) mark_restore_finished(*tables[at]);
+  }
 }
 
 void CheckpointFolder::take_snapshot(const Checkpoint& checkpoint) const {
@@ -178,10 +174,14 @@ void CheckpointFolder::take_snapshot(const Checkpoint& checkpoint) const {
     if (table->handle->kind == RegionKind::kShared) continue;
     fail(FF_INVALID, "'{}' is sealed, so it needs no checkpoint", table->handle->name);
   }
+  const std::vector<RestoreMark> restores = last_restores(*job_.get(), joined({}, tables));
   add_mark(checkpoint.path + kBegunMark);
   OwnedRegions copies;
   try {
     copies = snapshot_as(joined({}, tables), own_names(checkpoint.path, checkpoint.tables), {});
+    // A restore may have failed before the snapshot's moment, and been repeated since.
+    if (last_restores(*job_.get(), joined({}, tables)) != restores)
+      fail(FF_UNAVAILABLE, "the tables were restored while it was taken");
     sync_regions(joined({}, copies));
   } catch (const Error& error) {
     // A later prune takes what is left. Tables that may yet get their names need the mark for that.
@@ -240,21 +240,8 @@ void CheckpointFolder::restore(const Checkpoint& checkpoint) const {
       missing.push_back(checkpoint.tables[at]);
     }
   }
-  const bool was_unfinished = id_of(kRestoringMark).has_value();
-  add_mark(folder_ + kRestoringMark);
-  try {
-    require_ok(ff_restore(parts.data(), parts.size()));
-  } catch (const Error& error) {
-    const bool has_written = std::string_view(error.what()).find("half-way") != std::string::npos;
-    if (!was_unfinished && !has_written) remove(folder_, {kRestoringMark});
-    throw;
-  }
-  try {
-    snapshot_as(models, missing, {.writable = 1, .replace = replaces ? 1 : 0});
-    job_.rename('/' + folder_ + kRestoringMark, '/' + folder_ + kRestoredMark, /*replace=*/true);
-  } catch (const Error& error) {
-    fail(error.status(), "the restore stopped half-way, and must be repeated: {}", error.what());
-  }
+  ff::restore(parts,
+              [&] { snapshot_as(models, missing, {.writable = 1, .replace = replaces ? 1 : 0}); });
 }
 
 }  // namespace ff

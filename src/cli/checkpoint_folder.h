@@ -3,8 +3,6 @@
 //
 // A checkpoint has the mark .begun from before its tables until it has that of a whole one, and
 // loses its marks last. So a folder with no mark is someone else's, whatever it is called.
-// FOLDER/.restoring says that the tables may have rows of two moments. It then becomes .restored,
-// whose id tells a checkpoint whether a restore has come and gone while it was taken.
 #pragma once
 
 #include <map>
@@ -35,7 +33,10 @@ class CheckpointFolder {
   // The latest first. It leaves out the folders that have no mark.
   [[nodiscard]] std::vector<Checkpoint> list() const;
   // Returns once the new one is whole. A name may be a folder's, for all its writable regions.
+  // It gives FF_UNAVAILABLE if a restore of one has not finished.
   [[nodiscard]] Checkpoint take(const std::vector<std::string>& names) const;
+  // Lets checkpoints be taken of tables whose restore has stopped half-way.
+  void accept_as_they_are(const std::vector<std::string>& names) const;
   // Deletes all that are older than so many whole ones, and the unfinished ones among those.
   // It keeps any that has other regions.
   void prune(std::size_t kept) const;
@@ -46,10 +47,6 @@ class CheckpointFolder {
   [[nodiscard]] std::vector<std::string> tables_in(const std::vector<std::string>& names) const;
   [[nodiscard]] std::map<std::string, Checkpoint> subfolders() const;
   [[nodiscard]] Checkpoint next_checkpoint() const;
-  // Empty if the folder has no such region.
-  [[nodiscard]] std::optional<std::uint64_t> id_of(std::string_view mark) const;
-  // Throws if a restore has not ended. Otherwise it gives what changes with each that does.
-  [[nodiscard]] std::optional<std::uint64_t> last_restore() const;
   void add_mark(const std::string& name) const;
   void take_snapshot(const Checkpoint& checkpoint) const;
   void remove(const std::string& path, const std::vector<std::string>& names) const;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/c_api_snapshots.h"
+#include "client/restore_marks.h"
 #include "client/restored_table.h"
 #include "client/state_names.h"
 
@@ -35,6 +36,13 @@ void check_restore(std::span<const ff_restore_part> parts) {
   }
 }
 
+[[noreturn]] void fail_half_way(const std::exception& error) {
+  const Status status = status_of(error);
+  fail_surely(status == FF_TIMEOUT || status == FF_UNAVAILABLE ? FF_WRITE_UNKNOWN : status, [&] {
+    return fmt::format("the restore stopped half-way, and must be repeated: {}", error.what());
+  });
+}
+
 class Restore {
  public:
   explicit Restore(std::span<const ff_restore_part> parts)
@@ -58,10 +66,7 @@ class Restore {
   } catch (const std::exception& error) {
     outwait_servers();
     if (!has_written_) throw;
-    const Status status = status_of(error);
-    fail_surely(status == FF_TIMEOUT || status == FF_UNAVAILABLE ? FF_WRITE_UNKNOWN : status, [&] {
-      return fmt::format("the restore stopped half-way, and must be repeated: {}", error.what());
-    });
+    fail_half_way(error);
   }
 
  private:
@@ -75,6 +80,7 @@ class Restore {
     add_states();
     for (RestoredTable& table : tables_) table.make_room();
     has_written_ = true;
+    for (const ff_region* table : targets_) mark_restore_begun(*table);
     for (RestoredTable& table : tables_) table.write_head();
     order_ = {CutStep::kRestore};
     const std::size_t shard_count = job_.client.cursor().agent().leases().routes.shard_count();
@@ -165,6 +171,40 @@ struct ff_restoring : ff::Restore {
   using Restore::Restore;
 };
 
+namespace ff {
+namespace {
+
+void restore_in_place(std::span<const ff_restore_part> parts) {
+  ff_restoring* restore = nullptr;
+  require_ok(ff_restore_start(parts.data(), parts.size(), &restore));
+  const std::unique_ptr<ff_restoring> owned(restore);
+  Cursor& cursor = parts.front().region->job->client.cursor();
+  cursor.call().begin();
+  absl::Cleanup failed = [&] { cursor.end_call(CallEnd::kFailed); };
+  for (bool is_done = false; !is_done;) is_done = restore->advance();
+  std::move(failed).Cancel();
+  cursor.end_call(CallEnd::kStep);
+}
+
+void finish_restore(std::span<const ff_restore_part> parts) {
+  for (const ff_restore_part& part : parts) mark_restore_finished(*part.region);
+}
+
+}  // namespace
+
+void restore(std::span<const ff_restore_part> parts, const std::function<void()>& make_others) {
+  if (parts.empty()) return make_others();
+  restore_in_place(parts);
+  try {
+    make_others();
+    finish_restore(parts);
+  } catch (const std::exception& error) {
+    fail_half_way(error);
+  }
+}
+
+}  // namespace ff
+
 ff_status ff_restore_start(const ff_restore_part* parts, size_t count, ff_restoring** restore) {
   return ff::guarded([&] {
     ff::require(parts, restore);
@@ -186,18 +226,14 @@ void ff_restore_free(ff_restoring* restore) {
   delete restore;
 }
 
+ff_status ff_restore_finish(const ff_restore_part* parts, size_t count) {
+  return ff::guarded([&] { ff::finish_restore({parts, count}); });
+}
+
 ff_status ff_restore(const ff_restore_part* parts, size_t count) {
   return ff::guarded([&] {
-    if (count == 0) return;
-    ff_restoring* restore = nullptr;
-    ff::require_ok(ff_restore_start(parts, count, &restore));
-    const std::unique_ptr<ff_restoring> owned(restore);
-    ff::Cursor& cursor = parts->region->job->client.cursor();
-    cursor.call().begin();
-    absl::Cleanup failed = [&] { cursor.end_call(ff::CallEnd::kFailed); };
-    for (bool is_done = false; !is_done;) is_done = restore->advance();
-    std::move(failed).Cancel();
-    cursor.end_call(ff::CallEnd::kStep);
+    if (count != 0) ff::require(parts);
+    ff::restore({parts, count}, [] {});
   });
 }
 

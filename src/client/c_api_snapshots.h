@@ -1,6 +1,9 @@
-// The stages of ff_snapshot and ff_restore, for the Python package alone. Between them it takes
-// signals, and it reads the copies' headers before they get their names.
+// The stages of ff_snapshot and ff_restore, for the Python package and the command. Between them
+// Python takes signals, and it reads the copies' headers before they get their names.
 #pragma once
+
+#include <functional>
+#include <span>
 
 #include "fairfetch/snapshots.h"
 
@@ -25,4 +28,13 @@ FF_API ff_status ff_restore_start(const ff_restore_part* parts, size_t count,
 FF_API ff_status ff_restore_advance(ff_restoring* restore);
 // It waits until the servers have stopped.
 FF_API void ff_restore_free(ff_restoring* restore);
+// Once that step has ended, and any missing tables have been made. See restore_marks.h.
+FF_API ff_status ff_restore_finish(const ff_restore_part* parts, size_t count);
 }
+
+namespace ff {
+
+// As ff_restore, but it throws, and has not finished until `make_others` has returned too.
+void restore(std::span<const ff_restore_part> parts, const std::function<void()>& make_others);
+
+}  // namespace ff

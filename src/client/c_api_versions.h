@@ -1,4 +1,4 @@
-// Calls that only the mount makes. They are no part of the C ABI.
+// Calls that were made for the mount. They are no part of the C ABI.
 #pragma once
 
 #include <cstdint>
@@ -19,7 +19,8 @@ ff_status create_in_place_of(const ff_region& old, const char* name,
 // nothing. A repeat succeeds if any earlier try did, whatever the name means by then.
 ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor);
 
-// Gives a sealed version the time that every mount shows for it from then on.
+// Gives a sealed version the time that every mount shows for it from then on. For a shared region,
+// see restore_marks.h.
 ff_status set_time(const ff_region& region, std::int64_t modified_at);
 
 // As ff_gather of one range, for a caller that caches it and reads ahead by itself. Prefetched

@@ -9,7 +9,10 @@ namespace {
 constexpr std::size_t kMostToldSingly = 4096;
 
 bool is_listed_otherwise(const RegionRecord& next, const RegionRecord& old) {
-  return next.renamed_by != old.renamed_by || next.info.modified_at != old.info.modified_at;
+  // A shared region's time is read only from a controller, so no restore waits for a silent node.
+  const bool shows_time = next.info.kind == RegionKind::kSealed;
+  return next.renamed_by != old.renamed_by ||
+         (shows_time && next.info.modified_at != old.info.modified_at);
 }
 
 }  // namespace

@@ -89,7 +89,9 @@ Nanos OpenVersion::published_at() const {
 }
 
 std::optional<Nanos> OpenVersion::modified_at() const {
-  return states_ ? std::nullopt : region_->get()->handle->info().modified_at;
+  if (states_) return std::nullopt;
+  const RegionInfo& info = region_->get()->handle->info();
+  return info.kind == RegionKind::kSealed ? info.modified_at : std::nullopt;
 }
 
 std::size_t read_version(const OpenVersion& version, std::uint64_t offset, std::span<std::byte> out,

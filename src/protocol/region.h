@@ -68,7 +68,7 @@ struct RegionInfo {
   FullRegionId first_version = 0;
   Nanos published_at = 0;  // By a controller's wall clock. 0 if an earlier release published it.
   InlineStates inline_states;
-  std::optional<Nanos> modified_at;  // What a program has set since, for a sealed one.
+  std::optional<Nanos> modified_at;  // What a program has set since. Shared: see restore_marks.h.
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }

@@ -886,6 +886,17 @@ TEST_F(CatalogTest, AGrantOnAllGivesNoMoreOfAStateThanOfItsTable) {
   EXPECT_THAT([&] { return catalog.open(kBob, "ann/state"); }, Fails(FF_DENIED, ""));
 }
 
+TEST_F(CatalogTest, OnlyATablesWritersSetItsRestoreMarkAndNoNodeIsTold) {
+  const FullRegionId table = catalog.regions().at(publish(stage({"table", 1}))).info.full_id();
+  grant("table", Permission::kRead);
+  EXPECT_THAT([&] { catalog.set_time(kBob, table, 0, edit); }, Fails(FF_DENIED, ""));
+  grant("table", Permission::kWrite);
+  catalog.set_time(kBob, table, 0, edit);
+  EXPECT_TRUE(catalog.changes_in(edit).empty());
+  commit();
+  EXPECT_EQ(catalog.reopen(kAnn, kJob, table).modified_at, 0);
+}
+
 TEST_F(CatalogTest, AStoredRegionWithAFoldersNameAndBytesCanBeReplaced) {
   RegionRecord old = catalog.regions().at(publish(stage({"d", 1})));
   old.spec.name = "d/";

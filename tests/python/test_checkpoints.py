@@ -15,6 +15,7 @@ import numpy as np
 import pytest
 from fairfetch._tables.row_steps import Method, Step, Terms, take
 from harness import FAIRFETCH, attempt, local_cluster, output, pause, wait_for
+from mounts import mounted
 from test_disks import lose_every_server, status
 
 pytestmark = pytest.mark.timed
@@ -149,7 +150,6 @@ def test_a_restore_that_is_refused_holds_no_checkpoint_up(job):
     output(FAIRFETCH, "checkpoint", "run", "a")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the command leaves a mark")
 def test_none_is_taken_after_a_programs_restore_has_stopped(job):
     tables = store(job, "a", "b")
     output(FAIRFETCH, "checkpoint", "run", "a", "b")
@@ -164,6 +164,52 @@ def test_none_is_taken_after_a_programs_restore_has_stopped(job):
     attempt(FAIRFETCH, "checkpoint", "run", "a", "b")
     output(FAIRFETCH, "restore", "run")
     assert len(values_in(tables)) == 1
+
+
+def stop_a_restore_half_way(job, name):
+    """The table's rows go back, but another table can't be made."""
+    (saved,) = job.snapshot({"saved": job.store("source", np.zeros(SHAPE, "i8"))})
+    job.store("missing/in the way", np.arange(5))
+    with pytest.raises(fairfetch.Error, match="half-way"):
+        job.restore({name: saved, "missing": saved})
+    return saved
+
+
+@pytest.mark.parametrize("restorer", ["owner", "guest"])
+def test_a_stopped_restore_holds_off_the_checkpoints_of_every_tenant(job, restorer):
+    store(job, "a", "untouched")
+    credential = output(FAIRFETCH, "tenant", "add", "guest").split()[-1]
+    output(FAIRFETCH, "region", "grant", "default/a", "guest", "--write")
+    checkpoint = FAIRFETCH, "checkpoint", "run", "default/a"
+    environments = os.environ, os.environ | {"FAIRFETCH_CREDENTIAL": credential}
+    with fairfetch.Job(credential=credential, node=1, timeout_ms=60_000) as guest:
+        saved = stop_a_restore_half_way(caller := job if restorer == "owner" else guest, "default/a")
+        for environment in environments:
+            assert "a restore has not ended" in attempt(*checkpoint, env=environment).stderr
+        output(FAIRFETCH, "checkpoint", "other", "untouched")
+        caller.restore({"default/a": saved})
+    for environment in environments:
+        output(*checkpoint, env=environment)
+
+
+def test_a_stopped_restore_holds_checkpoints_off_under_any_name_until_it_is_given_up(job):
+    store(job, "a")
+    stop_a_restore_half_way(job, "a")
+    job.rename("a", "b")
+    output(FAIRFETCH, "cluster", "down")
+    output(FAIRFETCH, "cluster", "up")
+    assert "a restore has not ended" in attempt(FAIRFETCH, "checkpoint", "run", "b").stderr
+    assert not names_in(job, "run/")
+    output(FAIRFETCH, "checkpoint", "run", "b", "--force")
+    output(FAIRFETCH, "checkpoint", "run", "b")
+
+
+def test_the_mount_does_not_show_a_restores_mark_as_the_tables_time(job):
+    store(job, "a")
+    began = time.time()
+    stop_a_restore_half_way(job, "a")
+    with mounted(1) as (folder, _):
+        assert (folder / "a").stat().st_mtime >= began
 
 
 def test_no_older_one_goes_while_a_disk_fails(job):

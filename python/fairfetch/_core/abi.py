@@ -249,6 +249,7 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_restore_start": (c_int, c_void_p, c_size_t, c_void_p),
     "ff_restore_advance": (c_int, c_void_p),
     "ff_restore_free": (None, c_void_p),
+    "ff_restore_finish": (c_int, c_void_p, c_size_t),
     "ff_begin_step": (c_int, c_void_p),
     "ff_end_step": (c_int, c_void_p),
     "ff_close": (None, c_void_p),

@@ -51,9 +51,21 @@ def restore(job: "Job", tables: Restores) -> None:
                 continue
             handles += region._handle, saved.region._handle
             parts.append(_Part(handles[-2].address, handles[-1].address, *rows))
-        if parts:
-            _run(job, parts)
-    for made in snapshot(job, missing, writable=True, replace=replaces):
+        if not parts:
+            return _make(job, missing, replaces)
+        described = (_Part * len(parts))(*parts)
+        _run(job, described)
+        try:
+            _make(job, missing, replaces)
+            check(lib.ff_restore_finish(described, len(parts)))
+        except Error as error:
+            is_late = error.status in (Status.TIMEOUT, Status.UNAVAILABLE)
+            message = f"the restore stopped half-way, and must be repeated: {error}"
+            raise Error(Status.WRITE_UNKNOWN if is_late else error.status, message) from error
+
+
+def _make(job: "Job", tables: Mapping[str, "Table"], replaces: bool) -> None:
+    for made in snapshot(job, tables, writable=True, replace=replaces):
         made.region.close()
 
 
@@ -83,10 +95,10 @@ def _open(job: "Job", name: str) -> Optional["Region"]:
         return None
 
 
-def _run(job: "Job", parts: list[_Part]) -> None:
+def _run(job: "Job", parts: "ctypes.Array[_Part]") -> None:
     restoring: Optional[Handle] = Handle(lib.ff_restore_free, job._handle)
     assert restoring is not None
-    check(lib.ff_restore_start((_Part * len(parts))(*parts), len(parts), restoring.out()))
+    check(lib.ff_restore_start(parts, len(parts), restoring.out()))
     with step_of(job._handle):
         try:
             while (status := int(lib.ff_restore_advance(restoring))) == PENDING:
