@@ -119,11 +119,8 @@ class KeyedTable(Table):
         self._refuses_writes, self._layout, self._rows = False, layout, _ANY_ID
         self.shape: Any = None, self.dim
 
-    def _require_rows(self, end: int) -> None:
-        """It has all ids."""
-
     def _confirm(self, end: int, /) -> None:
-        """Likewise."""
+        """It has all ids."""
 
     def __repr__(self) -> str:
         return f"<fairfetch.KeyedTable {self.region.name!r}: float32[{self.dim}]>"

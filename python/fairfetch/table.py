@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from fairfetch._core.abi import BLOCK_SIZE, NUMPY_API, Error, Rows, Status, check
+from fairfetch._core.abi import BLOCK_SIZE, NUMPY_API, Rows, check
 from fairfetch._core.elements import as_new_rows, as_rows, element_of
 from fairfetch._core.in_place import without_operators_in_place
 from fairfetch._core.layout import Layout, Shape, find_layout
@@ -153,18 +153,9 @@ class Table(Rows):
         return self._grow_to(rows)
 
     def _require_rows(self, end: int) -> None:
-        """A restore may have shortened the table."""
-        if (length := self.__len__()) < end:
+        """For the base class, once a restore may have shortened the table."""
+        if (length := len(self)) < end:
             raise IndexError(f"a restore has left the table only {length} rows")
-
-    def _require_rows_to_write(self, end: int) -> None:
-        """Every write begins with it, since nothing but the header tells of such a restore. While
-        the header is lost, the restore that brings it back has yet to begin writing."""
-        try:
-            self._require_rows(end)
-        except Error as error:
-            if error.status not in (Status.DATA_LOST, Status.CORRUPT):
-                raise
 
     def append(self, rows: ArrayLike) -> range:
         """Adds rows at the end, and gives their ids. Any number of nodes may do so at once.

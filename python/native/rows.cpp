@@ -69,7 +69,8 @@ void destroy(PyObject* self) {
   free_instance(self);
 }
 
-std::array<PyMethodDef, 9> methods{{
+std::array<PyMethodDef, 10> methods{{
+    {"_require_rows_to_write", table_methods::require_rows_to_write, METH_O},
     {"_confirm", confirm, METH_VARARGS},
     {"_shorten", shorten, METH_O},
     {"_lengthen", lengthen, METH_O},

@@ -58,6 +58,13 @@ struct Rows {
   std::array<Py_ssize_t, Numpy::kMaxAxes> row_shape;
 };
 
+// Has Table read the length. False, with an exception set, if that is less than `end`.
+inline bool require_rows(const Rows& table, unsigned long long end) {
+  PyObject* result = PyObject_CallMethod(table.self, "_require_rows", "K", end);
+  Py_DecRef(result);
+  return result != nullptr;
+}
+
 // A restore from a backup can undo appends. So a read of rows below `end()`, which has trusted a
 // length of `known`, ends with this. False, with an exception set, if the table lacks them.
 template <typename End>
@@ -65,11 +72,9 @@ bool still_has(const Rows& table, long long known, const End& end) {
   if (!table.may_grow) return true;
   const std::uint64_t reopenings = ff_region_reopenings(table.address);
   if (reopenings == table.reopenings && known <= table.rows) return true;
-  PyObject* result =
-      PyObject_CallMethod(table.self, "_require_rows", "K", static_cast<unsigned long long>(end()));
-  if (result != nullptr) reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
-  Py_DecRef(result);
-  return result != nullptr;
+  if (!require_rows(table, end())) return false;
+  reinterpret_cast<Rows*>(table.self)->reopenings = reopenings;
+  return true;
 }
 
 // The rows that some ids name. They are copied, since another thread may change the ids.
@@ -108,14 +113,7 @@ class RowIds {
   [[nodiscard]] bool are_still_within() const {
     return still_has(table_, known_, std::bind_front(&RowIds::end, this));
   }
-  // A write trusts no length, and begins with this. False, with an exception set, if they aren't.
-  [[nodiscard]] bool are_within_now() const {
-    if (!table_.may_grow) return true;
-    PyObject* result = PyObject_CallMethod(table_.self, "_require_rows_to_write", "K",
-                                           static_cast<unsigned long long>(end()));
-    Py_DecRef(result);
-    return result != nullptr;
-  }
+  [[nodiscard]] const Rows& table() const { return table_; }
   [[nodiscard]] Shape shape() const { return shape_; }
   [[nodiscard]] ff_rows part(void* data) const {
     return {.region = table_.address,
@@ -244,5 +242,6 @@ PyObject* gather(PyObject* nothing, PyObject* arguments);
 
 // table_writes.cpp
 PyObject* update(PyObject* nothing, PyObject* arguments);
+PyObject* require_rows_to_write(PyObject* self, PyObject* given);
 
 }  // namespace table_methods

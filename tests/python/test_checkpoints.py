@@ -1,6 +1,7 @@
 """fairfetch checkpoint and restore."""
 
 import contextlib
+import json
 import os
 import re
 import signal
@@ -16,7 +17,7 @@ import pytest
 from fairfetch._tables.row_steps import Method, Step, Terms, take
 from harness import FAIRFETCH, attempt, local_cluster, output, pause, wait_for
 from mounts import mounted
-from test_disks import lose_every_server, status
+from test_disks import lose_every_server
 
 pytestmark = pytest.mark.timed
 SHAPE = 20_000, 16
@@ -183,7 +184,8 @@ def test_a_stopped_restore_holds_off_the_checkpoints_of_every_tenant(job, restor
     checkpoint = FAIRFETCH, "checkpoint", "run", "default/a"
     environments = os.environ, os.environ | {"FAIRFETCH_CREDENTIAL": credential}
     with fairfetch.Job(credential=credential, node=1, timeout_ms=60_000) as guest:
-        saved = stop_a_restore_half_way(caller := job if restorer == "owner" else guest, "default/a")
+        caller = job if restorer == "owner" else guest
+        saved = stop_a_restore_half_way(caller, "default/a")
         for environment in environments:
             assert "a restore has not ended" in attempt(*checkpoint, env=environment).stderr
         output(FAIRFETCH, "checkpoint", "other", "untouched")
@@ -329,7 +331,8 @@ def pages_with(block, pid, memory):
 
 def damage_every_copy(block):
     """Flips a bit in the servers' memory, while none of them can repair another's copy."""
-    servers = [each["pid"] for each in status()["processes"] if each["role"] == "server"]
+    processes = json.loads(output(FAIRFETCH, "status", "--json"))["processes"]
+    servers = [each["pid"] for each in processes if each["role"] == "server"]
     with contextlib.ExitStack() as stack:
         try:
             files = [stack.enter_context(open(f"/proc/{pid}/mem", "r+b")) for pid in servers]

@@ -127,6 +127,9 @@ def take(steps: list[Step]) -> None:
             for table in each.table, each.sums:
                 if table is not None:
                     table._require_whole_rows()
+    for each in at_servers + by_adding:
+        if isinstance(each.table, Table):
+            each.table._require_rows_to_write(int(each.ids.max(initial=-1)) + 1)
     calls = by_job(at_servers)
     if in_memory or by_adding or len(calls) > 1:  # One call checks by itself.
         require_finite(steps)
@@ -144,9 +147,6 @@ def _take_in_memory(array: NDArray[Any], step: Step) -> None:
 
 def _take_at_servers(steps: list[Step]) -> None:
     described = [each.with_bags_for_c() for each in steps]
-    for each in steps:
-        if isinstance(each.table, Table):
-            each.table._require_rows_to_write(int(each.ids.max(initial=-1)) + 1)
     try:
         check(lib.ff_step_bags(*(b"".join(map(bytes, x)) for x in zip(*described)), len(steps)))
     except Error as error:
