@@ -32,7 +32,8 @@ The server's own writes had no term, since a snapshot's go to hidden regions. A 
 
 **Tables that have grown** keep their length. Handles remember a length, and check it only for ids beyond it, so a shorter table would have acknowledged writes to rows that it no longer had.
 That still happened if the header was lost, and the length with it. Taking all of the region's room for the length would have added rows that nobody appended, and reading the header after each write would make all writers wait for every append.
-Now a handle checks its length again after a write unless the leases on the header's shard have held since it last did, which is the rule by which a cached header would be good. A header that is damaged in both copies ends no lease, so that case remains.
+0.7.0 checked the length after a write unless the leases on the header's shard had held since it last did. A header that is damaged in both copies ends no lease, so writes were still lost then,
+which a test showed by flipping a bit in both servers' memory. Now [every write first reads the header](#a-write-trusts-no-length).
 
 **A checkpoint's mark** is an empty region, with the number of tables in its name. Any bytes in it would need a second wait for the disks. Renaming the folder in its place would not show that a table had been deleted from it.
 The controllers give the age, so that the metric still rises when the command has died.
@@ -67,5 +68,43 @@ A planted restore that shares a damaged frame was not caught at first. The frame
 
 **What the commands may delete, and when they may take a checkpoint.** At first any subfolder called `checkpoint-NUMBER` with no mark counted as unfinished, and was deleted. Hugging Face's trainer gives its own folders such names.
 Going by the six digits would still take its step 100,000, so a checkpoint now has the mark `.begun` from before its tables, for two more commits, and loses its marks last.
-A restore that was killed left rows of two moments in 18 of 33 tries, and `--every` then made those the latest checkpoint. Now `.restoring` holds checkpoints off. Looking for it before and after a snapshot would miss a restore that fails and is repeated in between,
-so it is renamed to `.restored`, whose id must not change. `job.restore` knows no folder. A mark for each table would cover it, but needs commits in every restore, which a grantee can't make, so that is open.
+A restore that was killed left rows of two moments in 18 of 33 tries, and `--every` then made those the latest checkpoint. In 0.7.0 a region `.restoring` in the folder held checkpoints off. Looking for it before and after a snapshot would miss a restore that fails and is repeated in between,
+so it was renamed to `.restored`, whose id was not to change. `job.restore` knows no folder, so 0.8.0 [marks each table](#the-mark-of-an-unfinished-restore) in its place.
+
+## The mark of an unfinished restore
+
+A mark must outlast its program, follow the table through a renaming, go when the table goes, and be seen by whichever tenant takes the checkpoint. It must also show a restore that fails before the snapshot's moment and is repeated before the second look. Only the last design was built.
+
+| where the mark is | why not |
+|---|---|
+| A region for each table, deleted at the end. | The repeat erases it between the checkpoint's two looks. |
+| The same, kept and replaced. | It stays in every listing, `get` and mount. And a tenant lists only its own names, so a grantee's restore would not hold off the owner's checkpoints, nor the owner's those of a backup tenant. |
+| The table's header, which a snapshot would copy atomically. | Bare rows have none, and it changes two stored formats. |
+| An open call that never ends. | Nothing could end it after the program's death, without a new rule at the servers. |
+| **The `modified_at` of the table's record.** | Built. Only sealed regions used it, and the catalog refused it for others, so no stored value reads as a mark. It now lets any writer of a shared region set it. |
+
+A restore sets it to 0 before its first write, and to the time once the missing tables have been made too. A checkpoint reads it from a controller before and after its snapshot. No node is told of the change, so a dead trainer's node delays no restore.
+
+Snapshots don't look at it. A failed call may be in a snapshot in part, as the manual has always said, and a program that reloads its rows after a failed restore could never take another. For checkpoints that case is `--force`.
+
+**The cost** is two commits for each table, one after another. With two servers on six cores of a busy machine, in three runs each, 1 MiB took 24 to 28 ms in place of 13 to 18, and 26 such tables 442 to 486 ms in place of 29 to 40.
+One commit for all would need the job protocol to take that call in batches, and 0.8.0 left the protocol alone.
+
+## A write trusts no length
+
+Nothing but the header tells of every restore that shortens a table, so each write reads it, mostly from the cache. Reads keep the count of reopenings, which is now a handle's only rule for doubting its length.
+
+| choice | why |
+|---|---|
+| Before the write, and not after it. | Afterwards, an append could take the row, overwrite it and raise the length before the check. And a refused write has now written nothing. A restore that shortens the table after the check is concurrent with the write, and may undo it. |
+| In compiled code. | The first version called `len`, and a finalizer's write was then dropped, since Python had emptied the package's modules. |
+| `ff_region_first_block_term` gives 0. | Its comment always said that 0 vouches for nothing, so a C program that follows it now reads the header at each write, and is right. |
+
+An add of one row, in the same three runs, in µs:
+
+| | median before | after | p99 before | after |
+|---|---|---|---|---|
+| Alone | 39, 38, 38 | 39, 35, 38 | 196, 172, 210 | 213, 154, 131 |
+| Beside a node that appends single rows as fast as it can | 48, 52, 41 | 51, 96, 43 | 265, 382, 455 | 868, 464, 633 |
+
+That node's appends fell from 927 to 1,032 a second to 576 to 899, since each must now end the writer's cached copy. So the wait that 0.7.0 avoided is real, but only beside an appender.

@@ -122,6 +122,10 @@ ones deleted. A folder in place of a table stands for all the writable regions
 below it. With --every, it goes on until SIGTERM, and reports failures and tries
 again.
 
+None is taken of a table whose restore has begun and has not succeeded, whoever
+made it, since that may have rows of two moments. Repeat the restore, or give
+--force once to keep the tables as they are.
+
 It deletes only the subfolders that it has marked, so others may be called
 checkpoint-500. Put nothing into one of its own: that one is then kept for good,
 and `restore` refuses it.)";
