@@ -33,7 +33,8 @@ install(FILES ${PROJECT_BINARY_DIR}/fairfetch.pc DESTINATION lib/pkgconfig COMPO
 install(DIRECTORY python/fairfetch python/fairfetch_fsspec-1.dist-info
   DESTINATION lib/python3/dist-packages COMPONENT python PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY docs examples DESTINATION share/doc/fairfetch COMPONENT documents)
-install(FILES README.md CHANGELOG.md CONTRIBUTING.md DESTINATION share/doc/fairfetch COMPONENT documents)
+install(FILES README.md CHANGELOG.md CONTRIBUTING.md KNOWN_ISSUES.md
+  DESTINATION share/doc/fairfetch COMPONENT documents)
 
 # The units name the program by its path, which is known only when it is installed.
 foreach(role server agent controller)
