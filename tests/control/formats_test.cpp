@@ -45,7 +45,8 @@ TEST_P(SavedCluster, OpensWhole) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, SavedCluster,
-                         testing::Values("1", "2", "3", "3-admitted", "4", "5", "5-released"));
+                         testing::Values("1", "2", "3", "3-admitted", "4", "4-trained", "5",
+                                         "5-released", "6", "7", "7-keyed"));
 
 // A program had also renamed a region, deleted one, and taken a step of Adagrad with gradients
 // of 3.
