@@ -56,3 +56,9 @@ def test_it_takes_appends_snapshots_and_new_rows(job):
 def test_get_needs_no_lost_spare_room(job, tmp_path):
     lose_all_but(rows_of(grown(job, "log")))
     output(FAIRFETCH, "get", "log", tmp_path / "log.npy")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it copies all of the region")
+def test_a_checkpoint_needs_no_lost_spare_room(job):
+    lose_all_but(rows_of(grown(job, "log")))
+    output(FAIRFETCH, "checkpoint", "run", "log")

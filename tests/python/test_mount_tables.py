@@ -159,3 +159,11 @@ def test_a_copy_of_a_growing_table_has_the_rows_that_it_counts(here, job, tmp_pa
         while not appender.done():
             assert np.load(io.BytesIO(copy())).all()
         appender.result()
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="only a file of states has a layout")
+def test_a_table_that_is_copied_onto_the_mount_has_writable_snapshots(here, job):
+    table = job.store(f"{here.name}/table", np.ones((1000, 3)), writable=True)
+    job.snapshot({f"{here.name}/control": table}, writable=True)
+    (here / "copy").write_bytes((here / "table").read_bytes())
+    job.snapshot({f"{here.name}/again": job.table(f"{here.name}/copy")}, writable=True)

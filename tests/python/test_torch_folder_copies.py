@@ -80,3 +80,9 @@ def test_put_refuses_the_new_states_and_old_rows_that_a_killed_get_leaves(job, t
     (tmp_path / "items").write_bytes(old_rows)
     assert "get it again" in attempt(FAIRFETCH, "put", "copy", tmp_path).stderr
     assert not list(job.entries("copy/"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="both would be the same file")
+def test_get_copies_a_folder_that_has_a_region_in_the_place_of_a_tables_states(job, tmp_path):
+    job.store("model/.fairfetch-states/items", np.ones(3))
+    output(FAIRFETCH, "get", "model", tmp_path)

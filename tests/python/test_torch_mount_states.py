@@ -7,7 +7,7 @@ import shutil
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, output
+from harness import FAIRFETCH, attempt, output
 from mounts import contents, error_of, mounted
 from test_torch_folder_copies import KINDS, ROWS, WIDTH, job, states, train
 
@@ -28,6 +28,11 @@ def trained_on(job):
     rows = train(copy)
     job.delete("control")
     return rows
+
+
+def used_bytes(tenant):
+    tenants = json.loads(output(FAIRFETCH, "tenant", "list", "--json"))
+    return next(each["used_bytes"] for each in tenants if each["name"] == tenant)
 
 
 def assert_trains_on(job, name, expected):
@@ -140,8 +145,15 @@ def test_a_table_gets_no_states_that_were_copied_with_other_rows(job, root, tmp_
 
 @pytest.mark.parametrize("remove", [shutil.rmtree, lambda folder: output("rm", "-r", folder)])
 def test_a_tenant_with_no_room_left_can_remove_a_trained_tables_folder(job, root, tmp_path, remove):
-    tenants = json.loads(output(FAIRFETCH, "tenant", "list", "--json"))
-    (used,) = (each["used_bytes"] for each in tenants if each["name"] == tmp_path.name)
-    output(FAIRFETCH, "tenant", "set", tmp_path.name, "--quota", used)
+    output(FAIRFETCH, "tenant", "set", tmp_path.name, "--quota", used_bytes(tmp_path.name))
     remove(root / "model")
     assert not list(job.entries())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they stay a plain file")
+def test_a_copy_whose_states_lack_room_gets_them_or_fails(job, root, tmp_path):
+    output(FAIRFETCH, "get", "model", tmp_path)
+    files = sum(path.stat().st_size + 8192 for path in tmp_path.rglob("items"))
+    quota = used_bytes(tmp_path.name) + files
+    output(FAIRFETCH, "tenant", "set", tmp_path.name, "--quota", quota)
+    assert attempt("cp", "-r", tmp_path, root / "copy").returncode or states(job) == 2 * len(KINDS)

@@ -1,6 +1,7 @@
 // Servers that answer late while jobs run: which of them are kept out, and when they come back.
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "sim/scripted_job.h"
 
 namespace ff::sim {
@@ -58,7 +59,7 @@ class Ward {
     for (const Nanos end = cluster.world.now() + duration_ns; cluster.world.now() < end;) {
       for (Host* host : stalling) {
         const Nanos own_time = cluster.world.now() + 20 * kMillisecond * host->id();
-        host->set_paused(own_time % (75 * kMillisecond) >= 15 * kMillisecond);
+        host->set_paused(own_time % (75 * kMillisecond) >= running_ns);
       }
       for (Batch& batch : batches_) ended += renew(batch) ? 1 : 0;
       cluster.wait(5 * kMillisecond);
@@ -73,7 +74,8 @@ class Ward {
 
   ScriptedCluster cluster;
   std::vector<std::uint32_t> blocks;
-  std::vector<Host*> stalling;  // They run for 15 ms in every 75.
+  std::vector<Host*> stalling;
+  Nanos running_ns = 15 * kMillisecond;  // In every 75 ms, for those that stall.
   bool was_any_blamed = false;
 
  private:
@@ -125,6 +127,14 @@ void expect_relief(Ailment ailment) {
 TEST(SlowServer, ThatStallsIsRelievedOfEachKindOfWork) { expect_relief(Ailment::kStalls); }
 
 TEST(SlowServer, OnANarrowLinkIsRelievedOfEachKindOfWork) { expect_relief(Ailment::kNarrowLink); }
+
+TEST(SlowServer, ThatStallsForAThirdOfTheTimeIsNamed) {
+  Ward ward(Load::kReads);
+  ward.running_ns = 50 * kMillisecond;
+  ward.afflict(Ailment::kStalls);
+  ward.run(10 * kSecond);
+  expect_known_issue([&] { EXPECT_TRUE(ward.cluster.control.report(kAiling).is_slow); });
+}
 
 TEST(SlowServer, GetsWorkBackOnlyOnceItIsSound) {
   for (const Ailment ailment : {Ailment::kStalls, Ailment::kNarrowLink}) {
