@@ -19,7 +19,8 @@ ForwardedVectors::Form ForwardedVectors::choose(Bytes lists, const StepTerms& te
                                                 std::size_t all_vector_bytes,
                                                 std::vector<VectorNumber>& new_vectors) {
   const std::size_t vector_bytes = terms.input_bytes();
-  if (wants_.empty()) wants_.resize(all_vector_bytes / vector_bytes);
+  // Nothing makes a program use all of a batch's vectors with one width.
+  wants_.resize(std::max(wants_.size(), all_vector_bytes / vector_bytes));
   const std::size_t first = new_vectors.size();
   std::size_t rows = 0;
   std::size_t price = lists.size();
