@@ -98,7 +98,7 @@ Nothing but the header tells of every restore that shortens a table, so each wri
 |---|---|
 | Before the write, and not after it. | Afterwards, an append could take the row, overwrite it and raise the length before the check. And a refused write has now written nothing. A restore that shortens the table after the check is concurrent with the write, and may undo it. |
 | In compiled code. | The first version called `len`, and a finalizer's write was then dropped, since Python had emptied the package's modules. |
-| `ff_region_first_block_term` gives 0. | Its comment always said that 0 vouches for nothing, so a C program that follows it now reads the header at each write, and is right. |
+| `ff_region_first_block_term` is deleted. | A node isn't told when a block is damaged, so no number could vouch for one. It could have stayed and always given 0, but only 0.7.0 had it, and only the Python package is known to have called it. |
 
 An add of one row, in the same three runs, in µs:
 

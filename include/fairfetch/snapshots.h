@@ -55,10 +55,6 @@ FF_API ff_status ff_restore(const ff_restore_part* parts, size_t count);
 FF_API ff_status ff_begin_step(ff_job* job);
 FF_API ff_status ff_end_step(ff_job* job);
 
-/* Obsolete. It gives 0, which says that the region's first block may have been lost since the last
- * call. A restore can then shorten a table, so read its header before each write. */
-FF_API uint64_t ff_region_first_block_term(const ff_region* region);
-
 #ifdef __cplusplus
 }
 #endif

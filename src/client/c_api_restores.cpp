@@ -236,6 +236,3 @@ ff_status ff_restore(const ff_restore_part* parts, size_t count) {
     ff::restore({parts, count}, [] {});
   });
 }
-
-// A node isn't told when a block is damaged, so no number could vouch for one.
-uint64_t ff_region_first_block_term(const ff_region* /*region*/) { return 0; }
