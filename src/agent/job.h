@@ -133,10 +133,11 @@ struct Job {
     return region != nullptr && region->is_in_use();
   }
 
-  // These two count prefetched blocks, which have come or have been read.
-  void count_prefetched(RegionId region, ServerId server, std::uint32_t blocks) {
-    stats.prefetched_blocks += blocks;
-    if (counts) counts->note_fetched(region, server, std::uint64_t{blocks} * kBlockBytes, true);
+  // These two count a prefetched block that has come or has been read. `stats` can't be summed from
+  // `counts`, where programs add a hinted row when they take it, and not when it comes.
+  void count_prefetched(RegionId region, ServerId server) {
+    ++stats.prefetched_blocks;
+    if (counts) counts->note_fetched(region, server, kBlockBytes, /*is_prefetch=*/true);
   }
   void count_used(RegionId region, bool is_late) {
     ++stats.used_prefetches;

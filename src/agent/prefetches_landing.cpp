@@ -63,7 +63,7 @@ void Prefetches::land(Flight& flight, Landing& landing, Nanos now) {
     const EntryId entry = passenger.entry;
     const bool is_awaited = entry == kNoEntry || job.slots[entry].wanted;
     is_awaited ? count_late(flight, passenger, now)
-               : job.count_prefetched(passenger.key.region, flight.to.server, 1);
+               : job.count_prefetched(passenger.key.region, flight.to.server);
     if (entry == kNoEntry) continue;
     // An invalidation may overtake the answer that it ends.
     const bool is_void = job.slots[entry].voided;
@@ -131,7 +131,7 @@ bool Prefetches::redirect(const Flight& flight, EntryId entry, const Gap& gap, L
 void Prefetches::count_late(const Flight& flight, const Passenger& passenger, Nanos now) {
   Job& job = *flight.to.job;
   const EntryId entry = passenger.entry;
-  job.count_prefetched(passenger.key.region, flight.to.server, 1);
+  job.count_prefetched(passenger.key.region, flight.to.server);
   job.count_used(passenger.key.region, /*is_late=*/true);
   caches_.settle(job, flight.to.server, true, now);
   if (entry != kNoEntry) caches_.pass_hint(job, job.slots[entry], now);

@@ -22,8 +22,9 @@ std::pair<Nanos, WireLoad> look_at_wire(AgentThreads& threads) {
       [&](Agent& /*agent*/, Nanos now) { return std::pair(now, threads.wire(now)); });
 }
 
-nlohmann::json metrics_of(const JobAccount& job) {
-  const TableAccount total = job.total();
+nlohmann::json metrics_of(AttachedJob& job) {
+  const TableAccount total{
+      .counts = job.request_buffer_pool.request_buffers().request_buffers.counters().totals()};
   return {{"name", job.name},
           {"id", std::to_string(job.id)},
           {"wait_seconds_total", total.wait_seconds()},
@@ -101,7 +102,9 @@ nlohmann::json AgentRuntime::stats() {
 
   auto use = use_by_tenant(counters);
   std::map<TenantId, std::vector<nlohmann::json>> jobs;
-  for (const JobAccount& job : accounts()) jobs[job.tenant].push_back(metrics_of(job));
+  for (const auto& each : threads_.jobs()) {
+    if (const auto job = each.lock()) jobs[job->tenant].push_back(metrics_of(*job));
+  }
   auto tenants = nlohmann::json::array();
   std::uint64_t corrupt_blocks = counters.corrupt_blocks + corrupt_answers_of_removed_;
   for (const auto& [id, tenant] : meters) {

@@ -1,25 +1,18 @@
 #include "client/call_counts.h"
 
-#include "client/agent_wait.h"
-
 namespace ff {
 
-void CallCounts::add_part(const RegionHandle& region, std::uint64_t bytes) {
-  const TableNumber table = table_of(region);
-  shares_.push_back({table, bytes});
-  std::atomic<std::uint64_t>& size = writer_.counters().tables[table].size_bytes;
-  if (table != kOtherTables && size.load(std::memory_order_relaxed) < region.size_bytes) {
-    size.store(region.size_bytes, std::memory_order_relaxed);
+void CallCounts::note_size(TableNumber table, std::uint64_t size_bytes) const {
+  std::atomic<std::uint64_t>& known = writer_.counters().tables[table].size_bytes;
+  if (table != kOtherTables && known.load(std::memory_order_relaxed) < size_bytes) {
+    known.store(size_bytes, std::memory_order_relaxed);
   }
-}
-
-void CallCounts::count_parts_read() const {
-  for (const Share& share : shares_) count_read(share.table, share.bytes);
 }
 
 // A call that starts over with the next agent has lost its parts.
 void CallCounts::miss_of_part(std::size_t part, std::uint64_t bytes, bool is_batched) {
   if (part >= shares_.size()) return;
+  note_size(shares_[part].table, shares_[part].size_bytes);
   shares_[part].missed_bytes += bytes;
   writer_.add(shares_[part].table, Count::kMissedBytes, bytes);
   if (is_batched) writer_.add(shares_[part].table, Count::kBatchedBytes, bytes);
@@ -39,9 +32,7 @@ void CallCounts::add_to_parts(Count what, std::uint64_t amount) const {
   }
 }
 
-void CallCounts::charge_parts() {
-  const Nanos waited_ns = take_waited_ns();
-  if (waited_ns == 0) return;
+void CallCounts::charge_parts(Nanos waited_ns) const {
   add_to_parts(Count::kReadWaitNs, waited_ns);
   for (const Share& share : shares_) {
     if (share.missed_bytes != 0) writer_.add(share.table, Count::kWaitingReads, 1);

@@ -57,14 +57,18 @@ std::array<std::uint64_t, kCounts> JobCounters::counts_of(TableNumber table) con
   return sums;
 }
 
-std::uint64_t JobCounters::wait_ns() const {
-  std::uint64_t sum = 0;
+std::array<std::uint64_t, kCounts> JobCounters::totals() const {
+  std::array<std::uint64_t, kCounts> sums{};
   for (TableNumber table = table_count(); table-- > 0;) {
-    const auto counts = counts_of(table);
-    for (const Count wait : {Count::kReadWaitNs, Count::kWriteWaitNs})
-      sum += counts[static_cast<std::size_t>(wait)];
+    std::ranges::transform(sums, counts_of(table), sums.begin(), std::plus());
   }
-  return sum;
+  return sums;
+}
+
+std::uint64_t JobCounters::wait_ns() const {
+  const auto sums = totals();
+  return sums[static_cast<std::size_t>(Count::kReadWaitNs)] +
+         sums[static_cast<std::size_t>(Count::kWriteWaitNs)];
 }
 
 CountWriter::CountWriter(JobCounters& counters, std::uint32_t stripe) : counters_(&counters) {

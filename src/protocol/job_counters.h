@@ -63,6 +63,7 @@ struct JobCounters {
   // The tables' numbers are below this.
   [[nodiscard]] TableNumber table_count() const;
   [[nodiscard]] std::array<std::uint64_t, kCounts> counts_of(TableNumber table) const;
+  [[nodiscard]] std::array<std::uint64_t, kCounts> totals() const;  // Of all tables.
   [[nodiscard]] std::uint64_t wait_ns() const;
 
   std::array<std::atomic<std::uint64_t>, 1024> numbers;  // A region's id, and then its table.
