@@ -15,6 +15,10 @@ constexpr std::size_t kMostSamples = 4;
 // After so many segments whose rows were nearly all in use, the next one's go regardless. That
 // bounds the work of one call.
 constexpr int kMostRescues = 8;
+// A segment is left in place, and only its rows' uses fall, if clearing it would free less than
+// this part of it. That happens to at most so many in a row. See journal/pooled-lookup-cpu.md.
+constexpr std::size_t kLeastFreedPart = 4;
+constexpr int kMostLeftSegments = 7;
 
 // Segments are kept empty so that rows can move out of a victim while they are still being read.
 std::size_t reserve_of(const RowCache& cache) {
@@ -360,10 +364,19 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
 bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
   if (cache_->state->needs_recount != 0) recount_segments(*cache_);
   if (lacks_pages(*cache_)) ask_for_pages();
-  std::optional<HeldSegment> victim = hold_victim();
-  if (!victim) return false;
-  victim->list(records_);
-  choose_survivors(*victim, may_rescue && victim->era() == era);
+  std::optional<HeldSegment> victim;
+  for (int left = 0; !victim; ++left) {
+    victim = hold_victim();
+    if (!victim) return false;
+    victim->list(records_);
+    choose_survivors(*victim, may_rescue && victim->era() == era);
+    if (left == kMostLeftSegments || !is_worth_leaving(*victim)) break;
+    for (const Survivor& each : chosen_) {
+      RowIndex::mark(*each.record->slot, RowCell{*each.record->slot}.with(each.marks));
+    }
+    victim.reset();
+  }
+  copy_survivors(*victim);
   // A survivor's new cell replaces its old one, which is no waste.
   const std::size_t wasted_bytes = wasted_bytes_;
   std::span<const Row> rest = survivors_;
@@ -406,9 +419,7 @@ bool RowWriter::is_overdue(const HeldSegment& passing) const {
 }
 
 void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
-  survivors_.clear();
-  survivors_bytes_.resize(cache_->layout.segment_bytes());
-  std::byte* bytes = survivors_bytes_.data();
+  chosen_.clear();
   const bool is_passing = victim.kind() == kPassing;
   const bool spares_unread = !is_passing || !is_overdue(victim);
   // A turn of all segments may take few new rows, so hints don't age at each.
@@ -435,11 +446,40 @@ void RowWriter::choose_survivors(const HeldSegment& victim, bool may_rescue) {
     // A row that is shorter than those that want its place loses its uses that much more slowly.
     if (marks.uses != 0 && (mix(record.hash + turn) >> 48) * usual_bytes >> 16 < size) --marks.uses;
     if (ages_hints) marks.hint = marks.is_unread() ? RowUsage::kSpared : RowUsage::kNone;
-    victim.copy_row(record, bytes);
-    survivors_.push_back(
-        {record.header, std::exchange(bytes, bytes + piece.length), record.hash, marks});
+    chosen_.push_back({&record, marks});
   }
   if (!is_passing) cache_->state->is_full.store(2 * live_bytes > victim.filled_bytes(), kRelaxed);
+}
+
+// Hints age by when their segment was opened, so those must move.
+bool RowWriter::is_worth_leaving(const HeldSegment& victim) const {
+  const auto is_hinted = [](const RowRecord& record) {
+    return RowCell{*record.slot}.marks().hint != RowUsage::kNone;
+  };
+  std::size_t freed_bytes = cache_->layout.segment_bytes();
+  for (const Survivor& each : chosen_) {
+    freed_bytes -= cache_->layout.record_bytes(each.record->header.piece.length);
+  }
+  return kLeastFreedPart * freed_bytes < cache_->layout.segment_bytes() &&
+         victim.kind() == kLasting && victim.can_be_found() &&
+         std::ranges::none_of(records_, is_hinted);
+}
+
+void RowWriter::copy_survivors(const HeldSegment& victim) {
+  survivors_.clear();
+  survivors_bytes_.resize(cache_->layout.segment_bytes());
+  std::byte* bytes = survivors_bytes_.data();
+  for (const auto& [record, marks] : chosen_) {
+    victim.copy_row(*record, bytes);
+    survivors_.push_back({record->header, bytes, record->hash, marks});
+    bytes += record->header.piece.length;
+  }
+  // The small index is needed only until its segments have had their turn, however few rows are
+  // new.
+  RowState& state = *cache_->state;
+  if (state.overlap_bytes > 0 && state.index_size == IndexSize::kFitted) {
+    state.overlap_bytes -= bytes - survivors_bytes_.data();
+  }
 }
 
 }  // namespace ff

@@ -2,9 +2,10 @@
 // row that finds no segment free to hold is not cached.
 //
 // Segments are cleared in turn. A row that has been used since its last turn is written again, with
-// one use less. That is CLOCK, for records of any length. Hinted rows that the admission filter
-// would refuse go into segments of their own, which are used again as soon as they have been read,
-// so that rows that are read once push nothing out.
+// one use less, or stays where it is if nearly all of its segment would. That is CLOCK, for records
+// of any length. Hinted rows that the admission filter would refuse go into segments of their own,
+// which are used again as soon as they have been read, so that rows that are read once push nothing
+// out.
 #pragma once
 
 #include "cache/admission_filter.h"
@@ -48,6 +49,11 @@ class RowWriter {
     RowUsage marks;
   };
 
+  struct Survivor {
+    const RowRecord* record;
+    RowUsage marks;
+  };
+
   void recover();
   [[nodiscard]] std::size_t spare_bytes() const;
   void ask_for_pages();
@@ -72,6 +78,8 @@ class RowWriter {
   [[nodiscard]] std::optional<HeldSegment> hold_victim() const;
   [[nodiscard]] bool is_overdue(const HeldSegment& passing) const;
   void choose_survivors(const HeldSegment& victim, bool may_rescue);
+  [[nodiscard]] bool is_worth_leaving(const HeldSegment& victim) const;
+  void copy_survivors(const HeldSegment& victim);
 
   const RowCache* cache_ = nullptr;
   Seat seat_ = 0;
@@ -81,6 +89,7 @@ class RowWriter {
   // Kept for their capacity.
   std::vector<Row> lasting_, passing_, survivors_;
   std::vector<RowRecord> records_;
+  std::vector<Survivor> chosen_;
   std::vector<RowCell> cells_;
   std::vector<std::byte> survivors_bytes_;
 };

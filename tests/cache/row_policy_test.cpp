@@ -97,6 +97,24 @@ TEST_F(RowPolicyTest, KeepsRowsThatAreReadThroughAFloodOfOthers) {
   EXPECT_GT(count_cached(hot), 170);
 }
 
+TEST_F(RowPolicyTest, SegmentsOfRowsThatAreAllInUseAreNotMovedToMakeRoom) {
+  const auto hot = rows(0, kFit / 2, 64);
+  reader.read(kFirstRegion, hot);
+  std::uint32_t cold = kFit;
+  const auto add_cold_rows = [&](std::uint32_t count) {
+    for (const std::uint32_t end = cold + count; cold < end; ++cold) {
+      if (cold % 200 == 0) reader.read(kFirstRegion, hot);
+      while (count_cached(rows(cold, 1, 64)) == 0) reader.read(kFirstRegion, rows(cold, 1, 64));
+    }
+  };
+  add_cold_rows(kFit);
+  const std::uint64_t before = rig.rows.state->reuses;
+  add_cold_rows(4 * kFit);
+  // Moving the hot half at each turn would fill twice as many segments as the new rows do.
+  EXPECT_LT(rig.rows.state->reuses - before, 4 * rig.rows.segments.size() * 3 / 2);
+  EXPECT_EQ(count_cached(hot), hot.size());
+}
+
 TEST_F(RowPolicyTest, TakesEveryMissUntilItIsFullAndThenFewOfAUniformReaders) {
   const Traffic filling = read_uniformly(kFit, 10 * kFit);
   EXPECT_EQ(filling.added, filling.misses);
