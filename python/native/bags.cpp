@@ -1,6 +1,7 @@
 #include "bags.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <stdexcept>
 #include <string>
@@ -14,7 +15,7 @@ namespace {
 // So few cells are taken that the search for one hardly ever makes a second step.
 constexpr std::size_t kCellsPerId = 3;
 constexpr std::size_t kLeastCells = 4096;
-constexpr std::size_t kIdsAhead = 16;
+constexpr std::size_t kRunIds = 128;
 constexpr std::uint32_t kPadding = ~0U;  // In place of its number.
 
 [[noreturn]] void refuse_id(std::int64_t id, std::uint64_t rows) {
@@ -72,41 +73,49 @@ void Bags::read_starts() {
   }
 }
 
-// Whether an id is new is hard to predict, so nothing branches on it: the id is first put where it
-// would go if it were, and a free cell stands for that place.
+// Ids are taken a run at a time: one pass checks them and starts to load their cells, and another
+// numbers them. Whether an id is new is hard to predict, so nothing branches on it: the id is first
+// put where it would go if it were, and a free cell stands for that place.
 void Bags::number(const BagsGiven& given, IdCells& cells) {
   begin(given);
   const Integers ids = given_.ids;  // Copies, which stay in registers across stores.
   const std::uint64_t rows = given.table_rows;
   const auto padding = static_cast<std::uint64_t>(given.padding);
   const std::size_t size = std::bit_ceil(std::max(kCellsPerId * ids.count, kLeastCells));
-  // A small table has a cell for each row.
   const int shift = std::countl_zero(size) + 1;
-  const std::uint64_t factor = rows <= size ? std::uint64_t{1} << shift : 0x9e3779b97f4a7c15;
-  const auto home = [=](std::uint64_t id) {
-    const std::uint64_t product = id * factor;
-    return (rows <= size ? product : (product ^ product >> 32) * factor) >> shift;
-  };
   const auto [table, base] = cells.take(size, ids.count);
   std::uint64_t* const distinct = distinct_.make_room(std::min(ids.count, rows) + 1);
-  std::uint32_t* const places = places_.data();
   std::uint32_t count = 0;
-  for (std::size_t at = 0; at < ids.count; ++at) {
-    ff::expect_read(&table[home(ids[std::min(at + kIdsAhead, ids.count - 1)])]);
-    const std::uint64_t id = checked(ids[at], rows);
-    if (id == padding && padding != UINT64_MAX) {
-      places[at] = kPadding;
-      continue;
+  std::array<std::uint64_t, kRunIds> run;
+  std::array<std::uint32_t, kRunIds> homes;
+  for (std::size_t first = 0; first < ids.count; first += kRunIds) {
+    const std::size_t length = std::min(kRunIds, ids.count - first);
+    ids.copy(first, {run.data(), length});
+    for (std::size_t at = 0; at < length; ++at) {
+      constexpr std::uint64_t kFactor = 0x9e3779b97f4a7c15;
+      const std::uint64_t id = checked(run[at], rows);
+      const std::uint64_t product = id * kFactor;
+      // A small table has a cell for each row.
+      homes[at] = rows <= size ? id : (product ^ product >> 32) * kFactor >> shift;
+      ff::expect_read(&table[homes[at]]);
     }
-    distinct[count] = id;
-    std::size_t cell = home(id);
-    std::uint32_t place = 0;
-    while (distinct[place = std::min(table[cell] - base, count)] != id) {
-      cell = (cell + 1) & (size - 1);
+    std::uint32_t* const places = places_.data() + first;
+    for (std::size_t at = 0; at < length; ++at) {
+      const std::uint64_t id = run[at];
+      if (id == padding && padding != UINT64_MAX) [[unlikely]] {
+        places[at] = kPadding;
+        continue;
+      }
+      distinct[count] = id;
+      std::size_t cell = homes[at];
+      std::uint32_t place = 0;
+      while (distinct[place = std::min(table[cell] - base, count)] != id) [[unlikely]] {
+          cell = (cell + 1) & (size - 1);
+        }
+      table[cell] = base + place;
+      places[at] = place;
+      count += place == count ? 1 : 0;
     }
-    table[cell] = base + place;
-    places[at] = place;
-    count += place == count ? 1 : 0;
   }
   distinct_count_ = count;
   finish(kPadding);

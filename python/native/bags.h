@@ -2,6 +2,7 @@
 // They know neither Python nor where the rows come from. bag_lookups.cpp joins them to both.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -41,6 +42,13 @@ struct Integers {
   std::int64_t operator[](std::size_t at) const {
     return is_wide ? static_cast<const volatile std::int64_t*>(data)[at]
                    : static_cast<const volatile std::int32_t*>(data)[at];
+  }
+  void copy(std::size_t first, std::span<std::uint64_t> out) const {
+    if (is_wide) {
+      std::copy_n(static_cast<const std::uint64_t*>(data) + first, out.size(), out.data());
+    } else {
+      std::copy_n(static_cast<const std::int32_t*>(data) + first, out.size(), out.data());
+    }
   }
 };
 
