@@ -9,6 +9,8 @@ namespace ff {
 inline constexpr auto kRelaxed = std::memory_order_relaxed;
 
 struct RowCache {
+  static constexpr std::size_t kSmallHomes = 1024;
+
   RowCache(const CacheLayout& whole, std::byte* memory);
 
   // What the rows have, or can take without asking.
@@ -25,7 +27,6 @@ struct RowCache {
   }
 
   [[nodiscard]] std::size_t homes_in_use(IndexSize size) const {
-    constexpr std::size_t kSmallHomes = 1024;
     if (size == IndexSize::kWhole) return homes.size();
     return std::min(size == IndexSize::kSmall ? kSmallHomes : state->fitted_homes.load(),
                     homes.size());

@@ -96,6 +96,14 @@ class RowIndex {
     return buckets_[static_cast<std::uint32_t>(hash) * homes_ >> 32];
   }
 
+  // The bucket's slot that probably has the hash's tag, or else any of its slots. It takes no
+  // branch.
+  [[nodiscard]] RowSlot& likeliest(RowBucket& bucket, std::uint64_t hash) const {
+    return bucket.slots[std::countr_zero(matches(bucket, tagged(hash)) | kLastSlotBit)];
+  }
+  [[nodiscard]] bool has_tag(RowCell cell, std::uint64_t hash) const {
+    return cell.has_tag_of(tagged(hash));
+  }
   // The slot that probably has the hash's tag, or null.
   [[nodiscard]] RowSlot* find(std::uint64_t hash) const {
     RowBucket* bucket = &home(hash);
@@ -124,6 +132,9 @@ class RowIndex {
   }
 
  private:
+  static constexpr unsigned kLastSlotBit = 1U
+                                           << (std::tuple_size_v<decltype(RowBucket::slots)> - 1);
+
   [[nodiscard]] std::uint64_t tagged(std::uint64_t bits) const {
     return (bits & ~RowCell::kOddSize) | size_bit_;
   }

@@ -27,6 +27,10 @@ struct RowHeader {
   Piece piece;
   RegionId region = 0;
   std::uint32_t asked = 0;  // The low half of a Stamp. Its page has the other.
+
+  [[nodiscard]] bool names(RegionId its_region, Piece its_piece) const {
+    return ((piece.bits() ^ its_piece.bits()) | (region ^ its_region)) == 0;
+  }
 };
 static_assert(sizeof(RowHeader) == kRowAlignment);
 

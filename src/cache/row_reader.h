@@ -72,6 +72,19 @@ class RowLookup {
   // Sets a place for each piece. Returns the bytes of those that are unread.
   std::size_t find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
 
+  // Whether none of the region's rows has been outdated, so that a tag in the index is hardly ever
+  // wrong: for a few misses in a million.
+  [[nodiscard]] bool can_find_by_tags() const {
+    return !is_pinned() && dropped_ == 0 && written_ == 0;
+  }
+  // In place of `find`, for a read. It leaves the headers to be loaded with their rows, which saves
+  // a wait for memory. Those must then be given to `check_headers`, before `confirm`.
+  std::size_t find_by_tags(std::span<const Piece> pieces, RowPlace* places);
+  // Comes after the rows were read. Forgets each piece whose header names another row, or whose
+  // page has been used again. False if there was one.
+  [[nodiscard]] bool check_headers(std::span<const Piece> pieces, RowPlace* places,
+                                   const RowHeader* headers);
+
   // Calls sink(index, bytes) for each piece that was found, in order.
   template <typename Sink>
   void read(std::span<const Piece> pieces, const RowPlace* places, Sink&& sink) const {
@@ -98,7 +111,7 @@ class RowLookup {
   }
 
   // In place of `read`, for pieces of one length: gives each its address, or `absent`. Those that
-  // lie in two pages are copied to `joined`.
+  // lie in two pages are copied to `joined`, each after its header.
   void locate(std::span<const Piece> pieces, const RowPlace* places, const std::byte* absent,
               const std::byte** addresses, std::vector<std::byte>& joined) const;
 
@@ -147,11 +160,21 @@ class RowLookup {
   static constexpr std::size_t kShortBatch = 32;
 
   struct Group;
-  void start(std::span<const Piece> pieces, Group& group) const;
-  void search(std::span<const Piece> pieces, Group& group, bool expects_rows) const;
-  std::size_t check(std::span<const Piece> pieces, const Group& group, RowPlace* places,
-                    Purpose purpose, std::optional<CacheWriting>& writing);
-  std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
+  // Returns the buckets that `search` will need.
+  std::span<const void* const> hash(std::span<const Piece> pieces, Group& group) const;
+  void search(Group& group, std::span<const void* const> next_homes) const;
+  [[nodiscard]] RowSlot* find_in_earlier_index(std::uint64_t hash) const;
+  void expect_headers(const Group& group, bool expects_rows) const;
+  // Both set the places, and return a bit for each cell that may need a new mark.
+  std::uint32_t check(const Group& group, RowPlace* places);
+  static std::uint32_t trust(const Group& group, RowPlace* places);
+  // Returns the bytes of those that were unread.
+  static std::size_t mark(const Group& group, std::uint32_t which, RowPlace* places,
+                          Purpose purpose, std::optional<CacheWriting>& writing);
+  static RowPlace place_of(RowCell cell);
+  [[nodiscard]] Stamp stamp_of(const RowHeader& header, RowPlace place, bool has_eras) const;
+  std::size_t find_indexed(std::span<const Piece> pieces, RowPlace* places, Purpose purpose,
+                           bool reads_headers);
   std::size_t find_pinned(std::span<const Piece> pieces, RowPlace* places, Purpose purpose);
   [[nodiscard]] const std::byte* join(RowPlace place, std::span<std::byte> out) const;
   [[nodiscard]] const RowPage& page_of(RowPlace place) const {
@@ -176,7 +199,7 @@ class RowLookup {
   }
   [[nodiscard]] bool are_all_whole() const {
     const RowState& state = *cache_->state;
-    return (!has_indexed_ || state.reuses == reuses_) &&
+    return (!has_unchecked_pages_ || state.reuses == reuses_) &&
            (pin_.blocks.empty() || (state.refills == refills_ && state.unpins == unpins_));
   }
   // The stamp of a block whose pin has ended hears of no more writes.
@@ -192,7 +215,7 @@ class RowLookup {
   const RowCache* cache_;
   RegionId region_;
   bool is_leased_;
-  bool has_indexed_ = false;
+  bool has_unchecked_pages_ = false;  // Of rows that the index has given.
   // As these stood before the first lookup. `find` has allowed for every event up to them.
   Stamp dropped_;
   Stamp written_;

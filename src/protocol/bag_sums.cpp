@@ -23,6 +23,7 @@ namespace bag_loops {
 // NOLINTBEGIN(readability-redundant-typename): Clang 14, which builds the fuzzers, needs it.
 
 constexpr std::size_t kVectorBytes = 32;
+constexpr std::size_t kSumsAhead = 4;
 constexpr std::size_t kMostVectors = 8;  // Half of the registers.
 
 template <typename Item, std::size_t kLanes>
@@ -94,6 +95,27 @@ INLINED inline void expect(const std::byte* bytes) {
   expect_read(bytes + kBytes - 1);
 }
 
+struct LabelledRows : ScatteredRows {};
+
+// Gives kBytes of one row from `skip` on, and starts to load the same of a later one.
+template <std::size_t kBytes, typename Rows>
+INLINED inline const std::byte* take(const Rows rows, std::size_t row, std::size_t later,
+                                     std::size_t skip) {
+  if constexpr (std::is_same_v<Rows, LabelledRows>) {
+    constexpr std::size_t kLabelBytes = ScatteredRows::kLabelBytes;
+    const std::byte* const label = rows[later] + skip - kLabelBytes;
+#pragma GCC unroll 8
+    for (std::size_t at = 0; at < kBytes; at += kCacheLine) expect_read(label + at);
+    expect_read(label + kLabelBytes + kBytes - 1);
+    const std::byte* const own = rows[row];
+    std::memcpy(rows.labels + row * kLabelBytes, own - kLabelBytes, kLabelBytes);
+    return own + skip;
+  } else {
+    expect<kBytes>(rows[later] + skip);
+    return rows[row] + skip;
+  }
+}
+
 template <typename Format, bool kIsWeighted, typename Rows>
 INLINED inline void sum_rows_as(const BagLists lists, const Rows rows, const Matrix out) {
   using Sum = typename Format::Sum;
@@ -102,10 +124,13 @@ INLINED inline void sum_rows_as(const BagLists lists, const Rows rows, const Mat
     const std::size_t begin = lists.starts[bag];
     const std::size_t end = lists.starts[bag + 1];
     const auto add = [&]<std::size_t kLanes, std::size_t kVectors>(std::size_t column) INLINED {
+      // Sums that stand beside other tables' lie too far apart for the processor to foresee.
+      expect<kVectors * kLanes * sizeof(Sum)>(out[std::min(bag + kSumsAhead, lists.bags - 1)] +
+                                              column * sizeof(Sum));
       std::array<Vector<Sum, kLanes>, kVectors> sums{};
       for (std::size_t at = begin; at < end; ++at) {
-        expect<kVectors * kLanes * kBytes>(rows[lists.places[at + kRowsAhead]] + column * kBytes);
-        const std::byte* const row = rows[lists.places[at]] + column * kBytes;
+        const std::byte* const row = take<kVectors * kLanes * kBytes>(
+            rows, lists.places[at], lists.places[at + kRowsAhead], column * kBytes);
         const Sum weight = kIsWeighted ? static_cast<Sum>(lists.weights[at]) : 1;
 #pragma GCC unroll 8
         for (std::size_t each = 0; each < kVectors; ++each) {
@@ -230,9 +255,11 @@ FOR_EACH_PROCESSOR void sum_any_rows(const BagLists& lists, ff_element element, 
 }
 
 FOR_EACH_PROCESSOR void sum_scattered_rows(const BagLists& lists, ff_element element,
-                                           const std::byte* const* rows, Matrix out) {
-  in_format_of(element,
-               [&]<typename Format>() INLINED { sum_rows_as<Format, false>(lists, rows, out); });
+                                           ScatteredRows rows, Matrix out) {
+  in_format_of(element, [&]<typename Format>() INLINED {
+    if (rows.labels == nullptr) return sum_rows_as<Format, false>(lists, rows, out);
+    sum_rows_as<Format, false>(lists, LabelledRows{rows}, out);
+  });
 }
 
 FOR_EACH_PROCESSOR void add_any_row(ff_element element, std::size_t width, const std::byte* row,
@@ -260,7 +287,7 @@ void sum_rows(const BagLists& lists, ff_element element, Matrix rows, Matrix out
   bag_loops::sum_any_rows(lists, element, rows, out);
 }
 
-void sum_rows(const BagLists& lists, ff_element element, const std::byte* const* rows, Matrix out) {
+void sum_rows(const BagLists& lists, ff_element element, ScatteredRows rows, Matrix out) {
   bag_loops::sum_scattered_rows(lists, element, rows, out);
 }
 

@@ -23,6 +23,17 @@ struct Matrix {
   }
 };
 
+// Rows that lie anywhere. If there are `labels`, each row follows a label at a multiple of that
+// length, which is copied there when the row is added, since it comes from memory with the row.
+struct ScatteredRows {
+  static constexpr std::size_t kLabelBytes = 16;
+
+  const std::byte* const* addresses = nullptr;
+  std::byte* labels = nullptr;
+
+  const std::byte* operator[](std::size_t row) const { return addresses[row]; }
+};
+
 struct BagLists {
   const std::uint32_t* places = nullptr;  // Of each id's row. kRowsAhead more follow.
   const std::uint32_t* starts = nullptr;  // Of each bag among those, and the end of the last.
@@ -48,8 +59,8 @@ constexpr std::size_t sum_bytes(ff_element element, std::size_t row_bytes) {
 }
 
 void sum_rows(const BagLists& lists, ff_element element, Matrix rows, Matrix out);
-// The same for rows that lie anywhere, and have no weights.
-void sum_rows(const BagLists& lists, ff_element element, const std::byte* const* rows, Matrix out);
+// These have no weights.
+void sum_rows(const BagLists& lists, ff_element element, ScatteredRows rows, Matrix out);
 void add_row(ff_element element, std::size_t width, const std::byte* row, std::byte* sum);
 // The places must be numbered in the order of their first use.
 void sum_row_gradients(const BagLists& lists, bool are_doubles, Matrix of_bags, Matrix of_rows);

@@ -16,8 +16,9 @@ constexpr std::size_t kSampledMisses = 4;
 // Another reading's requests may end after this one has looked.
 constexpr Nanos kStalledPause = kMillisecond;
 
-// In place of a row that has missed.
-alignas(kCacheLine) constexpr std::array<std::byte, kBlockBytes> kNoRow{};
+// In place of a row that has missed, with its header.
+alignas(kCacheLine) constexpr std::array<std::byte, sizeof(RowHeader) + kBlockBytes> kNoRecord{};
+static_assert(sizeof(RowHeader) == ScatteredRows::kLabelBytes);
 
 }  // namespace
 
@@ -113,6 +114,7 @@ void BagReading::cut(const BagPart& part, Table& table) {
   const ByteLayout layout = rows.region->layout();
   table.lists = part.lists;
   table.bag_numbers.clear();
+  table.missed_rows = 0;
   table.pieces.resize(rows.ids.size());
   const auto cut_by = [&, pieces = table.pieces.data()](ByteLayout own) {
     for (std::size_t at = 0; at < rows.ids.size(); ++at) {
@@ -131,9 +133,13 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
   table.miss_of.resize(pieces.size());
   if (missed_.size() < pieces.size()) missed_.resize(pieces.size());
   RowPlace* const places = table.places.data();
+  // A wrong tag would mislead the next look too.
+  table.is_found_by_tags = looks_ == 0 && lookup.can_find_by_tags();
   if (!may_hit) {
     for (RowPlace& place : table.places) place.forget();
-  } else if (const std::size_t bytes = lookup.find(pieces, places, RowLookup::Purpose::kRead)) {
+  } else if (const std::size_t bytes =
+                 table.is_found_by_tags ? lookup.find_by_tags(pieces, places)
+                                        : lookup.find(pieces, places, RowLookup::Purpose::kRead)) {
     agent.request_buffers->counts().used_prefetch_bytes += bytes;
     request_buffer_->counts().add_to_region(region.id, Count::kUsedBytes, bytes);
   }
@@ -148,6 +154,8 @@ void BagReading::find(const BagPart& part, Table& table, bool may_hit) {
   }
   table.missed.assign(missed, missed + misses);
   table.has_hits = misses != pieces.size();
+  table.has_lost = false;
+  table.missed_rows += misses;
   missed_pieces_ += misses;
 }
 
@@ -173,14 +181,21 @@ void BagReading::add_hits(const BagPart& part, Table& table) {
     return;
   }
   if (addresses_.size() < table.pieces.size()) addresses_.resize(table.pieces.size());
-  table.lookup->locate(table.pieces, table.places.data(), kNoRow.data(), addresses_.data(),
-                       joined_);
-  if (table.bag_numbers.empty()) {
-    return sum_rows(table.lists, part.element, addresses_.data(), part.out);
+  table.lookup->locate(table.pieces, table.places.data(), &kNoRecord[sizeof(RowHeader)],
+                       addresses_.data(), joined_);
+  if (table.is_found_by_tags) {
+    if (headers_.size() < table.pieces.size()) headers_.resize(table.pieces.size());
+    const ScatteredRows rows{addresses_.data(), reinterpret_cast<std::byte*>(headers_.data())};
+    sum_rows(table.lists, part.element, rows, part.out);
+    table.has_lost =
+        !table.lookup->check_headers(table.pieces, table.places.data(), headers_.data());
+    return;
   }
+  const ScatteredRows rows{addresses_.data()};
+  if (table.bag_numbers.empty()) return sum_rows(table.lists, part.element, rows, part.out);
   for (BagLists one = table.lists; const std::uint32_t bag : table.bag_numbers) {
     one.bags = 1;
-    sum_rows(one, part.element, addresses_.data(), {part.out[bag]});
+    sum_rows(one, part.element, rows, {part.out[bag]});
     ++one.starts;
   }
 }
@@ -196,7 +211,7 @@ void BagReading::confirm_hits(ReadingDriver& driver) {
     const BagPart& part = parts_[number];
     Table& table = tables_[number];
     if (!table.has_hits) continue;
-    bool has_lost = false;
+    bool has_lost = table.has_lost;
     const auto shard_of = [&](std::uint32_t block) {
       return part.rows.region->shard_of(block, std::max(agent.leases->routes.shard_count(), 1U));
     };

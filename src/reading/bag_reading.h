@@ -39,7 +39,7 @@ class BagReading {
   [[nodiscard]] bool has_unconfirmed_hits() const { return stage_ == Stage::kConfirming; }
   [[nodiscard]] std::size_t missed_pieces() const { return missed_pieces_; }
   [[nodiscard]] std::size_t missed_rows(std::size_t part) const {
-    return tables_[part].missed.size();
+    return tables_[part].missed_rows;
   }
   [[nodiscard]] std::size_t arrived_bytes() const { return arrived_bytes_ + sums_.arrived_bytes(); }
   [[nodiscard]] std::size_t summed_rows() const { return sums_.summed_rows(); }
@@ -66,8 +66,11 @@ class BagReading {
     std::vector<std::uint8_t> is_cached;  // These three are for each miss.
     std::vector<std::uint8_t> is_alone;
     std::vector<Lessors> lessors;
-    std::vector<RowUse> uses;  // Of the misses, by their numbers.
-    bool has_hits = false;     // That have yet to be confirmed.
+    std::vector<RowUse> uses;     // Of the misses, by their numbers.
+    std::size_t missed_rows = 0;  // In all looks.
+    bool has_hits = false;        // That have yet to be confirmed.
+    bool is_found_by_tags = false;
+    bool has_lost = false;  // A hit has been added that was no good.
   };
   // A row that is fetched by itself, and the first of the bags that want it.
   struct Single {
@@ -145,6 +148,7 @@ class BagReading {
   std::vector<Piece> missed_;
   std::vector<RowUse> listed_;
   std::vector<const std::byte*> addresses_;
+  std::vector<RowHeader> headers_;
   std::vector<std::byte> joined_;
   std::vector<std::uint32_t> counts_;
   std::vector<std::array<ServerId, 2>> copies_;

@@ -1,6 +1,8 @@
 // That the row cache gives only right bytes.
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "cache/row_rig.h"
 #include "fails.h"
 
@@ -16,8 +18,8 @@ constexpr Piece kPiece{3, 0, 256};
 // With a pinned region, and without.
 class RowCacheTest : public testing::TestWithParam<bool> {
  protected:
-  RowCacheTest() {
-    if (GetParam()) rig.pin(kRegion, 10);
+  explicit RowCacheTest(bool is_pinned = GetParam()) {
+    if (is_pinned) rig.pin(kRegion, 10);
   }
   void TearDown() override { EXPECT_EQ(reader.wrong, 0); }
 
@@ -154,6 +156,63 @@ TEST_P(RowCacheTest, AReaderWhosePageTheAgentTookDiscardsItsCopy) {
   }
   ASSERT_EQ(hit.copy().wrong(), 1);
   EXPECT_EQ(hit.confirm().count(), 0);
+}
+
+class RowsByTagsTest : public RowCacheTest {
+ protected:
+  RowsByTagsTest() : RowCacheTest(/*is_pinned=*/false) { reader.hits(kRegion, kPiece); }
+
+  RowHits look_by_tag() const {
+    EXPECT_TRUE(RowLookup(rig.rows, kRegion, true).can_find_by_tags());
+    return {rig, kRegion, {&kPiece, 1}, RowHits::ByTags()};
+  }
+};
+
+TEST_F(RowsByTagsTest, ARowWhosePageWasUsedAgainIsDiscardedThoughItsHeaderWasRight) {
+  RowLookup lookup(rig.rows, kRegion, true);
+  RowPlace place;
+  lookup.find_by_tags({&kPiece, 1}, &place);
+  ASSERT_TRUE(place.is_found());
+  for (int turn = 0; turn < 2; ++turn) flood(1000);
+  const RowHeader header{kPiece, kRegion};
+  EXPECT_FALSE(lookup.check_headers({&kPiece, 1}, &place, &header));
+  EXPECT_FALSE(place.is_found());
+}
+
+TEST_F(RowsByTagsTest, ARowThatIsWrittenAfterItWasFoundIsDiscarded) {
+  RowHits hit = look_by_tag();
+  rig.write({kRegion, kPiece.block});
+  EXPECT_EQ(hit.copy().confirm().count(), 0);
+  EXPECT_FALSE(RowLookup(rig.rows, kRegion, true).can_find_by_tags());
+}
+
+TEST_F(RowsByTagsTest, OnlyARowFromItsShardsPresentTermIsServed) {
+  EXPECT_EQ(look_by_tag().copy().confirm().count(), 1);
+  rig.stamps.end_term(0);
+  rig.stamps.count_event();
+  EXPECT_EQ(look_by_tag().copy().confirm().count(), 0);
+  reader.hits(kRegion, kPiece);
+  EXPECT_EQ(look_by_tag().copy().confirm().count(), 1);
+}
+
+TEST(RowsByTags, ThreadsThatEvictEachOthersRowsReadOnlyRightBytes) {
+  const RowRig rig(kPages);
+  std::array<std::jthread, 4> threads;
+  for (Seat seat = 0; seat < threads.size(); ++seat) {
+    threads[seat] = std::jthread([&rig, seat] {
+      RowReader reader(rig, seat);
+      Random random(seat);
+      std::vector<Piece> pieces(70);
+      std::size_t hits = 0;
+      for (int batch = 0; batch < 1000; ++batch) {
+        for (Piece& piece : pieces)
+          piece = {static_cast<std::uint32_t>(random.below(2500)), 0, 256};
+        hits += pieces.size() - reader.sum(kRegion, pieces).first;
+      }
+      EXPECT_EQ(reader.wrong, 0);
+      EXPECT_GT(hits, 0);
+    });
+  }
 }
 
 TEST(RowCache, StampsGoOnPastThirtyTwoBits) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/job_pages.h"
+#include "base/invariant.h"
 #include "base/random.h"
 #include "cache/row_reader.h"
 #include "cache/row_writer.h"
@@ -123,18 +124,23 @@ class RowRig {
 // A read of cached rows that can be held up between its steps.
 class RowHits {
  public:
+  // As a lookup of bags finds its rows, which have one length.
+  struct ByTags {};
+
   RowHits(const RowRig& rig, RegionId region, std::span<const Piece> pieces,
           RowLookup::Purpose purpose = RowLookup::Purpose::kRead)
-      : rig_(rig),
-        region_(region),
-        pieces_(pieces.begin(), pieces.end()),
-        oldest_(versions()),
-        lookup_(rig.rows, region, true),
-        places_(pieces.size()),
-        copies_(pieces.size()),
-        unread_bytes_(lookup_.find(pieces_, places_.data(), purpose)) {}
+      : RowHits(rig, region, pieces, nullptr) {
+    unread_bytes_ = lookup_.find(pieces_, places_.data(), purpose);
+  }
+  RowHits(const RowRig& rig, RegionId region, std::span<const Piece> pieces, ByTags /*unused*/)
+      : RowHits(rig, region, pieces, nullptr) {
+    is_by_tags_ = lookup_.can_find_by_tags();
+    unread_bytes_ = is_by_tags_ ? lookup_.find_by_tags(pieces_, places_.data())
+                                : lookup_.find(pieces_, places_.data(), RowLookup::Purpose::kRead);
+  }
 
   RowHits& copy() {
+    if (is_by_tags_) return copy_with_headers();
     lookup_.read(pieces_, places_.data(), [&](std::size_t at, const std::byte* row) {
       copies_[at].assign(row, row + pieces_[at].length);
     });
@@ -174,6 +180,32 @@ class RowHits {
   }
 
  private:
+  RowHits(const RowRig& rig, RegionId region, std::span<const Piece> pieces,
+          std::nullptr_t /*unused*/)
+      : rig_(rig),
+        region_(region),
+        pieces_(pieces.begin(), pieces.end()),
+        oldest_(versions()),
+        lookup_(rig.rows, region, true),
+        places_(pieces.size()),
+        copies_(pieces.size()) {}
+
+  RowHits& copy_with_headers() {
+    std::vector<const std::byte*> rows(pieces_.size());
+    std::vector<RowHeader> headers(pieces_.size());
+    RowData joined;
+    lookup_.locate(pieces_, places_.data(), nullptr, rows.data(), joined);
+    for (std::size_t at = 0; at < rows.size(); ++at) {
+      if (rows[at] == nullptr) continue;
+      std::memcpy(static_cast<void*>(&headers[at]), rows[at] - sizeof(RowHeader),
+                  sizeof(RowHeader));
+      copies_[at].assign(rows[at], rows[at] + pieces_[at].length);
+    }
+    const std::size_t found = count();
+    const bool has_kept_all = lookup_.check_headers(pieces_, places_.data(), headers.data());
+    FF_ASSERT(has_kept_all == (count() == found));
+    return *this;
+  }
   [[nodiscard]] std::vector<std::uint64_t> versions() const {
     std::vector<std::uint64_t> all;
     all.reserve(pieces_.size());
@@ -188,7 +220,8 @@ class RowHits {
   RowLookup lookup_;
   std::vector<RowPlace> places_;
   std::vector<RowData> copies_;
-  std::size_t unread_bytes_;
+  std::size_t unread_bytes_ = 0;
+  bool is_by_tags_ = false;
 };
 
 // One thread of a program.
@@ -207,7 +240,7 @@ class RowReader {
   bool hits(RegionId region, Piece piece) { return read(region, {&piece, 1}) == 0; }
   // As a lookup of bags does. Returns how many missed, and how many of those came to be cached.
   std::pair<std::size_t, std::size_t> sum(RegionId region, std::span<const Piece> pieces) {
-    RowHits hits(rig_, region, pieces);
+    RowHits hits(rig_, region, pieces, RowHits::ByTags());
     wrong += hits.copy().confirm().wrong();
     const std::vector<Piece> misses = hits.misses();
     std::vector<std::uint8_t> is_wanted(misses.size());

@@ -1,9 +1,13 @@
 #include "fairfetch/bags.h"
 
 #include <deque>
+#include <map>
 #include <numeric>
 #include <random>
 
+#include "cache/row_cache.h"
+#include "client/c_api.h"
+#include "client/cursor.h"
 #include "cluster_fixture.h"
 #include "fairfetch/rows.hpp"
 
@@ -136,6 +140,48 @@ TEST_F(BagsTest, TablesOfAllShapesShareOneStepsBatches) {
       ASSERT_EQ(found[at], each.expected[at / each.shape.width]) << each.shape.rows << ' ' << at;
     }
   }
+}
+
+// Two rows that a new cache's index can't tell apart.
+std::array<std::uint64_t, 2> rows_with_one_tag(RegionId region, std::size_t row_bytes) {
+  std::vector<RowBucket> buckets(RowCache::kSmallHomes);
+  const RowIndex index(buckets.data(), buckets.size(), false);
+  std::map<std::pair<const RowBucket*, std::uint64_t>, std::uint64_t> rows;
+  for (std::uint64_t row = 0;; ++row) {
+    const std::uint64_t hash =
+        RowIndex::hash(region, first_piece({row * row_bytes, (row + 1) * row_bytes}));
+    const auto [other, is_new] =
+        rows.emplace(std::pair(&index.home(hash), hash & RowCell::kTagMask), row);
+    if (!is_new) return {other->second, row};
+  }
+}
+
+TEST_F(BagsTest, ARowIsNotTakenForACachedOneThatHasItsTagInTheIndex) {
+  const fairfetch::Region wide = job.create("wide", {.size_bytes = 1 << 27});
+  const auto [cached, twin] = rows_with_one_tag(wide.get()->handle->id, sizeof(Row));
+  const std::array<std::uint64_t, 3> all{cached, twin, twin + 1};
+  for (std::size_t at = 0; at < all.size(); ++at) vectors[at].fill(static_cast<float>(1 << at));
+  const ff_rows written{wide.get(), 0, sizeof(Row), all.data(), nullptr, 3, vectors.data()};
+  ASSERT_EQ(ff_write_rows(&written, 1), FF_OK);
+
+  fairfetch::Job reader = attach(0, {.prefetch = FF_PREFETCH_OFF, .timeout_ms = 60'000});
+  const fairfetch::Region own = reader.open("wide");
+  const auto sum_of_first = [&](std::uint32_t count) {
+    const std::array<std::uint32_t, 3> in_order{0, 1, 2};
+    const std::array<std::uint32_t, 2> ends{0, count};
+    Row sum{};
+    const ff_pooling part{{own.get(), 0, sizeof(Row), all.data(), nullptr, count},
+                          {in_order.data(), ends.data(), 1, sum.data(), sizeof(Row)},
+                          FF_FLOAT32};
+    EXPECT_EQ(ff_pool_rows(&part, 1), FF_OK);
+    return sum.back();
+  };
+  EXPECT_EQ(sum_of_first(1), 1);
+  EXPECT_EQ(sum_of_first(3), 1 + 2 + 4);
+  // Its second look finds the twin missing, and the miss of its first look still counts.
+  const auto counts =
+      own.get()->job->client.cursor().attachment()->request_buffers().counters().totals();
+  EXPECT_EQ(counts[static_cast<std::size_t>(Count::kMissedBytes)], 3 * sizeof(Row));
 }
 
 TEST_F(BagsTest, MalformedBagsAreRefused) {
