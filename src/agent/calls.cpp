@@ -70,6 +70,11 @@ void Calls::end_write(const WriteId& write, const RegionInfo& region, bool has_s
   leave(number);
 }
 
+Nanos Calls::claimed_until(const WriteId& write, Nanos heard_at) const {
+  const Call& call = calls_.at(slots_[write.slot].call);
+  return std::min(call.claimed_until, heard_at + call.claim_seconds * kSecond);
+}
+
 void Calls::leave(std::uint64_t number) {
   const auto call = calls_.find(number);
   if (--call->second.pending != 0 || call->second.has_more) return;
@@ -123,7 +128,7 @@ std::vector<Caller> Calls::callers_of(std::span<const RegionId> regions) const {
 void Calls::advance(const ServerLinks& servers, const ClusterMap& map, Nanos now) {
   if (now < next_due()) return;
   next_review_ = now + lease_ns_ / kReviewsPerLease;
-  const Nanos heard_at = now - std::max(lease_ns_, map.longest_lease_ns);
+  const Nanos heard_at = last_heard_at(map, now);
   const auto is_heard = [&](const Touch& touch) {
     return !touch.slot || (touch.shard < map.shards.size() && servers.lessors(touch.shard, now));
   };

@@ -44,6 +44,12 @@ class Calls {
   WriteId begin_write(const RegionInfo& region, std::uint32_t block);
   void end_write(const WriteId& write, const RegionInfo& region, bool has_succeeded,
                  const ClusterMap& map);
+  // Until when its call's claim surely holds, if the write's servers have heard the agent then.
+  [[nodiscard]] Nanos claimed_until(const WriteId& write, Nanos heard_at) const;
+  // No later than when a server whose lease holds now has last heard the agent.
+  [[nodiscard]] Nanos last_heard_at(const ClusterMap& map, Nanos now) const {
+    return now - std::max(lease_ns_, map.longest_lease_ns);
+  }
   void on_detached(JobId job);
   // From now on, detaching ends no claim.
   void leave_open() { leaves_open_ = true; }

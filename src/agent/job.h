@@ -45,6 +45,8 @@ struct Operation {
   bool has_more = false;     // Its next operation belongs to the same call.
   Nanos unheard_ns = 0;      // See longest_unheard_ns.
   Nanos fence = kNever;      // The deadline is never put off beyond this.
+  // If it is after the deadline, a batch may take until then, while its call keeps its claim.
+  Nanos latest_deadline = 0;
 };
 
 struct OpenRegion {

@@ -66,7 +66,8 @@ void Writes::start_sections(Job& job, const Operation& operation, std::span<cons
            .operation = {.token = operation.token,
                          .key = {section.region(), 0},
                          .deadline = operation.deadline,
-                         .fence = operation.fence},
+                         .fence = operation.fence,
+                         .latest_deadline = operation.latest_deadline},
            .outcome = outcome,
            .op = section.head.op,
            .stepping = stepping_of(job, section.head),
@@ -104,6 +105,12 @@ void Writes::start(Pending write, Bytes patches, bool may_borrow, Nanos now) {
   const auto first = PatchReader(patches).next();
   write.id = node_.calls.begin_write(region.info, first ? first->head.block : 0);
   const std::uint64_t id = write.id.id;
+  if (const Nanos latest = std::min(operation.latest_deadline, operation.fence);
+      latest > operation.deadline &&
+      node_.calls.claimed_until(write.id, now) > node_.servers.leases().writes_end) {
+    operation.deadline = latest;
+    write.heard_at = now;
+  }
   // Receipts cost each copy a send, which pays only if the tenant waits for this block alone.
   PatchReader reader(patches);
   write.wants_receipts = ++write.job->load.writes == 1 && write.lane == Lane::kDemand &&
@@ -362,13 +369,33 @@ void Writes::vouch(Nanos now) {
   if (now + lease_ns < node_.servers.leases().writes_end + lease_ns / kStepsPerLease) return;
   node_.servers.put_off_writes_end(now + lease_ns);
   for (auto write = pending_.begin(); write != pending_.end();) {
-    const Pending& each = write->second;
+    Pending& each = write->second;
     const JobPort& port = each.job->port;
     const std::uint64_t token = each.operation.token;
-    const bool is_given_up =
-        !each.parts.empty() && (port.is_given_up(token) || port.has_ended(token));
-    write = is_given_up ? wind_up(write, FF_TIMEOUT) : std::next(write);
+    const bool must_end =
+        !each.parts.empty() &&
+        (port.is_given_up(token) || port.has_ended(token) || may_outlast_claim(each, now));
+    write = must_end ? wind_up(write, FF_TIMEOUT) : std::next(write);
   }
+}
+
+// Any other write's deadline is within the claim that it began with. Blocks that have been answered
+// are forgotten, so it can't tell whether their servers still hear the agent.
+bool Writes::may_outlast_claim(Pending& write, Nanos now) {
+  if (!write.heard_at) return false;
+  const auto is_heard = [&](const Part& part) {
+    for (PatchReader reader = part.reader(); const auto block = reader.next();) {
+      if (!node_.servers.lessors(block->head.shard, now)) return false;
+    }
+    return true;
+  };
+  const Nanos heard_at = node_.calls.last_heard_at(node_.map(), now);
+  if (heard_at > *write.heard_at && !write.has_effect &&
+      std::ranges::none_of(write.parts, &Part::is_blocked) &&
+      std::ranges::all_of(write.parts, is_heard)) {
+    write.heard_at = heard_at;
+  }
+  return node_.calls.claimed_until(write.id, *write.heard_at) <= node_.servers.leases().writes_end;
 }
 
 WritesEnded Writes::ended() const {

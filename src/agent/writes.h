@@ -96,6 +96,8 @@ class Writes {
     std::uint32_t last_part = 0;
     std::uint32_t loans = 0;           // Unanswered messages whose bytes are the program's.
     Nanos awaits_room_until = kNever;  // Set when a server first has none.
+    // Only if it goes by its Operation::latest_deadline: when its servers last heard the agent.
+    std::optional<Nanos> heard_at;
     absl::InlinedVector<Part, 1> parts;
     absl::InlinedVector<std::uint32_t, 1> watched;  // Its blocks in `watches_`.
 
@@ -144,6 +146,8 @@ class Writes {
   // As give_up, but only once that time has come.
   Table::iterator wind_up(Table::iterator write, ff_status status);
   void vouch(Nanos now);
+  // Whether its call's claim may lapse while servers could still apply it.
+  bool may_outlast_claim(Pending& write, Nanos now);
   [[nodiscard]] WritesEnded ended() const;
 
   Node& node_;

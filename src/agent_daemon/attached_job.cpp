@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "base/futex.h"
+#include "protocol/write_deadlines.h"
 
 namespace ff {
 namespace {
@@ -96,7 +97,8 @@ void AttachedJob::start(Agent& agent, const RingRequest& request, Nanos now) {
       .caller = request.caller,
       .has_more = !is_end && (request.has_more || out_of_order_.contains(request.caller)),
       .unheard_ns = longest_unheard_ns(timeout_ns_),
-      .fence = request.fence != 0 ? request.fence : kNever};
+      .fence = request.fence != 0 ? request.fence : kNever,
+      .latest_deadline = latest_deadline(request.end, timeout_ns_, now)};
   if (is_end) {
     out_of_order_.erase(request.caller);
     agent.end_call(*state, operation, now);

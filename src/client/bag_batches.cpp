@@ -1,12 +1,16 @@
 #include "client/bag_batches.h"
 
+#include "base/clock.h"
 #include "base/invariant.h"
+#include "client/batch.h"
 
 namespace ff {
 namespace {
 
-// Beyond this no further table joins a batch, so that the servers work while the next is packed.
+// No table joins a batch beyond this, so that the servers work while the next is packed.
 constexpr std::size_t kSharedBatchBytes = 2 * kMaxWriteBytes;
+// Several batches may be under way to each of so many: see Window::admit.
+constexpr std::ptrdiff_t kServersAtOnce = kBytesPerTimeout / kSharedBatchBytes;
 // The rest of a batch is for its sections.
 constexpr std::size_t kMostVectorBytes = BagBatches::kUnbrokenVectorBytes + kSharedBatchBytes;
 constexpr std::size_t kMostListBytes = kMostBagBatchBytes / 4;
@@ -18,31 +22,45 @@ static_assert(kMostVectorBytes / BagBatches::kLeastVectorBytes <=
               std::numeric_limits<VectorNumber>::max());
 static_assert(kMostVectorBytes + kMostSectionsBytes + kBlockBytes <= kMostBagBatchBytes);
 
+// A guess, before they are planned.
+std::size_t bytes_for(const BagStep& step, std::size_t rows) {
+  return std::min(rows, step.bag_count()) * step.vector_bytes() +
+         rows * (kRowHeadsBytes + sizeof(VectorNumber));
+}
+
 }  // namespace
 
-// The longest come first, since they give the servers the most work for their bytes.
+// Long tables load the servers and short ones the link, so they stay mixed. With the longest first,
+// trainers that share servers would also fall into step, and leave them idle together.
 void BagBatches::add(std::uint32_t source, const SectionHead& head, const BagStep& step) {
+  if (tables_.empty()) seed_ = clock_now();
   for (const auto& [server, rows] : step.shares()) {
-    std::deque<Rest>& queue = queues_[server];
-    const auto order = [&](const BagStep& each) {
-      return std::pair(each.vector_bytes(), each.row_count());
-    };
+    std::deque<Rest>& rests = queues_.try_emplace(mix(seed_ + server), server).first->second.rests;
     const auto place = std::ranges::upper_bound(
-        queue, order(step), std::greater(),
-        [&](const Rest& rest) { return order(*tables_[rest.table].step); });
-    queue.insert(place, {static_cast<std::uint32_t>(tables_.size()), rows});
+        rests, step.vector_bytes(), std::greater(),
+        [&](const Rest& rest) { return tables_[rest.table].step->vector_bytes(); });
+    rests.insert(place, {static_cast<std::uint32_t>(tables_.size()), rows});
+    likely_bytes_ += bytes_for(step, rows.size());
   }
   tables_.push_back({source, &step});
   heads_.emplace_back(head).role = SectionRole::kUsesVectors;
 }
 
 BagBatches::Queues::iterator BagBatches::next_queue() {
-  const auto next = queues_.upper_bound(last_server_);
-  return next != queues_.end() ? next : queues_.begin();
+  const auto next = queues_.upper_bound(last_queue_);
+  const bool has_turn =
+      next != queues_.end() && std::distance(queues_.begin(), next) < kServersAtOnce;
+  return has_turn ? next : queues_.begin();
 }
 
 std::size_t BagBatches::planned_bytes() const {
   return vectors_.size() * vector_bytes_ + rows_ * kRowHeadsBytes + listed_ * sizeof(VectorNumber);
+}
+
+bool BagBatches::may_join(const Rest& rest) const {
+  const BagStep& step = *tables_[rest.table].step;
+  return step.vector_bytes() == vector_bytes_ &&
+         (rows_ == 0 || planned_bytes() + bytes_for(step, rest.rows.size()) <= kSharedBatchBytes);
 }
 
 std::size_t BagBatches::plan_batch(RouteOf route_of, WritePlan::OnBlock on_block) {
@@ -51,15 +69,14 @@ std::size_t BagBatches::plan_batch(RouteOf route_of, WritePlan::OnBlock on_block
     sections_ = std::make_unique_for_overwrite<std::byte[]>(kMostSectionsBytes + kMaxWriteBytes);
   }
   const auto entry = next_queue();
-  auto& [server, queue] = *entry;
-  last_server_ = server;
+  std::deque<Rest>& queue = entry->second.rests;
+  last_queue_ = entry->first;
   vector_bytes_ = tables_[queue.front().table].step->vector_bytes();
   vectors_.clear();
   piles_.clear();
   listed_ = rows_ = runs_ = sections_bytes_ = 0;
   WritePlan plan(heads_);
-  while (!queue.empty() && planned_bytes() < kSharedBatchBytes &&
-         tables_[queue.front().table].step->vector_bytes() == vector_bytes_) {
+  while (!queue.empty() && may_join(queue.front())) {
     take(queue.front(), plan, route_of);
     if (!queue.front().rows.empty()) break;
     queue.pop_front();

@@ -23,11 +23,14 @@ class BagBatches {
   // The step has shares, and lasts until they have been packed.
   void add(std::uint32_t source, const SectionHead& head, const BagStep& step);
 
+  // Of all the batches so far.
+  [[nodiscard]] std::size_t likely_bytes() const { return likely_bytes_; }
   [[nodiscard]] bool has_batch() const { return !queues_.empty(); }
   [[nodiscard]] std::uint32_t next_source() {
-    return tables_[next_queue()->second[0].table].source;
+    return tables_[next_queue()->second.rests[0].table].source;
   }
-  // Plans the next batch, and returns its length. Servers take turns.
+  [[nodiscard]] ServerId next_server() { return next_queue()->second.server; }
+  // Plans the next batch, and returns its length. A few servers at a time take turns.
   std::size_t plan_batch(RouteOf route_of, WritePlan::OnBlock on_block);
   // The room has that length.
   void pack_batch(std::span<std::byte> room) const;
@@ -42,7 +45,12 @@ class BagBatches {
     std::uint32_t table = 0;
     std::span<const BagStep::Row> rows;
   };
-  using Queues = std::map<ServerId, std::deque<Rest>>;
+  struct Queue {
+    ServerId server = kNoServer;
+    std::deque<Rest> rests;
+  };
+  // Each step has them in another order, so that trainers don't crowd the same few servers.
+  using Queues = std::map<std::uint64_t, Queue>;
   // A bag's vector, or else the sum of one row's.
   struct Vector {
     const BagStep* step = nullptr;
@@ -52,13 +60,17 @@ class BagBatches {
 
   Queues::iterator next_queue();
   [[nodiscard]] std::size_t planned_bytes() const;
+  // Whether the batch should have it too.
+  [[nodiscard]] bool may_join(const Rest& rest) const;
   // Takes as many of the rows as fit.
   void take(Rest& rest, WritePlan& plan, RouteOf route_of);
 
   std::vector<Table> tables_;
   std::vector<SectionHead> heads_;  // For each of those.
   Queues queues_;
-  ServerId last_server_ = kNoServer;
+  std::size_t likely_bytes_ = 0;
+  std::uint64_t seed_ = 0;
+  std::uint64_t last_queue_ = 0;
 
   // Of one batch.
   std::size_t vector_bytes_ = 0;

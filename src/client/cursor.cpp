@@ -143,7 +143,7 @@ ff_ticket Cursor::start_write(const std::shared_ptr<RegionHandle>& region, Block
 
 ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_blocks,
                                 absl::FunctionRef<std::size_t(std::span<std::byte>)> pack,
-                                std::uint32_t slots) {
+                                std::uint32_t slots, std::uint32_t timeouts) {
   const ff_ticket ticket = take_ticket(
       {.region = regions[first], .kind = RequestKind::kPatch, .regions = regions, .slots = slots});
   absl::Cleanup unsent = [&] { release(ticket); };
@@ -154,7 +154,7 @@ ff_ticket Cursor::start_patches(Regions regions, std::size_t first, bool is_bloc
       pack(std::as_writable_bytes(std::span(channel_->slots).subspan(request.slot, slots)));
   tickets_[ticket].crc = std::bit_cast<std::uint32_t>(request);
   const Nanos now = clock_now();
-  set_deadlines(ticket, now);
+  set_deadlines(ticket, now, timeouts);
   submit_write(ticket, now);
   std::move(unsent).Cancel();
   return ticket;

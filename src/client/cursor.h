@@ -72,11 +72,12 @@ class Cursor {
                                       std::byte* out);
   ff_ticket start_write(const std::shared_ptr<RegionHandle>& region, BlockKey key, Bytes data);
   // Takes slots. `pack` fills them as protocol/sections.h says, and returns the bytes used. The
-  // sections are of these regions, which must outlast the ticket, and begin with the `first`.
+  // sections are of these regions, which must outlast the ticket, and begin with the `first`. With
+  // several `timeouts`, the caller must `limit` its wait.
   using Regions = std::span<const std::shared_ptr<RegionHandle>>;
   ff_ticket start_patches(Regions regions, std::size_t first, bool is_blocks,
                           absl::FunctionRef<std::size_t(std::span<std::byte>)> pack,
-                          std::uint32_t slots = 1);
+                          std::uint32_t slots = 1, std::uint32_t timeouts = 1);
   // The writes from its `begin` until `end_call` are one call. All have ended by then.
   OpenCall& call() { return call_; }
   // Throws only if it has not failed already.
@@ -215,7 +216,7 @@ class Cursor {
   Status recover(ff_ticket ticket);
   // The same, for one that its agent has not answered, and that can't wait any longer.
   Status give_up(ff_ticket ticket) noexcept;
-  void set_deadlines(ff_ticket ticket, Nanos now);
+  void set_deadlines(ff_ticket ticket, Nanos now, std::uint32_t timeouts = 1);
   bool poll_read(ff_ticket ticket, bool waits);
   void finish(ff_ticket ticket, Status status);
   Status check_agent(ff_ticket ticket, Nanos now);

@@ -10,14 +10,9 @@
 #include "client/cursor.h"
 #include "client/pending_reads.h"
 #include "client/refusals.h"
+#include "protocol/write_deadlines.h"
 
 namespace ff {
-namespace {
-
-// The agent enforces the deadline. This is for when it is paused.
-constexpr Nanos kDeadlineGrace = 250 * kMillisecond;
-
-}  // namespace
 
 ff_ticket Cursor::take_ticket(Ticket details) {
   details.latest = std::exchange(call_deadline_, kNever);
@@ -54,10 +49,10 @@ std::uint32_t Cursor::free_slots(std::uint32_t count) const {
   return first;
 }
 
-void Cursor::set_deadlines(ff_ticket ticket, Nanos now) {
+void Cursor::set_deadlines(ff_ticket ticket, Nanos now, std::uint32_t timeouts) {
   Ticket& details = tickets_[ticket];
   stalls_.look(now);
-  details.deadline = std::min(details.latest, now + timeout_ns());
+  details.deadline = std::min(details.latest, now + timeouts * timeout_ns());
   details.give_up_at = details.deadline + kDeadlineGrace;
   details.next_check = now + kAgentCheckPeriod;
 }

@@ -153,12 +153,12 @@ class Scatter {
       cursor_.count_write(*regions_[source], block, bytes);
     };
     const std::uint32_t source = bags_.next_source();
+    const ServerId server =
+        bags_.likely_bytes() > kBytesPerTimeout ? bags_.next_server() : kNoServer;
     const std::size_t bytes =
         bags_.plan_batch([&](ShardId shard) { return route_of(shard); }, count);
-    send(window, source, bytes, [&](std::span<std::byte> room) {
+    send(window, source, server, bytes, [&](std::span<std::byte> room) {
       bags_.pack_batch(room.first(bytes));
-      if (has_cut_all_ && !bags_.has_batch() && plan_.is_packed())
-        cursor_.call().note_next_is_last();
       return bytes;
     });
   }
@@ -180,24 +180,27 @@ class Scatter {
       unit_ == Unit::kCachedBlocks ? cursor_.observe(EventKind::kWrite, region, region.key(block))
                                    : cursor_.count_write(region, block, patch_bytes);
     };
-    send(window, plan_.next_source(), kMaxWriteBytes, [&](std::span<std::byte> room) {
-      const std::size_t bytes = plan_.pack(room, count);
-      if (has_cut_all_ && plan_.is_packed()) cursor_.call().note_next_is_last();
-      return bytes;
-    });
+    send(window, plan_.next_source(), kNoServer, kMaxWriteBytes,
+         [&](std::span<std::byte> room) { return plan_.pack(room, count); });
   }
 
-  void send(Window& window, std::uint32_t source, std::size_t most_bytes,
+  void send(Window& window, std::uint32_t source, ServerId server, std::size_t most_bytes,
             absl::FunctionRef<std::size_t(std::span<std::byte>)> pack) {
-    while (window.exceeds_timeout(most_bytes / kBlockBytes) && window.ended() != window.begun()) {
-      window.wait_until(window.ended() + 1);
-    }
     window.make_room_in_slots(slots_for(most_bytes));
+    const std::uint32_t timeouts = window.admit(most_bytes / kBlockBytes, server);
+    must_stay_open_ = must_stay_open_ || timeouts > 1;
     std::size_t bytes = 0;
-    const ff_ticket ticket = cursor_.start_patches(
-        regions_, source, unit_ == Unit::kCachedBlocks,
-        [&](std::span<std::byte> room) { return bytes = pack(room); }, slots_for(most_bytes));
-    window.add(ticket, {}, (bytes + kBlockBytes - 1) / kBlockBytes);
+    const auto pack_and_note_last = [&](std::span<std::byte> room) {
+      bytes = pack(room);
+      if (has_cut_all_ && !bags_.has_batch() && plan_.is_packed() && !must_stay_open_) {
+        cursor_.call().note_next_is_last();
+      }
+      return bytes;
+    };
+    const ff_ticket ticket =
+        cursor_.start_patches(regions_, source, unit_ == Unit::kCachedBlocks, pack_and_note_last,
+                              slots_for(most_bytes), timeouts);
+    window.add(ticket, {}, (bytes + kBlockBytes - 1) / kBlockBytes, server);
   }
 
   Cursor& cursor_;
@@ -208,6 +211,8 @@ class Scatter {
   std::vector<std::shared_ptr<RegionHandle>> regions_;  // Of each write.
   std::size_t bytes_ = 0;                               // About what they take when packed.
   bool has_cut_all_ = false;
+  // A batch may outlast the call's claim, which the agent renews only while more may follow.
+  bool must_stay_open_ = false;
   // These two are of the round.
   std::vector<WritePlan::Pile*> piles_;  // By shard.
   std::size_t cuts_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "agent/write_outcome.h"
 #include "base/clock.h"
@@ -36,15 +37,21 @@ class Window {
   void make_room_in_slots(std::uint32_t slots) {
     while (!cursor_.has_free_slots(slots) && oldest_ != next_) wait_until(oldest_ + 1);
   }
-  // Each operation's own timeout runs from its start, so none may queue behind more than that
-  // allows. This says whether so many more would.
-  [[nodiscard]] bool exceeds_timeout(std::size_t operations) const {
-    return flying_ + operations > operations_per_timeout_;
+  // Waits until so many more operations may begin, and returns how many timeouts their ticket
+  // needs. Without a server that is one, so none may queue behind more than one allows. If they are
+  // all for one server, they may. The window then gives up once its oldest ticket takes too long.
+  std::uint32_t admit(std::size_t operations, ServerId server) {
+    while (oldest_ != next_ && flying_ + operations > operations_per_timeout_ &&
+           !may_queue(operations, server)) {
+      wait_until(oldest_ + 1);
+    }
+    return server == kNoServer ? 1 : next_ - oldest_ + 1;
   }
-  void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
+  void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1,
+           ServerId server = kNoServer) {
     if (!ticket) return;
     if (next_ == 0) deadline_ = std::min(deadline_, cursor_.deadline(*ticket));
-    pending_[next_++ % kTickets] = {*ticket, key, operations};
+    pending_[next_++ % kTickets] = {*ticket, key, operations, server};
     flying_ += operations;
   }
   void wait_for(BlockKey key) {
@@ -57,13 +64,15 @@ class Window {
   [[nodiscard]] std::size_t ended() const { return oldest_; }
   void wait_until(std::size_t end) {
     while (oldest_ < end) {
-      const auto [ticket, key, operations] = pending_[oldest_++ % kTickets];
+      const auto [ticket, key, operations, server] = pending_[oldest_++ % kTickets];
+      // Later tickets then share the path with this one, so more than its own bytes have crossed.
+      const bool shares_path = flying_ > operations_per_timeout_;
       flying_ -= operations;
       awaited_deadline_ = cursor_.limit(ticket, deadline_);
       cursor_.wait(ticket);
       awaited_deadline_ = kNever;
       may_have_written_ = true;
-      if ((progress_ += operations) < operations_per_timeout_) continue;
+      if ((progress_ += operations) < operations_per_timeout_ && !shares_path) continue;
       progress_ = 0;
       deadline_ = clock_now() + cursor_.timeout_ns();
     }
@@ -94,7 +103,24 @@ class Window {
     ff_ticket ticket;
     BlockKey key;
     std::size_t operations;
+    ServerId server;  // That they are all for, or else kNoServer.
   };
+
+  // Whether each ticket would still end within a timeout of the one before it, on a path that
+  // carries a timeout's worth and one ticket more. Each server takes its tickets in order, and
+  // while it takes one, each of the others may take as many bytes of later ones.
+  [[nodiscard]] bool may_queue(std::size_t operations, ServerId server) const {
+    absl::flat_hash_map<ServerId, std::size_t> queued{{server, operations}};
+    std::size_t longest = operations;
+    for (std::size_t at = oldest_; at < next_; ++at) {
+      const Pending& each = pending_[at % kTickets];
+      queued[each.server] += each.operations;
+      longest = std::max(longest, each.operations);
+    }
+    std::size_t together = 0;
+    for (const auto& [each, own] : queued) together += std::min(own, longest);
+    return !queued.contains(kNoServer) && together <= operations_per_timeout_ + longest;
+  }
 
   Cursor& cursor_;
   std::size_t operations_per_timeout_;

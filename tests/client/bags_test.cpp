@@ -1,11 +1,15 @@
 #include "fairfetch/bags.h"
 
+#include <csignal>
 #include <deque>
+#include <future>
 #include <map>
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include "cache/row_cache.h"
+#include "client/batch.h"
 #include "client/c_api.h"
 #include "client/cursor.h"
 #include "cluster_fixture.h"
@@ -111,6 +115,87 @@ struct BaggedTable {
   std::vector<std::uint32_t> starts{0};
   std::vector<float> vectors;
 };
+
+// A step of about 5 MB, whose agent is paused. The test answers in its place.
+class LongStepTest : public ClusterTest {
+ protected:
+  static constexpr std::chrono::milliseconds kTimeout{3000};
+
+  LongStepTest() {
+    for (unsigned seed = 0; seed < 14; ++seed) {
+      BaggedTable& table = tables_.emplace_back(job_, BaggedTable::Shape{64, 3000, 400, 40}, seed);
+      steps_.push_back(
+          {.rows = table.rows(), .element = FF_FLOAT32, .rule = FF_SGD, .learning_rate = 1});
+      bags_.push_back(table.bags());
+    }
+  }
+  void SetUp() override {
+    cluster.signal(Role::kAgent, 0, SIGSTOP);
+    step = std::async([&] { return ff_step_bags(steps_.data(), bags_.data(), steps_.size()); });
+  }
+  void TearDown() override { cluster.signal(Role::kAgent, 0, SIGKILL); }
+
+  // The request so many after the oldest that is unanswered. Null if the step has ended first.
+  const RequestRecord* await_request(std::uint32_t after = 0) {
+    const RequestRecord& request = channel().requests[(answered_ + after) % kTickets];
+    while (request.position != answered_ + after + 1) {
+      if (step.wait_for(std::chrono::milliseconds(1)) == std::future_status::ready) return nullptr;
+    }
+    return &request;
+  }
+  bool answer_oldest() {
+    const RequestRecord* request = await_request();
+    if (request == nullptr) return false;
+    ++answered_;
+    channel().tickets[request->ticket] = FF_OK;
+    return true;
+  }
+  Channel& channel() { return attachment_of(job_).channel(0); }
+
+ private:
+  fairfetch::Job job_ = attach(0, {.timeout_ms = kTimeout.count()});
+  std::deque<BaggedTable> tables_;
+  std::vector<ff_step> steps_;
+  std::vector<ff_bags> bags_;
+  std::uint32_t answered_ = 0;
+
+ protected:
+  std::future<ff_status> step;  // It ends before the tables go.
+};
+
+TIMED_SUITE(LongStepTest);
+
+TEST_F(LongStepTest, HasMoreThanATimeoutsWorthUnderWayAndAsksTimeForEachBatch) {
+  std::size_t bytes = 0;
+  Nanos earlier_end = 0;
+  for (std::uint32_t after = 0; bytes < kBytesPerTimeout * 3 / 2; ++after) {
+    const RequestRecord* request = await_request(after);
+    ASSERT_NE(request, nullptr) << bytes;
+    bytes += std::bit_cast<PatchRequest>(request->crc.load()).bytes;
+    const Nanos end = channel().write_ends[request->ticket];
+    EXPECT_GT(end - std::exchange(earlier_end, end),
+              std::chrono::nanoseconds(kTimeout).count() / 2);
+  }
+  while (answer_oldest()) continue;
+  EXPECT_EQ(step.get(), FF_OK);
+}
+
+// Later batches share the path, so the oldest end more slowly than their bytes alone would.
+TEST_F(LongStepTest, OutlastsItsTimeoutWhileBatchesKeepEnding) {
+  for (int slow = 0; slow < 4; ++slow) {
+    std::this_thread::sleep_for(kTimeout / 2);
+    ASSERT_TRUE(answer_oldest());
+  }
+  while (answer_oldest()) continue;
+  EXPECT_EQ(step.get(), FF_OK);
+}
+
+TEST_F(LongStepTest, FailsOneTimeoutAfterTheLastBatchThatEnded) {
+  ASSERT_NE(await_request(6), nullptr);
+  for (int batch = 0; batch < 6; ++batch) ASSERT_TRUE(answer_oldest());
+  ASSERT_EQ(step.wait_for(3 * kTimeout), std::future_status::ready);
+  EXPECT_EQ(step.get(), FF_WRITE_UNKNOWN);
+}
 
 // Among them are rows too short for vectors, bags of one row, a table that has no bags, one whose
 // lists need several batches, one whose vectors do, and one that comes twice.

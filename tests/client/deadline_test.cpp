@@ -7,6 +7,7 @@
 #include "client/c_api.h"
 #include "client/cluster_fixture.h"
 #include "client/stand_in_io_worker.h"
+#include "protocol/sections.h"
 
 namespace ff {
 namespace {
@@ -103,6 +104,32 @@ TEST_F(DeadlineTest, ALargeBatchOnASlowLinkOutlastsItsTimeout) {
   pause_agent();
   const std::jthread agent = answer_every(kTimeout / 12, 1000);
   EXPECT_GT(time_of([&] { read_all(region); }), kTimeout * 3 / 2);
+}
+
+TEST_F(DeadlineTest, TheAgentGivesABatchAsManyTimeoutsAsItAsksFor) {
+  const auto region = create(job, "data", 1);
+  write(region, 0, 1);
+  const std::shared_ptr<RegionHandle> handle = region.get()->handle;
+  const Stamped block(2);
+  const Bytes bytes = std::as_bytes(std::span(block.words));
+  std::vector<std::byte> patches;
+  append_patch(patches, 0, 0, bytes, checksum(handle->key(0), bytes));
+  std::vector<std::byte> batch;
+  append_section(batch, {.region = handle->full_id}, patches);
+  const auto pack = [&](std::span<std::byte> room) {
+    std::ranges::copy(batch, room.begin());
+    return batch.size();
+  };
+
+  for (ServerId server = 0; server < 3; ++server) cluster.signal(Role::kServer, server, SIGSTOP);
+  Cursor& cursor = job.get()->client.cursor();
+  const ff_ticket once = cursor.start_patches({&handle, 1}, 0, false, pack);
+  const ff_ticket longer = cursor.start_patches({&handle, 1}, 0, false, pack, 1, /*timeouts=*/9);
+  EXPECT_THROW(cursor.wait(once), Error);
+  sleep(kTimeout / 10);
+  EXPECT_FALSE(cursor.poll(longer));
+  cursor.abandon(longer);
+  for (ServerId server = 0; server < 3; ++server) cluster.signal(Role::kServer, server, SIGCONT);
 }
 
 // Two timeouts' worth are under way at once, and only the first is ever answered.

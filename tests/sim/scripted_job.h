@@ -57,7 +57,11 @@ class ScriptedJob : JobPort {
     return start_packed(op, blocks.front(), patches);
   }
   Ticket start_packed(PatchOp op, std::uint32_t first_block, Bytes patches) {
-    const Operation operation{++last_, {region_, first_block}, host_.clock() + timeout_ns};
+    const Operation operation{.token = ++last_,
+                              .key = {region_, first_block},
+                              .deadline = host_.clock() + timeout_ns,
+                              .has_more = timeouts > 1,
+                              .latest_deadline = host_.clock() + timeouts * timeout_ns};
     batches_.write(job_, operation, op, patches, host_.clock());
     return last_;
   }
@@ -84,6 +88,7 @@ class ScriptedJob : JobPort {
   Attachment& attachment() { return job_; }
 
   Nanos timeout_ns = 2 * kSecond;
+  int timeouts = 1;  // With several, its writes are batches of one call that stays open.
   bool is_killed = false;
 
  private:
