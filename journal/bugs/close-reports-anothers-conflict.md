@@ -10,8 +10,9 @@ In the same way a late release could publish another's half-finished change.
 
 **Fix.** A close, an unlocking, a release and an `O_SYNC` write decide whether to publish once they hold the mutex.
 
-`fsync` is left as it was. It vouches for all that has been written to the file, through any descriptor, so it reports any writer's conflict, as Linux reports any failed write-back. If the `close` that follows succeeds, that descriptor's own changes were published.
+`fsync` vouches for all that has been written to the file, through any descriptor, so it must report any writer's conflict, as Linux reports any failed write-back.
+For a descriptor whose appends are all published it now gives `EIO`, since `ESTALE` asks for a repeat. Changes in place keep `ESTALE`: most can be repeated safely, and programs rely on it. If the `close` that follows succeeds, that descriptor's own changes were published.
 
-**Test.** `test_an_append_whose_close_fails_is_not_in_the_file`, with eight writers on each mount. It needs the race, so it may miss the bug, but it can't fail without it.
+**Test.** `test_an_append_whose_close_fails_is_not_in_the_file`, with eight writers on each mount. It needs the race, so it may miss the bug, but it can't fail without it. `test_fsync_asks_for_no_repeat_of_an_append_that_is_in_the_file` needs none.
 
 **Cost.** None.

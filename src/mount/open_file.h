@@ -41,6 +41,7 @@ struct OpenFile : Content {
   std::atomic<std::uint64_t> checked_grant =
       0;  // The last lock since which it is known to be current.
   std::atomic<bool> has_read = false;
+  std::atomic<bool> has_appended = false;
   std::atomic<bool> has_faulted = false;
   // One for all of an inode's whose reads go through the kernel's cache: see parquet_pages.h.
   std::shared_ptr<const std::uint64_t> paged_openings;

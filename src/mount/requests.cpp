@@ -339,7 +339,7 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
 void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::size_t size,
               off_t offset, fuse_file_info* info) {
   const Bytes all = std::as_bytes(std::span(bytes, size));
-  const OpenFile& file = file_of(info);
+  OpenFile& file = file_of(info);
   std::size_t written = size;
   if (info->writepage != 0) {
     const Patience patience = patience_of_kernel(request);
@@ -349,6 +349,7 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
     if ((info->flags & O_APPEND) == 0) place = offset;
     if (!place) tree(request).publish_earlier_appends(file);
     written = file.draft->write({&file, info->lock_owner}, place, all);
+    if (!place) file.has_appended = true;
     if ((info->flags & O_DSYNC) != 0) file.draft->sync_changes_of(&file);
   }
   fuse_reply_write(request, written);
@@ -411,11 +412,23 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   fuse_reply_err(request, 0);
 }
 
+// It answers for every writer's changes. But ESTALE asks for a repeat, which would double appends
+// that another writer has published.
+void sync_for_writer(const OpenFile& file) try {
+  file.draft->sync();
+} catch (const std::system_error& error) {
+  const bool is_stale = error.code().value() == ESTALE;
+  const bool has_changes = file.draft->share_of({&file}) != Draft::Share::kNothing;
+  if (!is_stale || !file.has_appended || has_changes) throw;
+  throw std::system_error(EIO, std::system_category(),
+                          std::string("only another writer's changes are lost: ") + error.what());
+}
+
 void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   const bool writes = file.draft && (opens_to_write(*file.mode) ||
                                      file.draft->share_of({&file}) != Draft::Share::kNothing);
-  writes ? file.draft->sync() : tree(request).sync_for_reader(file, caller(request));
+  writes ? sync_for_writer(file) : tree(request).sync_for_reader(file, caller(request));
   fuse_reply_err(request, 0);
 }
 

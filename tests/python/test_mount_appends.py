@@ -134,3 +134,15 @@ def test_appends_to_two_versions_in_turn_keep_their_order(here, there, mode, fir
                 file.write(b"%d" % number)
             [early, late][first_to_close].close()
     assert (there / "log").read_bytes() == b"0x12345"
+
+
+def test_fsync_asks_for_no_repeat_of_an_append_that_is_in_the_file(here, there):
+    (here / "log").write_bytes(b"..")
+    with open(here / "log", "ab", 0) as appender, open(here / "log", "r+b", 0) as editor:
+        appender.write(b"1")
+        os.fsync(editor)  # It publishes the append.
+        editor.write(b"A")
+        (there / "log").write_bytes((there / "log").read_bytes())
+        assert error_of(editor.close) == errno.ESTALE
+        assert error_of(os.fsync, appender) == errno.EIO
+    assert (there / "log").read_bytes() == b"..1"
