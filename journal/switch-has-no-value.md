@@ -17,7 +17,7 @@
 |---|---|
 | Apply the operation to the table | Not built. One switch stands for tables of many shapes, and a penalty would need the gradient of every row. |
 | Look at the switch's version and value at the next lookup | Not built. `p.data.mul_(0.5)` changes neither, and the error would come far from its cause. |
-| A subclass with `__torch_dispatch__` | Not built. DDP's C++ would come through it too, and a switch from an older pickle can't become one while its optimizer holds it. |
+| A subclass with `__torch_dispatch__` | Not built as the only guard. DDP's C++ would come through it too, and a switch from an older pickle can't become one while its optimizer holds it. It was added later, for `torch.tensor`. |
 | **A subclass with `__torch_function__`, which allows what needs no value** | Kept. It is a list of what is allowed, so an unknown call raises. |
 
 PyTorch's own code that only moves parameters, such as `Module.to`, DDP and FSDP, is let through by the module of the calling frame. If that list lacks a module, the result is an error, never a wrong number.
@@ -42,7 +42,7 @@ The first version broke three things, of which tests showed the first and the la
 | `stack_module_state` | It counted as PyTorch's own moving. Its stack now has no value either. To refuse the call would also stop programs that then leave the switch out. |
 | Assigns one module's switch to another | The tables stayed apart. It raises unless they are the same. |
 | Clips only the parameters of the dense optimizer | No difference: PyTorch too leaves another optimizer's weights unclipped. |
-| `torch.tensor(p)` | Open. That call asks no `__torch_function__`, so it needs `__torch_dispatch__`, which was turned down above. |
+| `torch.tensor(p)` | It raises, and so do `as_tensor`, `asarray` and `new_tensor`. They ask no `__torch_function__`, so a `__torch_dispatch__` refuses a copying operator whose caller is the program itself, and passes all else. The fear for DDP was a wrong guess: its tests passed unchanged. A switch from a pickle of 0.4 or earlier only changes its class, which PyTorch doesn't dispatch on, so that one still gives a zero. |
 | Picks weights by the name `weight` | Open, since the loop meets nothing. A `weight` that is the state would let any initialisation overwrite a shared table, and one that raises would break `hasattr` for frozen tables too. To rename the switch would break each program that leaves it out by name. None was built. |
 
 ## Freeing a lookup
@@ -68,6 +68,8 @@ Separate runs on a busy machine differed by 40%, so the two versions took turns 
 |---|---|---|---|
 | 8 | 1.01, 0.99 | 1.01, 1.01 | 0.96, 0.96 |
 | 4,096 | 1.00, 1.00 | 1.00, 1.03 | 1.04, 0.93 |
+
+The later `__torch_dispatch__` runs in no step of an optimizer of ours, and twice in a step by `lr`. Its time was lost in the noise of a busy machine, where a first version added 30 to 160 µs to such a step of about 700.
 
 ## What stays
 

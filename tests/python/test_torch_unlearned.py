@@ -177,12 +177,22 @@ def test_only_modules_of_the_same_table_can_share_a_switch(job):  # noqa: F811
     assert module.table[1].tolist() == [-1, -1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that call asks no subclass")
 @pytest.mark.filterwarnings("ignore:To copy construct")
-def test_a_new_tensor_made_of_a_switch_has_the_table_or_raises(job):  # noqa: F811
-    (p,) = far.Embedding(store(job, ONES)).parameters()
+@pytest.mark.parametrize("expression", [
+    "torch.tensor(p)", "torch.tensor(p.data)", "torch.tensor(p.detach().clone())",
+    "torch.as_tensor(p, dtype=torch.float64)", "torch.asarray(p, copy=True)",
+    "torch.ones(1).new_tensor(p)", "torch.Tensor(p)", "torch.tensor([p])",
+])
+@pytest.mark.parametrize("copied", [
+    lambda module: module, lambda module: module.double().float(), copy.deepcopy,
+    lambda module: pickle.loads(pickle.dumps(module)),
+])
+def test_a_new_tensor_made_of_a_switch_has_the_table_or_raises(
+    job, copied, expression  # noqa: F811
+):
+    (p,) = copied(far.Embedding(store(job, ONES))).parameters()
     with contextlib.suppress(RuntimeError):
-        assert torch.tensor(p).sum() == ONES.sum()
+        assert eval(expression, {"torch": torch, "p": p}).sum() == ONES.sum()
 
 
 def test_copies_of_the_parameters_are_refused_as_a_checkpoint(job):  # noqa: F811

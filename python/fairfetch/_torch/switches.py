@@ -28,6 +28,7 @@ _NEEDING_NO_VALUE = re.compile(
     r"nelement|element_size|stride|storage_offset|(untyped_|_typed_)?storage|data_ptr|get_device|"
     r"requires_grad_|retain_grad|detach_|share_memory_|backward|grad|result_type"
 )
+_CONSTRUCTING = "detach", "alias", "clone", "_to_copy"  # How a tensor is made of another.
 _VIEWS = "data", "T", "mT", "H", "mH", "real"  # The attributes that have its value.
 
 # They move, convert and average parameters. Other parts of this package do that for the tables.
@@ -42,6 +43,7 @@ _GO_BETWEENS = tuple(
     for name in "fairfetch torch._tensor torch.overrides torch._ops torch._compile "
     "torch._dynamo.eval_frame".split()
 )
+_DISPATCHERS = "fairfetch._interop.", "torch._dynamo.", "torch._compile."  # In `outside_graphs`.
 
 
 def _is_pytorchs_own_call() -> bool:
@@ -57,6 +59,13 @@ def _is_pytorchs_own_call() -> bool:
     if caller == "torch.optim.swa_utils.":  # Only an AveragedModel's update takes the tables too.
         return f"{__package__}.averaging." in callers
     return caller.startswith(_MOVERS) and caller != _STACKER
+
+
+def _comes_straight_from_the_program() -> bool:
+    """Of an operator. One that `__torch_function__` has allowed comes from this package."""
+    callers = (f"{frame.f_globals.get('__name__')}." for frame in frames(sys._getframe(2)))
+    caller = next((each for each in callers if not each.startswith(_DISPATCHERS)), "torch.")
+    return not caller.startswith(("fairfetch.", "torch."))
 
 
 class Valueless(torch.Tensor):  # type: ignore[misc]
@@ -94,6 +103,17 @@ class Valueless(torch.Tensor):  # type: ignore[misc]
             return result.as_subclass(Valueless if isinstance(source, Switch) else type(source))
         return result
 
+    @classmethod
+    @outside_graphs
+    def __torch_dispatch__(
+        cls, operator: Any, types: Any, arguments: Any = (), keywords: Optional[Any] = None
+    ) -> Any:
+        """The calls that make a tensor of any data, such as `torch.tensor`, come only here."""
+        if operator.overloadpacket.__name__ in _CONSTRUCTING and _comes_straight_from_the_program():
+            raise RuntimeError(cls._refusal.format("a new tensor that is made of it"))
+        with torch._C._DisableTorchDispatch():
+            return operator(*arguments, **(keywords or {}))
+
     def __deepcopy__(self, memo: dict[int, Any]) -> torch.Tensor:
         return self.detach().clone().requires_grad_(self.requires_grad)
 
@@ -125,8 +145,9 @@ class Switch(Valueless, torch.nn.Parameter):  # type: ignore[misc]
 
 def _loaded_switch(rebuild: Any, arguments: tuple[Any, ...]) -> Any:
     """Pickles name it."""
-    switch = rebuild(*arguments)
-    switch.__class__ = Switch
+    plain = rebuild(*arguments)
+    switch = Switch(plain.data, plain.requires_grad)  # A change of class would not be dispatched.
+    switch.__dict__.update(vars(plain))
     return switch
 
 
