@@ -20,7 +20,7 @@ constexpr int kReceivesPerTurn = 4;  // Of one read link.
 constexpr std::size_t kMostUnsentBytes = std::size_t{4} << 20;
 
 constexpr std::array kThreadNames{"ff-demand", "ff-batch", "ff-bulk"};
-constexpr std::array kDuties{Duty::kSingleReads, Duty::kDemand, Duty::kPrefetches};
+constexpr std::array kDuties{Duty::kSingleReads, Duty::kBatchedReads, Duty::kPrefetches};
 
 // A read link's tag is its address, which is even.
 void* tag_of(JobId job) { return std::bit_cast<void*>(2 * std::uint64_t{job} + 1); }

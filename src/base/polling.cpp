@@ -24,6 +24,13 @@ constexpr std::size_t kAmpleCores = 8;
 
 thread_local const Polling* this_threads = nullptr;
 
+// A thread that is woken takes the core from one with longer slices. Zero is the kernel's default,
+// of 700 us or more. See journal/demand-first-on-cores.md.
+Nanos time_slice_ns(Duty duty) {
+  if (duty <= Duty::kDemand) return kShortestSliceNs;
+  return duty == Duty::kBatchedReads ? 3 * kShortestSliceNs : 0;
+}
+
 }  // namespace
 
 Polling::Polling(const Options& options, IdleCores& idle_cores)
@@ -32,7 +39,7 @@ Polling::Polling(const Options& options, IdleCores& idle_cores)
       idle_cores_(idle_cores),
       core_(options.duty == Duty::kSingleReads ? OwnCore::Rank::kSingleReads
                                                : OwnCore::Rank::kSpare),
-      precedence_(options.may_claim && options.duty != Duty::kPrefetches) {
+      precedence_(options.may_claim ? time_slice_ns(options.duty) : 0) {
   this_threads = this;
 }
 
@@ -73,7 +80,7 @@ void Polling::note_work() {
 
   const bool is_brisk = now - long_period_.began >= kLongPeriodNs &&
                         std::exchange(long_period_, {now}).had_few_lulls(now);
-  if (!is_steady && !is_brisk) return;
+  if (does_batches() || (!is_steady && !is_brisk)) return;
   brisk_until_ = now + kLongestLullNs;
   idle_cores_.note_brisk_work(brisk_until_);
 }
@@ -87,8 +94,12 @@ void Polling::let_go() {
   precedence_.want(false);
 }
 
+bool Polling::does_batches() const {
+  return options_.duty == Duty::kBatchedReads || options_.duty == Duty::kBatchedWrites;
+}
+
 bool Polling::may_use_spare_core(Nanos now) const {
-  if (cores_ < kAmpleCores) return false;
+  if (cores_ < kAmpleCores || does_batches()) return false;
   if (options_.duty == Duty::kSingleReads && now < brisk_until_) return true;
   return idle_cores_.are_to_spare() && idle_cores_.has_brisk_work(now);
 }
@@ -97,6 +108,7 @@ bool Polling::may_use_spare_core(Nanos now) const {
 // A thread that polled for long on a core of others' would wait out their time slices.
 Nanos Polling::worth_ns(Nanos now) const {
   if (cores_ == 1) return 0;
+  if (does_batches()) return kBusyCoreWorthNs;
   if (core_.is_held() && may_use_spare_core(now)) return kSpareCoreWorthNs;
   const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
   return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();

@@ -3,7 +3,8 @@
 // It polls for as long as that has lately paid (PollWindow), and less while its host has no idle
 // core (IdleCores). While work comes steadily it claims a core (OwnCore). So it does for rarer
 // work, and polls for longer, while its process is busy and cores are to spare. If it keeps losing
-// its core, it sleeps (Crowding).
+// its core, it sleeps (Crowding). A wake-up is a small part of a batch's time, so a thread for
+// batches polls only where that is cheaper than sleeping. See journal/polling-for-latency.md.
 #pragma once
 
 #include "base/crowding.h"
@@ -13,9 +14,15 @@
 
 namespace ff {
 
-// Who waits for a thread's work. A sleeping thread that a program waits for runs as soon as it is
-// woken. One for single reads also polls the same whatever prefetching takes of the other cores.
-enum class Duty : std::uint8_t { kSingleReads, kDemand, kPrefetches };
+// What a thread works on, with the most urgent first. One for single reads polls the same whatever
+// prefetching takes of the other cores.
+enum class Duty : std::uint8_t {
+  kSingleReads,
+  kDemand,  // Single writes, leases and whatever else has no thread of its own.
+  kBatchedReads,
+  kBatchedWrites,
+  kPrefetches
+};
 
 // For the thread that made it.
 class Polling {
@@ -67,6 +74,7 @@ class Polling {
     [[nodiscard]] bool had_few_lulls(Nanos now) const { return 2 * lulls_ns < now - began; }
   };
 
+  [[nodiscard]] bool does_batches() const;
   [[nodiscard]] bool may_use_spare_core(Nanos now) const;
   [[nodiscard]] Nanos worth_ns(Nanos now) const;
   [[nodiscard]] bool is_fresh(Nanos now) const;

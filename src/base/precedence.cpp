@@ -5,12 +5,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "base/types.h"
+#include "base/clock.h"
 
 namespace ff {
 namespace {
 
-constexpr Nanos kShortSliceNs = 100 * kMicrosecond;
+thread_local Nanos next_slice_check = kNever;
 
 // The kernel's sched_attr, whose header clashes with the C library's.
 struct Attributes {
@@ -31,19 +31,26 @@ void schedule(const Attributes& attributes) {
 }  // namespace
 
 // On Linux, process 0 is the calling thread.
-Precedence::Precedence(bool keeps_short_slices)
-    : keeps_short_slices_(keeps_short_slices), usual_nice_(getpriority(PRIO_PROCESS, 0)) {
-  if (keeps_short_slices) give_back();
+Precedence::Precedence(Nanos usual_slice_ns)
+    : usual_slice_ns_(usual_slice_ns), usual_nice_(getpriority(PRIO_PROCESS, 0)) {
+  if (usual_slice_ns != 0) give_back();
 }
 
 void Precedence::take() {
   usual_nice_ = getpriority(PRIO_PROCESS, 0);
-  schedule({.nice = usual_nice_, .slice_ns = kShortSliceNs});
+  schedule({.nice = usual_nice_, .slice_ns = kShortestSliceNs});
   setpriority(PRIO_PROCESS, 0, PRIO_MIN);
 }
 
-void Precedence::give_back() const {
-  schedule({.nice = usual_nice_, .slice_ns = keeps_short_slices_ ? kShortSliceNs : 0});
+void Precedence::give_back() const { schedule({.nice = usual_nice_, .slice_ns = usual_slice_ns_}); }
+
+void watch_time_slices() { next_slice_check = 0; }
+
+// Reading the thread's CPU time makes the scheduler bring its accounts up to date, and act on them.
+void check_time_slice() {
+  if (next_slice_check == kNever || clock_now() < next_slice_check) return;
+  read_clock(CLOCK_THREAD_CPUTIME_ID);
+  next_slice_check = clock_now() + kShortestSliceNs / 2;
 }
 
 }  // namespace ff

@@ -1,5 +1,6 @@
 #include "net/socket_outlet.h"
 
+#include "base/precedence.h"
 #include "net/splicer.h"
 
 namespace ff::net {
@@ -88,6 +89,7 @@ void do_chores(std::span<const AssignedChore> chores, Wire& wire, std::vector<Re
   for (const auto& [connection, chore] : chores) {
     outlet->aim(*connection, wire);
     chore->run(*outlet);
+    check_time_slice();
   }
   outlet->flush_all();
   std::ranges::copy(std::exchange(outlet->refusals, {}), std::back_inserter(refusals));

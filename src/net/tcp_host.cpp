@@ -41,7 +41,7 @@ class TcpHost final : public Host {
 
     Worker::Options bulk = carrier;
     bulk.name = options.thread_names[1];
-    if (!options.only_serves_reads) bulk.duty = Duty::kPrefetches;
+    bulk.duty = options.only_serves_reads ? Duty::kBatchedReads : Duty::kPrefetches;
     if (bulk_threads_work) bulk.lanes = {Lane::kBulk};
     for (int i = 0; i < cpu.bulk_threads; ++i) bulk_readers_.push_back(add_worker(bulk));
 
@@ -131,7 +131,7 @@ class TcpHost final : public Host {
     Worker::Options options = carrier_;
     options.name = "ff-write";
     options.takes_tasks = true;
-    options.duty = Duty::kPrefetches;  // They may fill all cores, and reads must get one at once.
+    options.duty = Duty::kBatchedWrites;
     options.call_for_help = [this] {
       const auto helper = std::ranges::find_if(task_threads_, &Worker::is_asleep);
       if (helper != task_threads_.end()) (*helper)->wake();

@@ -148,7 +148,9 @@ void Worker::run() {
                        .may_claim = options_.spin,
                        .stands_ground = std::ranges::any_of(sources_, &WorkSource::serves_programs),
                        .delay_ns = options_.delay_ns});
+  if (options_.duty > Duty::kDemand) watch_time_slices();
   while (!stopping_) {
+    check_time_slice();
     if (has_adopted_) take_adopted();
     Nanos now = clock_now();
     polling_->begin_turn(now);
@@ -383,7 +385,9 @@ void Worker::do_tasks_and_leave(Nanos now) {
       return is_worth_a_send(*connection) && !connection->flush();
     });
     wake_others_(deferred_actions_);
+    check_time_slice();
     task->prepare();
+    check_time_slice();
     now = enter();
     board_.finish_task(*task);
   }

@@ -151,5 +151,38 @@ TEST(Polling, CoversLongWaitsOnlyWhileAnotherThreadHasBriskWork) {
   }).join();
 }
 
+class ThreadsForBatches : public testing::TestWithParam<Duty> {
+ protected:
+  ThreadsForBatches() {
+    cores_.note({10, 20, 20});
+    cores_.note({20, 40, 20});
+  }
+
+  IdleCores cores_;  // Half of which are idle.
+};
+
+TEST_P(ThreadsForBatches, PollOnlyWhereThatIsCheaperThanSleeping) {
+  if (usable_cores() == 1) GTEST_SKIP() << "it needs two cores";
+  std::jthread([&] {
+    Polling polling({.duty = GetParam(), .may_claim = true}, cores_);
+    const auto polls_through = [&](Nanos start, Nanos wait_ns) {
+      cores_.note_brisk_work(kNever);
+      return polling.should_poll(work_with_waits(polling, start, wait_ns), kNever, false);
+    };
+    EXPECT_TRUE(polls_through(kSecond, 10 * kMicrosecond));
+    EXPECT_FALSE(polls_through(2 * kSecond, 100 * kMicrosecond));
+    EXPECT_FALSE(polls_through(3 * kSecond, kMillisecond));
+  }).join();
+}
+
+TEST_P(ThreadsForBatches, MakeNoOtherThreadPoll) {
+  Polling polling({.duty = GetParam()}, cores_);
+  EXPECT_FALSE(cores_.has_brisk_work(work_with_waits(polling, kSecond, 10 * kMicrosecond)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Polling, ThreadsForBatches,
+                         testing::Values(Duty::kBatchedReads, Duty::kBatchedWrites),
+                         [](const auto& each) { return each.index == 0 ? "Reads" : "Writes"; });
+
 }  // namespace
 }  // namespace ff
