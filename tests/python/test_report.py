@@ -234,3 +234,15 @@ def test_the_manuals_example_names_a_small_cache(capsys):
     (example,) = python_blocks("slow-jobs.md")
     exec(example, {})
     assert "\nsmall cache: 'listings'" in capsys.readouterr().out
+
+
+def test_a_table_that_has_grown_is_not_said_to_be_fetched_many_times_over(job):
+    rows = np.ones((ROWS // 100, ROW_BYTES // 4), np.float32)
+    with fairfetch.Job() as writer:
+        growing = writer.store("growing", rows, writable=True)
+        table = job.table("growing")
+        table[scattered(ROWS) % len(rows)]
+        growing.append(np.tile(rows, (99, 1)))
+    assert len(table) == ROWS
+    table[scattered(ROWS)]
+    assert "times over" not in job.report()
