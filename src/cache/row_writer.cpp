@@ -17,7 +17,7 @@ constexpr std::size_t kMostSamples = 4;
 constexpr int kMostRescues = 8;
 // A segment is left in place, and only its rows' uses fall, if clearing it would free less than
 // this part of it. That happens to at most so many in a row. See journal/pooled-lookup-cpu.md.
-constexpr std::size_t kLeastFreedPart = 4;
+constexpr std::size_t kLeastFreedPart = 6;
 constexpr int kMostLeftSegments = 7;
 
 // Segments are kept empty so that rows can move out of a victim while they are still being read.
