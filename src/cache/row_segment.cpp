@@ -134,7 +134,7 @@ void HeldSegment::open(SegmentKind kind, std::uint32_t era) {
   set_kind(kind);
 }
 
-std::size_t HeldSegment::address(std::size_t offset) const {
+inline std::size_t HeldSegment::address(std::size_t offset) const {
   const int shift = cache_->layout.page_shift();
   return (std::size_t{page(offset >> shift)} << shift) + (offset & ((1U << shift) - 1));
 }
@@ -158,7 +158,9 @@ void HeldSegment::set_filled(std::size_t last_record, std::size_t bytes) {
   shared().filled_bytes.store(bytes, std::memory_order_release);
 }
 
-std::optional<RowRecord> HeldSegment::record_at(std::size_t offset, std::size_t end) const {
+// Inlined, since a returned record would be read back in wider words than it was stored in.
+[[gnu::always_inline]] inline std::optional<RowRecord> HeldSegment::record_at(
+    std::size_t offset, std::size_t end) const {
   if (offset >= end || offset % kRowAlignment != 0) return std::nullopt;
   RowRecord record{.offset = static_cast<std::uint32_t>(offset), .address = address(offset)};
   std::memcpy(static_cast<void*>(&record.header), cache_->bytes + record.address,

@@ -332,8 +332,14 @@ Nanos BagReading::advance(Fetch& sub_batch, ReadingDriver& driver) {
 
 void BagReading::take(const Delivery& delivery) {
   const std::byte* row = delivery.bytes;
-  for (const std::uint32_t tag : delivery.tags) {
-    const Single& single = singles_[tag];
+  const std::span<const std::uint32_t> tags = delivery.tags;
+  for (std::size_t next = 0; next < tags.size(); ++next) {
+    // The hits have pushed the bags' sums out of the processor's cache.
+    const Single& later = singles_[tags[std::min(next + kRowsAhead / 2, tags.size() - 1)]];
+    if (later.first_bag != kNone) {
+      expect_bytes({parts_[later.part].out[wanting_[later.first_bag].bag], later.piece.length});
+    }
+    const Single& single = singles_[tags[next]];
     const BagPart& part = parts_[single.part];
     for (std::uint32_t at = single.first_bag; at != kNone; at = wanting_[at].next) {
       add_row(part.element, part.lists.width, row, part.out[wanting_[at].bag]);

@@ -7,6 +7,8 @@ namespace {
 constexpr std::size_t kLeastFlightBytes = 8 * kBlockBytes;
 // An answer lies in the cache of its I/O worker's core.
 constexpr std::size_t kAnswerAheadBytes = 2048;
+// The hits have pushed the bags' sums out of this core's.
+constexpr std::ptrdiff_t kSumsAhead = 8;
 
 bool has_come(const std::byte* gaps, std::size_t piece) {
   return gaps == nullptr || gaps[piece] == std::byte{0};
@@ -155,6 +157,8 @@ void SumFetch::take(const Flight& flight, LeaseClock clock, LeftOut left_out) {
   const bool is_usable = end.status == FF_OK && is_good(flight, end, gaps, clock);
   const std::byte* bytes = &request_buffer.room[flight.room_at];
   for (std::size_t next = 0, uncounted_bytes = 0; const Sum& sum : sums_of(flight)) {
+    const Sum& later = (&sum)[std::min(kSumsAhead, &sums_of(flight).back() - &sum)];
+    expect_bytes({tables_[later.table].out[later.bag], bytes_of(later)});
     std::uint32_t rows = sum.rows;
     for (std::size_t at = next; at < next + sum.rows && (gaps != nullptr || !is_usable); ++at) {
       if (is_usable && has_come(gaps, at)) continue;
