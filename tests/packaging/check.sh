@@ -80,11 +80,18 @@ vectors, bags = random.random((5000, 32)), random.integers(5000, size=(64, 8))
 np.save("vectors", vectors), np.save("bags", bags), np.save("expected", vectors[bags].mean(axis=1))'
 printf 'op,region,block,think_ns\nr,a,0,0\n' >trace.csv
 examples=prefix/share/doc/fairfetch/examples
+first_use=$(awk '/^```$/ && inside {exit} inside; /^```python$/ {inside = 1}' "$source/README.md")
+test -n "$first_use"
 
-# use COMMAND PYTHON starts a cluster with one installation, and runs a job on it.
+# use COMMAND PYTHON starts a cluster with one installation, and runs the README's first use and an
+# example on it.
 use() {
-  "$1" cluster up --servers 2 --nodes 1 --slowdown 50 >/dev/null
-  "$2" -c 'import fairfetch, numpy; fairfetch.Job().store("vectors", numpy.load("vectors.npy"))'
+  "$1" cluster up --servers 2 --nodes 2 --slowdown 50 >/dev/null
+  "$1" put notes "$source/README.md" --seal
+  "$1" get notes - --node 1 | cmp - "$source/README.md"
+  "$2" -c "$first_use"
+  "$2" -c 'import fairfetch, numpy
+fairfetch.Job().store("vectors", numpy.load("vectors.npy"), replace=True)'
   "$2" $examples/embedding_lookup.py vectors bags.npy pooled.npy
   cmp expected.npy pooled.npy
   rm pooled.npy
