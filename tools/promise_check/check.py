@@ -8,8 +8,9 @@ import numpy as np
 
 from promises import promises_for
 from record import (AUDIT, CALL, CHECKPOINT, CONTROL, COUNTERS, KEPT, MODEL, OK, POOLED, READ,
-                    RESTORE, RESTORED, ROWS, SEALED, SECOND, SHARED, SHARED_HIT, SNAPSHOT, STATES,
-                    STATS, STATUSES, STEPPED, TWINS, WORKER, WRITE, Array, History, is_client, load)
+                    RESTORE, RESTORED, ROWS, SEALED, SEALED_SUMS, SECOND, SHARED, SHARED_HIT,
+                    SNAPSHOT, STATES, STATS, STATUSES, STEPPED, TWINS, WORKER, WRITE, Array,
+                    History, is_client, load)
 
 # The table's columns. A batch of rows may be of thousands.
 COLUMNS = {"read": (READ, [SHARED]), "write": (WRITE, [SHARED]), "gather": (READ, [ROWS, COUNTERS]),
@@ -33,7 +34,7 @@ def summarise(history: History) -> None:
               f"entries: {counted(chosen['status'])}")
     for name, space in (("rows", ROWS), ("counters", COUNTERS), ("private byte ranges", MODEL),
                         ("replaced versions", KEPT), ("stepped rows", STEPPED), ("states", STATES),
-                        ("restored rows", RESTORED)):
+                        ("restored rows", RESTORED), ("sealed bags", SEALED_SUMS)):
         chosen = calls[(calls["space"] == space) & (calls["status"] == OK)]
         reads, writes = (chosen["count"][chosen["kind"] == kind].sum() for kind in (READ, WRITE))
         print(f"of those, {reads} reads and {writes} writes of {name} succeeded")

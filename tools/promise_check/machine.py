@@ -19,14 +19,15 @@ ROLES = ["clock", "etcd", "controller", "server", "meter", "agent", "client", "p
 # agent plans for them on other threads.
 LOADS = {"mixed": ["mix:300", "mix:300", "peek:200", "scan:500", "sealed:1000", "probe:5000",
                    "private:3000", "names:0", "wide:30000", "rows:20000", "rows:20000",
-                   "counters:20000", "ranges:40000", "--small-job", "pass:100000",
+                   "counters:20000", "ranges:40000", "sums:40000", "sums:40000",
+                   "--small-job", "pass:100000",
                    "epochs:1000", "wide:60000", "scan:2000", "peek:5000", "mix:2000",
                    "sealed:4000", "private:8000", "mix:4000", "batches:500000", "editions:1500000",
                    "rows:10000@16384", "rows:40000@16", "counters:10000", "counters:80000@4",
                    "watch:1000", "ranges:20000@64", "model:20000@128", "keeper:500000@16",
                    "forks:0@2048", "train:60000@2048", "train:150000@16", "serve:40000@1024",
                    "serve:80000@16", "pinned:80000@4096", "steady:3000", "snapshots:3000000",
-                   "restores:500000", "restored:3000"],
+                   "restores:500000", "restored:3000", "bulk:4000000", "sums:40000@128"],
          "crowd": ["crowd:0", "openers:0", "mix:200000", "--cache-blocks=256"],
          "stream": ["stream:0", "stream:0", "stream:0", "mix:100000", "probe:200000"],
          "light": ["mix:200000"]}

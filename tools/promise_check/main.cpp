@@ -117,12 +117,17 @@ void run_session(Record& record, const Options& options) {
   session.accuracy = options.accuracy;
   std::tie(session.flood_ms, session.cycle_ms) = options.slices_ms;
   std::this_thread::sleep_until(std::chrono::sys_seconds(std::chrono::seconds(options.from_s)));
-  std::vector<std::jthread> threads;
-  threads.reserve(options.threads.size());
+  // A step may fail to open its regions, so all are made before any thread runs.
+  std::vector<std::pair<std::function<void()>, int>> steps;
   for (const std::string& thread : options.threads) {
     const std::size_t colon = thread.find(':');
-    threads.emplace_back([&session, step = make_step(thread.substr(0, colon), session),
-                          us = std::stoi(thread.substr(colon + 1))] {
+    steps.emplace_back(make_step(thread.substr(0, colon), session),
+                       std::stoi(thread.substr(colon + 1)));
+  }
+  std::vector<std::jthread> threads;
+  threads.reserve(steps.size());
+  for (auto& [each, pause_us] : steps) {
+    threads.emplace_back([&session, step = std::move(each), us = pause_us] {
       while (!stopping && !session.over) {
         step();
         std::this_thread::sleep_for(microseconds(us));

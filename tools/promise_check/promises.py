@@ -8,9 +8,9 @@ import numpy as np
 from calls import SHOWN, answered, may_apply, registers, shown
 from counters import wrong_counts
 from record import (AUDIT, CALL, CONTROL, COUNTERS, FRESH, FULL, HINTED, KEPT, LOST, MODEL, NAMES,
-                    NOT_FOUND, OK, PENDING, POOLED, READ, RESTORE, ROWS, SEALED, SEALED_VALUE,
-                    SECOND, SHARED, SHARED_HIT, STEPPED, TABLE_SPACES, TICK, TIMEOUT, TWINS,
-                    UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array, History, is_client)
+                    NOT_FOUND, OK, PENDING, POOLED, READ, RESTORE, ROWS, SEALED, SEALED_SUMS,
+                    SEALED_VALUE, SECOND, SHARED, SHARED_HIT, STEPPED, TABLE_SPACES, TICK, TIMEOUT,
+                    TWINS, UNAVAILABLE, UNKNOWN, WORKER, WRITE, Array, History, is_client)
 from table_promises import TABLE_PROMISES
 
 # What a call may take beyond its deadline, on a busy host.
@@ -95,7 +95,8 @@ def fixed_content(history: History) -> list[str]:
     A private region holds just what its byte ranges were given, in the order given.
     """
     calls = history.calls
-    wrong = ((np.isin(calls["space"], (SEALED, KEPT, MODEL)) & (calls["value"] != SEALED_VALUE))
+    known = SEALED, KEPT, MODEL, SEALED_SUMS
+    wrong = ((np.isin(calls["space"], known) & (calls["value"] != SEALED_VALUE))
              | ((calls["space"] == FRESH) & (calls["value"] != 0)))
     return shown(history, answered(calls) & wrong)
 

@@ -37,7 +37,8 @@ inline constexpr std::uint32_t kStepped = 8;    // A write's value is the amount
 inline constexpr std::uint32_t kStates = 9;     // The states of those rows, which are only read.
 inline constexpr std::uint32_t kRestored = 10;  // A restore writes an earlier value again.
 inline constexpr std::uint32_t kRestoredStates = 11;
-inline constexpr std::uint32_t kFirstPrivate = 12;
+inline constexpr std::uint32_t kSealedSums = 12;  // As kModel, for the bags of a sealed table.
+inline constexpr std::uint32_t kFirstPrivate = 13;
 
 inline constexpr std::uint64_t kSealedValue = 1;
 inline constexpr std::uint64_t kGarbage = ~std::uint64_t{0};

@@ -29,6 +29,7 @@ BUGS = [("stale row", "rows", "linearizable"), ("stale row", "counters", "adds")
         ("add repeated", "model", "fixed_content"), ("nothing inherited", "forks", "nothing_lost"),
         ("step lost", "train", "steps"), ("step repeated", "train", "steps"),
         ("state left out", "train", "states"), ("row left out of a sum", "train", "pooled_lookups"),
+        ("row left out of a sum", "sums", "fixed_content"),
         ("step in two calls", "train snapshots", "snapshots"),
         ("nothing restored", "restores", "restores")]
 

@@ -4,6 +4,7 @@
 
 #include <numeric>
 #include <set>
+#include <unordered_map>
 
 namespace promise {
 namespace {
@@ -25,6 +26,7 @@ constexpr std::uint64_t kNewRowsASecond = 64;
 constexpr std::uint64_t kMostBags = 96;
 constexpr std::uint64_t kLongestBag = 32;
 constexpr std::uint64_t kMostUsesOfARow = 80;
+constexpr std::size_t kBulkBytes = 384 << 10;  // Of vectors, for each table and server.
 constexpr std::uint64_t kOddFactor = 0x9e3779b97f4a7c15;
 
 std::string name_of(const Session& session, std::size_t table) {
@@ -39,9 +41,11 @@ Ids ids_of(const Shape& shape, Ids rows) {
 
 double sign_of(std::size_t column) { return std::popcount(column) % 2 == 0 ? 1 : -1; }
 
-void fill_gradient(Vectors& vectors, std::size_t at, std::size_t columns, std::uint64_t amount) {
+std::uint64_t sealed_amount(std::uint64_t row) { return 1 + Dice::spread(row, kTableRows); }
+
+void fill(Vectors& vectors, std::size_t at, std::size_t columns, double amount) {
   for (std::size_t column = 0; column < columns; ++column)
-    vectors.set(at, column, -sign_of(column) * static_cast<double>(amount));
+    vectors.set(at, column, sign_of(column) * amount);
 }
 
 std::uint64_t count_in(const Vectors& vectors, std::size_t at, std::size_t columns, bool is_state) {
@@ -67,7 +71,9 @@ std::vector<Entry> counts_from(Session& session, std::uint32_t space, std::size_
 
 const std::map<std::string, Trainer::Step>& Trainer::steps() {
   static const std::map<std::string, Step> kSteps{{"train", &Trainer::train},
+                                                  {"bulk", &Trainer::train_in_bulk},
                                                   {"serve", &Trainer::serve},
+                                                  {"sums", &Trainer::serve_sealed},
                                                   {"pinned", &Trainer::serve_pinned},
                                                   {"steady", &Trainer::watch},
                                                   {"snapshots", &Trainer::take_snapshot}};
@@ -77,33 +83,53 @@ const std::map<std::string, Trainer::Step>& Trainer::steps() {
 void Trainer::create_tables(Session& session) {
   for (std::size_t table = 0; table < kShapes.size(); ++table)
     TrainedTable::create(session, name_of(session, table), kShapes.at(table));
+  const Shape& shape = kShapes[0];
+  Vectors rows(kTableRows, shape.row_bytes(), shape.element_bytes());
+  for (std::uint64_t row = 0; row < kTableRows; ++row)
+    fill(rows, row, shape.columns, static_cast<double>(sealed_amount(row)));
+  const ff_region_options options{kTableRows * shape.row_bytes(), FF_REGION_SEALED};
+  const std::uint64_t offset = 0;
+  ff_region* region = nullptr;
+  require(ff_create(session.job, name_of(session, kShapes.size()).c_str(), &options, &region));
+  require(ff_scatter(region, &offset, 1, options.size_bytes, rows.data()));
+  require(ff_seal(region));
+  ff_close(region);
 }
 
-Trainer::Trainer(Session& session) : session_(session) {
+Trainer::Trainer(Session& session)
+    : session_(session), sealed_(open_handle(session, name_of(session, kShapes.size()))) {
   for (std::size_t table = 0; table < kShapes.size(); ++table)
     tables_.emplace_back(session, name_of(session, table), kShapes.at(table));
 }
 
 std::size_t Trainer::draw_first_twin() { return 2 * dice_.below(tables_.size() / 2); }
 
+Trainer::Bags Trainer::bags_of(const std::vector<Ids>& lists) {
+  Bags bags;
+  std::unordered_map<std::uint64_t, std::pair<std::uint32_t, std::uint64_t>> place_and_uses;
+  for (const Ids& list : lists) {
+    for (const std::uint64_t row : list) {
+      const auto [found, is_new] = place_and_uses.try_emplace(row, bags.rows.size(), 0);
+      if (is_new) bags.rows.push_back(row);
+      if (++found->second.second <= kMostUsesOfARow) bags.places.push_back(found->second.first);
+    }
+    bags.starts.push_back(bags.places.size());
+  }
+  return bags;
+}
+
 // Some are empty, and some have a row several times.
 Trainer::Bags Trainer::draw_bags() {
   const auto newest = static_cast<std::uint64_t>(std::time(nullptr)) * kNewRowsASecond;
   const std::uint64_t longest = dice_.below(4) == 0 ? 2 : kLongestBag;
-  Bags bags;
-  std::map<std::uint64_t, std::pair<std::uint32_t, std::uint64_t>> place_and_uses;
-  const auto add = [&](std::uint64_t row) {
-    const auto [found, is_new] = place_and_uses.try_emplace(row, bags.rows.size(), 0);
-    if (is_new) bags.rows.push_back(row);
-    if (++found->second.second <= kMostUsesOfARow) bags.places.push_back(found->second.first);
-  };
-  for (std::uint64_t row = 0; row < kSteadyRows; ++row) add(row);
-  for (std::uint64_t count = dice_.rank(kMostBags); count > 0; --count) {
-    for (std::uint64_t length = dice_.below(longest + 1); length > 0; --length)
-      add(kSteadyRows + Dice::spread(newest - dice_.rank(kWindowRows), kTableRows - kSteadyRows));
-    bags.starts.push_back(bags.places.size());
+  std::vector<Ids> lists(dice_.rank(kMostBags));
+  for (std::uint64_t row = 0; row < kSteadyRows; ++row) lists[0].push_back(row);
+  for (Ids& list : lists) {
+    std::generate_n(std::back_inserter(list), dice_.below(longest + 1), [&] {
+      return kSteadyRows + Dice::spread(newest - dice_.rank(kWindowRows), kTableRows - kSteadyRows);
+    });
   }
-  return bags;
+  return bags_of(lists);
 }
 
 void Trainer::step(std::size_t first_twin, const Bags& bags) {
@@ -125,7 +151,7 @@ void Trainer::step(std::size_t first_twin, const Bags& bags) {
   for (std::size_t twin = 0; twin < 2; ++twin) {
     const TrainedTable& table = tables_[first_twin + twin];
     for (std::size_t at = 0; at < amounts.size(); ++at)
-      fill_gradient(gradients[twin], at, table.shape().columns, amounts[at]);
+      fill(gradients[twin], at, table.shape().columns, -static_cast<double>(amounts[at]));
     ids.at(twin) = ids_of(table.shape(), bags.rows);
     steps.at(twin) = table.step(ids.at(twin), gradients[twin].data());
     described.at(twin) = bags.over(gradients[twin], table.shape());
@@ -210,6 +236,40 @@ void Trainer::train() {
   if (dice_.below(2) == 0) pool({first, first + 1}, bags, dice_.below(4) != 0);
   step(first, bags);
   if (dice_.below(4) == 0) read_row_then_state(first + dice_.below(2), bags.rows);
+}
+
+// Megabytes of gradients, which take many batches and several timeouts. It spares the keyed table,
+// which would have no new keys left.
+void Trainer::train_in_bulk() {
+  const std::size_t first = 2 * dice_.below(2);
+  std::vector lists(kBulkBytes / kShapes.at(first).row_bytes(), Ids(kLongestBag / 2));
+  for (Ids& list : lists) std::ranges::generate(list, [&] { return dice_.below(kTableRows); });
+  step(first, bags_of(lists));
+}
+
+// Right sums are folded into one entry.
+void Trainer::serve_sealed() {
+  const Shape& shape = kShapes[0];
+  std::vector lists(dice_.rank(4 * kMostBags), Ids(dice_.rank(kLongestBag)));
+  for (Ids& list : lists) std::ranges::generate(list, [&] { return dice_.skewed(kTableRows); });
+  const Bags bags = bags_of(lists);
+  Vectors sums = tables_[0].new_rows(bags.count());
+  const ff_pooling part{
+      {sealed_.get(), 0, shape.row_bytes(), bags.rows.data(), nullptr, bags.rows.size()},
+      bags.over(sums, shape),
+      shape.element};
+  Entry entry{now_ns(),   0, kSealedValue, kSealedSums, 0, static_cast<std::uint32_t>(bags.count()),
+              Kind::kRead};
+  entry.status = session_.call([&] { return ff_pool_rows(&part, 1); }, Kind::kCall,
+                               extra_timeouts(bags.rows.size()));
+  entry.end_ns = now_ns();
+  for (std::size_t bag = 0; bag < bags.count(); ++bag) {
+    std::uint64_t right = 0;
+    for (std::uint32_t at = bags.starts[bag]; at < bags.starts[bag + 1]; ++at)
+      right += sealed_amount(bags.rows[bags.places[at]]);
+    if (count_in(sums, bag, shape.columns, false) != right) entry.value = kGarbage;
+  }
+  session_.record.add(entry);
 }
 
 void Trainer::serve() {

@@ -34,12 +34,15 @@ class Trainer {
   };
 
   void train();
+  void train_in_bulk();
   void serve();
+  void serve_sealed();
   void serve_pinned();
   void watch();
   void take_snapshot();
 
   Bags draw_bags();
+  static Bags bags_of(const std::vector<Ids>& lists);
   std::size_t draw_first_twin();
   void step(std::size_t first_twin, const Bags& bags);
   void pool(const std::vector<std::size_t>& tables, const Bags& bags, bool will_change);
@@ -51,6 +54,7 @@ class Trainer {
   Session& session_;
   Dice dice_;
   std::vector<TrainedTable> tables_;
+  Handle sealed_;  // Its rows are those of the first table, with amounts that never change.
   bool has_pinned_ = false;
 };
 
