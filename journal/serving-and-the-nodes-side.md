@@ -68,7 +68,7 @@ The window by itself, in one binary (16b9d12f) that has the write threads:
 
 7.5 MiB (141722d8) lost for the last line, and for its memory. **3 MiB was taken out again for a promise:** a long call may take any time as long as 1 MiB crosses in each timeout.
 But each batch has its own timeout from its start, so a fast path that suddenly slows to between 1 and 3 MiB a timeout would have failed the call.
-To have the wider window back, the agent must put a batch's deadline off while earlier batches of its call end. That touches the claims of calls, and was not built.
+To have the wider window back, the agent must put a batch's deadline off while earlier batches of its call end. That touches the claims of calls. [wider-steps.md](wider-steps.md) has what was built later.
 
 ### The timeline
 
