@@ -15,10 +15,10 @@ constexpr std::size_t kMostSamples = 4;
 // After so many segments whose rows were nearly all in use, the next one's go regardless. That
 // bounds the work of one call.
 constexpr int kMostRescues = 8;
-// A segment is left in place, and only its rows' uses fall, if clearing it would free less than
-// this part of it. That happens to at most so many in a row. See journal/pooled-lookup-cpu.md.
+// While a reader waits, the first so many of those are left in place if clearing would free less
+// than this part of them, and only their rows' uses fall. See journal/pooled-lookup-cpu.md.
+constexpr int kMostLeftSegments = 6;
 constexpr std::size_t kLeastFreedPart = 6;
-constexpr int kMostLeftSegments = 7;
 
 // Segments are kept empty so that rows can move out of a victim while they are still being read.
 std::size_t reserve_of(const RowCache& cache) {
@@ -216,8 +216,8 @@ void RowWriter::make_room(std::size_t bytes) {
   std::atomic<std::uint32_t>& is_writing = cache_->seats[seat_].is_writing;
   is_writing.store(1, kRelaxed);
   const auto era = static_cast<std::uint32_t>(cache_->stamps.now() >> 32);
-  for (int left = kMostRescues; left > 0 && spare_bytes() < bytes; --left) {
-    if (!evict(era, /*may_rescue=*/true)) break;
+  for (int evictions = 0; evictions < kMostRescues && spare_bytes() < bytes; ++evictions) {
+    if (!evict(era, evictions, /*is_awaited=*/true)) break;
   }
   is_writing.store(0, std::memory_order_release);
 }
@@ -271,7 +271,7 @@ void RowWriter::store(std::span<const Row> rows, SegmentKind kind, std::uint32_t
   for (int evictions = 0; !rows.empty() && evictions <= 2 * kMostRescues;) {
     auto head = hold_head(kind, era, cache_->layout.record_bytes(rows[0].header.piece.length));
     if (!head && empty_segments(*cache_) > reserve_of(*cache_)) head = open_empty(kind, era);
-    if (!head && !evict(era, evictions < kMostRescues)) {
+    if (!head && !evict(era, evictions, /*is_awaited=*/!rows[0].marks.is_unread())) {
       head = open_empty(kind, era);
       if (!head) break;
     }
@@ -361,20 +361,18 @@ std::optional<HeldSegment> RowWriter::open_empty(SegmentKind kind, std::uint32_t
   return segment;
 }
 
-bool RowWriter::evict(std::uint32_t era, bool may_rescue) {
+bool RowWriter::evict(std::uint32_t era, int earlier_tries, bool is_awaited) {
   if (cache_->state->needs_recount != 0) recount_segments(*cache_);
   if (lacks_pages(*cache_)) ask_for_pages();
-  std::optional<HeldSegment> victim;
-  for (int left = 0; !victim; ++left) {
-    victim = hold_victim();
-    if (!victim) return false;
-    victim->list(records_);
-    choose_survivors(*victim, may_rescue && victim->era() == era);
-    if (left == kMostLeftSegments || !is_worth_leaving(*victim)) break;
-    for (const Survivor& each : chosen_) {
-      RowIndex::mark(*each.record->slot, RowCell{*each.record->slot}.with(each.marks));
+  std::optional<HeldSegment> victim = hold_victim();
+  if (!victim) return false;
+  victim->list(records_);
+  choose_survivors(*victim, earlier_tries < kMostRescues && victim->era() == era);
+  if (is_awaited && earlier_tries < kMostLeftSegments && is_worth_leaving(*victim)) {
+    for (const auto& [record, marks] : chosen_) {
+      RowIndex::mark(*record->slot, RowCell{*record->slot}.with(marks));
     }
-    victim.reset();
+    return true;
   }
   copy_survivors(*victim);
   // A survivor's new cell replaces its old one, which is no waste.

@@ -73,8 +73,8 @@ class RowWriter {
   void offer_as_head(const HeldSegment& segment) const;
 
   std::optional<HeldSegment> open_empty(SegmentKind kind, std::uint32_t era);
-  // Clears one segment. False if there is none to hold.
-  bool evict(std::uint32_t era, bool may_rescue);
+  // Gives one segment its turn, after so many that made no room. False if there is none to hold.
+  bool evict(std::uint32_t era, int earlier_tries, bool is_awaited);
   [[nodiscard]] std::optional<HeldSegment> hold_victim() const;
   [[nodiscard]] bool is_overdue(const HeldSegment& passing) const;
   void choose_survivors(const HeldSegment& victim, bool may_rescue);
