@@ -13,15 +13,15 @@ A run has 8,000 requests, with 79 million ids. An estimated 55 million are disti
 | CPU seconds | 0.7.0 | now | the floor |
 |---|---|---|---|
 | Adding up the hits | 3.6 | 4.0, with their headers | 2.4 |
-| Finding and confirming them | 5.0 | 2.7 | 0.3 to 0.9 |
-| The rest of the library: plans, answers and evictions | 6.7 | 6.5 | |
+| Finding and confirming them | 5.0 | 2.8 | 0.3 to 0.9 |
+| The rest of the library: plans, answers and evictions | 6.7 | 6.4 | |
 | Numbering the ids, and the rest of the Python module | 1.3 | 1.2 | |
 | Copies and allocations in libc | 1.3 | 1.2 | |
 | Python and PyTorch, the model's part included | 4.8 | 4.9 | |
 | The model's matrix products | 3.9 | 3.9 | |
 | The kernel, with all waking and yielding | 1.7 | 1.6 | |
 
-The second column is from before the last of the changes below. The floor is that of memory. A loop that prefetches took 6 ns for a random line of 16 MB, 16 ns for one of 256 MB, and 42 ns for a record of five lines. On small pages those were 10, 57 and 97 ns.
+"Now" lacks the small gains in answers and in listing segments, and the last rule for evictions. The floor is that of memory. A loop that prefetches took 6 ns for a random line of 16 MB, 16 ns for one of 256 MB, and 42 ns for a record of five lines. On small pages those were 10, 57 and 97 ns.
 The cache was on huge pages in forked processes too. A hit needs one bucket and one record, and each sum writes four lines.
 
 **My wrong guess** was that spinning, copies or checksums would be large. Polling is under 2% of the program, and checksums 2%. Beyond the hits the profile is flat: no function of the library has 2%.
