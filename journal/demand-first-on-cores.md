@@ -77,3 +77,23 @@ Even with no flood `ff-batch` waits 0.34, for its twin and for writes. No priori
 | The rest, with no function above 3% | 30% |
 
 It takes 0.09 of a core with no flood at all. Only longer sends would halve the rest, and those stand ahead of reads on the wire.
+
+## The drills
+
+One binary that can switch both changes and the new polling off (6d3f746d), in turns on 32 idle cores, with `--length 0.4`. Each entry is a p99 ratio and the link's use. No read was wrong. **Bold** fails the drill.
+
+| drill | Gb/s | before | after |
+|---|---|---|---|
+| `flood demand`, while the host withheld 0.3 to 0.7 cores | 8.3 | 1.41, 1.38, 1.38; 95 to 97% | 1.36, 1.42, 1.37; 95 to 96% |
+| `flood plain` | 25 | 1.10; **87.9%** | 1.11; **89.9%** |
+| `flood eight` | 8.3 | **1.97**; 98% | **1.96**; 98% |
+| `incast one-node`, with controls of 2.77 and 0.21, which decide nothing | 6.3 | 1.23; 88% | 0.32; 90% |
+| `incast one-server` | 8.3 | 0.45; 95% | 1.04; 94% |
+| `shrink throttle` | 25 | 1.16; 92% | 1.26; 91% |
+| `shrink kill` | 12.5, then 25 | 1.03; 93% | 0.87; **49%** |
+| `share 30` | 25 | | shares 1.3% off; 92% |
+
+A drill chooses its own rate. The second `kill` chose 25 Gb/s, where earlier runs have had 12.5 at most, and its surviving server did not fill that. So that pair can't be compared, and I don't know whether the changes affect the choice.
+
+On 16 cores of a busy machine, `flood demand` gave 1.4 to 17 with the new polling, and 1.4 to 1.7 with the old. In the runs that I read, the probes' reads were slow with prefetching off too, and other readers on the same nodes were not.
+A record of context switches showed the kernel's `kdamond` taking a reader's own core for 10 ms at a time. That explains such runs, but not why the five with the old polling escaped it.
