@@ -95,5 +95,5 @@ One binary that can switch both changes and the new polling off (6d3f746d), in t
 
 A drill chooses its own rate. The second `kill` chose 25 Gb/s, where earlier runs have had 12.5 at most, and its surviving server did not fill that. So that pair can't be compared, and I don't know whether the changes affect the choice.
 
-On 16 cores of a busy machine, `flood demand` gave 1.4 to 17 with the new polling, and 1.4 to 1.7 with the old. In the runs that I read, the probes' reads were slow with prefetching off too, and other readers on the same nodes were not.
+On 16 cores of a busy machine, `flood demand` gave 1.35 to 195 in sixteen runs with all or part of the new polling, with controls of up to 143, and 1.4 to 1.7 with the old. In the runs that I read, the probes' reads were slow with prefetching off too, and other readers on the same nodes were not.
 A record of context switches showed the kernel's `kdamond` taking a reader's own core for 10 ms at a time. That explains such runs, but not why the five with the old polling escaped it.
