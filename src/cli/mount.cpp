@@ -31,7 +31,8 @@ Writing:
 
   A publication replaces only the version that its writers have seen, and otherwise the write or
   the close gives ESTALE. But the first one after O_TRUNC replaces any version, appends go behind
-  the latest, and a node that has only created the file replaces nothing.
+  the latest, and a node that has only created the file replaces nothing. The error is EIO if any
+  change since the descriptor's last successful close, fsync, msync or unlock may be in the file.
 
   fsync, O_SYNC and O_DSYNC also wait for the servers' disks. `sync FILE` saves the changes of
   this mount's writers, or gives EBUSY while one is changing published bytes. `sync FOLDER` saves

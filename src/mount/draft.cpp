@@ -66,6 +66,7 @@ void Draft::check_alive() const {
 
 void Draft::end(std::exception_ptr cause, Remains remains) {
   if (state_ == State::kEnded) return;
+  if (is_in_doubt_) count_changes_as_published();
   takes_late_pages_ = remains == Remains::kSetAside;
   if (state_.exchange(State::kEnded) == State::kChanged && takes_late_pages_) set_aside();
   cause_of_end_ = std::move(cause);
@@ -105,11 +106,30 @@ void Draft::lose_name() {
   has_lost_name_ = true;
 }
 
-SharedMode Draft::open(int mode) {
+SharedMode Draft::open(const void* handle, int mode) {
   const std::scoped_lock lock(users_mutex_);
+  openings_[handle] = {.may_map = (mode & O_ACCMODE) == O_RDWR};
   SharedMode shared = modes_[mode].lock();
   if (!shared) modes_[mode] = shared = std::make_shared<int>(mode);
   return shared;
+}
+
+void Draft::close(const void* handle) {
+  const std::scoped_lock lock(users_mutex_);
+  openings_.erase(handle);
+}
+
+void Draft::confirm(const void* handle) {
+  const std::scoped_lock lock(users_mutex_);
+  openings_.at(handle).has_published_changes = false;
+}
+
+// Only appends can still be published after a conflict.
+bool Draft::may_keep_changes_of(const void* handle) {
+  const std::scoped_lock lock(users_mutex_);
+  const Opening& opening = openings_.at(handle);
+  return opening.has_published_changes ||
+         (opening.has_unpublished_changes && has_only_appends_ && state_ == State::kChanged);
 }
 
 PagesHome Draft::keep_pages_in(std::uint64_t inode) {
@@ -225,12 +245,16 @@ void Draft::note_author(const Author& author) {
   if (author.process != 0) processes.insert(author.process);
 }
 
-void Draft::note_change(const Author& author, bool is_append) {
+void Draft::note_change(const Author& author, bool is_append, bool is_mapped) {
   has_only_appends_ = has_only_appends_ && is_append;
   needs_base_ = has_only_appends_ ? size_of(version_) != 0 : version_ && !is_emptied_;
   state_ = State::kChanged;
   modified_at_ = kNever;
   note_author(author);
+  const std::scoped_lock lock(users_mutex_);
+  // The kernel doesn't say whose mapping has changed a page.
+  for (auto& [handle, opening] : openings_)
+    opening.has_unpublished_changes |= handle == author.handle || (is_mapped && opening.may_map);
 }
 
 std::optional<Nanos> Draft::modified_at() const {
@@ -312,7 +336,7 @@ void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes
   }
   settle();
   or_end([&] {
-    note_change(author, /*is_append=*/false);
+    note_change(author, /*is_append=*/false, /*is_mapped=*/true);
     has_mapped_changes_ = true;
     const std::vector merged = pages_.merge(file_, offset, bytes);
     for (std::size_t written = 0; written < merged.size();) {
@@ -374,8 +398,8 @@ Sealing Draft::seal_room(const Predecessor& predecessor) {
   const Sealing outcome = store_.seal(room_.region, predecessor);
   // It may have been published and replaced, while this node was long away.
   const bool is_gone = outcome == Sealing::kDeleted && id_of(store_.open(path_)) != version_id_;
-  is_in_doubt_ = false;
   if (is_gone) std::rethrow_exception(loss_of_name(path_));
+  is_in_doubt_ = false;
   if (outcome == Sealing::kDone) {
     take_version(room_.region);
     note_publication();
@@ -484,7 +508,14 @@ void Draft::set_aside() {
   outcomes_.on_set_aside();
 }
 
+void Draft::count_changes_as_published() {
+  const std::scoped_lock lock(users_mutex_);
+  for (auto& [handle, opening] : openings_)
+    opening.has_published_changes |= std::exchange(opening.has_unpublished_changes, false);
+}
+
 void Draft::note_publication() {
+  count_changes_as_published();
   if (version_) outcomes_.on_published(path_, file_id_);
   written_ = {};
   is_emptied_ = false;
@@ -500,9 +531,12 @@ void Draft::note_publication() {
   claim_id_ = 0;
 }
 
+// It keeps the lock, so that it can't fail for changes that come after its publication.
 void Draft::sync() {
-  publish();
-  sync_published();
+  std::unique_lock lock(mutex_);
+  publish_locked(/*is_awaited=*/true);
+  if (!path_.empty()) check_alive();
+  sync_versions(std::move(lock));
 }
 
 void Draft::sync_changes_of(const void* handle) {

@@ -81,8 +81,14 @@ class Draft {
   [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
     return has_changes() && claim_id_ == version_id;
   }
-  // These five never wait for the cluster, since a child's exec closes all that it has inherited.
-  SharedMode open(int mode);
+  // These eight never wait for the cluster, since a child's exec closes all that it has inherited.
+  SharedMode open(const void* handle, int mode);
+  void close(const void* handle);
+  // The handle's program has been told that its changes so far are published.
+  void confirm(const void* handle);
+  // After a conflict: whether any change that the handle has made since then may be in the file, or
+  // may still get there.
+  bool may_keep_changes_of(const void* handle);
   // Null if they are in another.
   PagesHome keep_pages_in(std::uint64_t inode);
   // It has expired unless the draft may be mapped.
@@ -143,6 +149,13 @@ class Draft {
   // What becomes of an ended draft's changes. Only a writer whose `write` fails is sure to know.
   enum class Remains : std::uint8_t { kSetAside, kDropped };
 
+  // Where a handle's changes are, since it was opened or last confirmed.
+  struct Opening {
+    bool may_map = false;
+    bool has_unpublished_changes = false;
+    bool has_published_changes = false;
+  };
+
   void check_alive() const;
   void end(std::exception_ptr cause, Remains remains = Remains::kSetAside);
   void set_aside();
@@ -161,7 +174,7 @@ class Draft {
   void take_base(std::uint64_t kept_bytes);
   void extend_file(std::uint64_t size_bytes);
   std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes, bool is_mapped);
-  void note_change(const Author& author, bool is_append);
+  void note_change(const Author& author, bool is_append, bool is_mapped = false);
   // Moves the appends behind that version, which may be null.
   void append_to(Version latest);
   // False if the name has another version than the predecessor.
@@ -170,6 +183,7 @@ class Draft {
   // Finds out whether an interrupted publication has taken effect.
   void settle();
   void publish_appends();
+  void count_changes_as_published();
   void note_publication();
   void publish_locked(bool is_awaited);
   void sync_versions(std::unique_lock<PatientMutex> lock);
@@ -204,7 +218,7 @@ class Draft {
   bool takes_late_pages_ = false;  // It has ended, but what mappings write is still set aside.
   bool is_set_aside_ = false;
   // Since the last publication:
-  bool has_only_appends_ = true;
+  std::atomic<bool> has_only_appends_ = true;
   bool has_changed_versions_bytes_ = false;
   bool has_lost_name_ = false;  // Since it was last published.
   std::atomic<bool> has_tried_to_publish_ = false;
@@ -212,6 +226,7 @@ class Draft {
 
   std::mutex users_mutex_;
   std::map<int, SharedMode::weak_type> modes_;
+  std::map<const void*, Opening> openings_;
   PagesHome::weak_type pages_home_;
   // The processes of each handle, since the last publication. A change takes both mutexes.
   std::map<const void*, std::set<std::uint64_t>> authors_;

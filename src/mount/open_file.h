@@ -30,6 +30,10 @@ struct Opened {
 using FileIdentity = std::shared_ptr<Opened>;
 
 struct OpenFile : Content {
+  ~OpenFile() {
+    if (draft) draft->close(this);
+  }
+
   FileIdentity identity;
   std::shared_ptr<const Lockable> lockable;
   FileIdentity unsealed_region;  // If it has one. That keeps it through any node's renamings.
@@ -41,7 +45,6 @@ struct OpenFile : Content {
   std::atomic<std::uint64_t> checked_grant =
       0;  // The last lock since which it is known to be current.
   std::atomic<bool> has_read = false;
-  std::atomic<bool> has_appended = false;
   std::atomic<bool> has_faulted = false;
   // One for all of an inode's whose reads go through the kernel's cache: see parquet_pages.h.
   std::shared_ptr<const std::uint64_t> paged_openings;

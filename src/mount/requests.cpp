@@ -94,6 +94,26 @@ void guarded(fuse_req_t request, Arguments... arguments) {
   }
 }
 
+// All that changes or publishes a draft for a descriptor goes through here. ESTALE asks the program
+// to repeat its changes, so it must mean that none of the unconfirmed ones is in the file. But a
+// publication for any writer takes along those of all.
+void for_writer(const OpenFile& file, absl::FunctionRef<void()> step) try {
+  step();
+} catch (const std::system_error& error) {
+  if (error.code().value() != ESTALE || !file.draft->may_keep_changes_of(&file)) throw;
+  throw std::system_error(
+      EIO, std::system_category(),
+      std::string("a writer's changes may be published in part or in whole, so it must check the "
+                  "file before it repeats them: ") +
+          error.what());
+}
+
+// For a step whose success tells the program that its changes so far are published.
+void flush_for_writer(const OpenFile& file, absl::FunctionRef<void()> step) {
+  for_writer(file, step);
+  file.draft->confirm(&file);
+}
+
 fuse_entry_param entry_of(const Facts& facts) {
   static const uid_t user = getuid();
   static const gid_t group = getgid();
@@ -196,7 +216,8 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
                 fuse_file_info* info) {
   if (info == nullptr) refuse_unless_owner(request);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    info != nullptr ? file_of(info).draft->resize({&file_of(info)}, wanted->st_size)
+    const auto resize = [&] { file_of(info).draft->resize({&file_of(info)}, wanted->st_size); };
+    info != nullptr ? for_writer(file_of(info), resize)
                     : tree(request).resize(inode, wanted->st_size, caller(request));
   } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
     const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
@@ -339,7 +360,7 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
 void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::size_t size,
               off_t offset, fuse_file_info* info) {
   const Bytes all = std::as_bytes(std::span(bytes, size));
-  OpenFile& file = file_of(info);
+  const OpenFile& file = file_of(info);
   std::size_t written = size;
   if (info->writepage != 0) {
     const Patience patience = patience_of_kernel(request);
@@ -347,10 +368,12 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
   } else {
     std::optional<std::uint64_t> place;  // The end that the kernel knows may be old.
     if ((info->flags & O_APPEND) == 0) place = offset;
-    if (!place) tree(request).publish_earlier_appends(file);
-    written = file.draft->write({&file, info->lock_owner}, place, all);
-    if (!place) file.has_appended = true;
-    if ((info->flags & O_DSYNC) != 0) file.draft->sync_changes_of(&file);
+    for_writer(file, [&] {
+      if (!place) tree(request).publish_earlier_appends(file);
+      written = file.draft->write({&file, info->lock_owner}, place, all);
+    });
+    if ((info->flags & O_DSYNC) != 0)
+      flush_for_writer(file, [&] { file.draft->sync_changes_of(&file); });
   }
   fuse_reply_write(request, written);
 }
@@ -382,7 +405,8 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
 // A caller that can't be seen may be exiting, and then no signal would end its wait.
 void publish_for_close(fuse_req_t request, const fuse_file_info* info) {
   const auto publish = [&] {
-    file_of(info).draft->publish_if([&] { return may_have_changed(info); });
+    const OpenFile& file = file_of(info);
+    flush_for_writer(file, [&] { file.draft->publish_if([&] { return may_have_changed(info); }); });
   };
   if (caller(request) != kUnknownCaller) return publish();
   const Nanos began_at = clock_now();
@@ -412,23 +436,12 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   fuse_reply_err(request, 0);
 }
 
-// It answers for every writer's changes. But ESTALE asks for a repeat, which would double appends
-// that another writer has published.
-void sync_for_writer(const OpenFile& file) try {
-  file.draft->sync();
-} catch (const std::system_error& error) {
-  const bool is_stale = error.code().value() == ESTALE;
-  const bool has_changes = file.draft->share_of({&file}) != Draft::Share::kNothing;
-  if (!is_stale || !file.has_appended || has_changes) throw;
-  throw std::system_error(EIO, std::system_category(),
-                          std::string("only another writer's changes are lost: ") + error.what());
-}
-
 void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   const bool writes = file.draft && (opens_to_write(*file.mode) ||
                                      file.draft->share_of({&file}) != Draft::Share::kNothing);
-  writes ? sync_for_writer(file) : tree(request).sync_for_reader(file, caller(request));
+  writes ? flush_for_writer(file, [&] { file.draft->sync(); })
+         : tree(request).sync_for_reader(file, caller(request));
   fuse_reply_err(request, 0);
 }
 
@@ -471,7 +484,10 @@ Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock&
 void unlock(fuse_req_t request, const OpenFile& file, const Lock& range) {
   const absl::Cleanup in_any_case = [&] { served(request).locks.set({range, {}, {}, [](int) {}}); };
   const auto has_changes = [&] { return file.draft->share_of({&file}) != Draft::Share::kNothing; };
-  if (file.draft && has_changes()) file.draft->publish_if(has_changes);
+  if (!file.draft) return;
+  flush_for_writer(file, [&] {
+    if (has_changes()) file.draft->publish_if(has_changes);
+  });
 }
 
 void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock lock, bool waits) {

@@ -373,7 +373,7 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
 }
 
 void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number) {
-  if (file.draft) file.mode = file.draft->open(flags & kModeFlags);
+  if (file.draft) file.mode = file.draft->open(&file, flags & kModeFlags);
   if ((flags & (O_TRUNC | O_EXCL)) == O_TRUNC) file.draft->empty({&file});
   file.identity = identity_of(identities_, path);
   if (file.version && !is_sealed(file.version)) {

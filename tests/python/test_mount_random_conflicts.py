@@ -1,7 +1,8 @@
 """Processes on two mounts change one file at once, in random ways.
 
 Each change sets a byte of its own, or appends one. The same processes run on a local file, which
-must end with the same bytes: a change may fail with ESTALE and be repeated, but none may be lost.
+must end with the same bytes: a change may fail and be repeated, but none may be lost. After ESTALE
+it is repeated at once, and after EIO only if the file lacks it.
 """
 
 import concurrent.futures
@@ -50,6 +51,18 @@ def write_mapped(path, slot):
         view.flush()
 
 
+def until_set(change, path, slot, *flags):
+    """One write and its close have no parts, unless the descriptor could have a mapping too."""
+    while True:
+        try:
+            return until_done(change, path, slot, *flags)
+        except OSError as error:
+            if error.errno != errno.EIO or change is write and not flags[0] & os.O_RDWR:
+                raise
+            if until_done(path.read_bytes)[slot] == ord("x"):
+                return
+
+
 def set_bytes(path, seed, slots):
     rng = random.Random(seed)
     for slot in slots:
@@ -57,7 +70,7 @@ def set_bytes(path, seed, slots):
             (write, os.O_WRONLY), (write, os.O_RDWR), (write, os.O_WRONLY | os.O_CREAT),
             (write, os.O_RDWR | os.O_SYNC), (write_and_sync,), (write_mapped,),
         ])
-        until_done(change, path, slot, *rest)
+        until_set(change, path, slot, *rest)
         if rng.random() < 0.3:
             until_done(append, path, slot)
 
@@ -71,6 +84,22 @@ def set_and_append(path, slots):
     for slot in slots:
         until_done(write, path, slot, os.O_WRONLY)
         until_done(append, path, slot)
+
+
+def set_pairs(path, firsts):
+    """Tries each pair once."""
+    for first in firsts:
+        pair = slice(first, first + 2)
+        try:
+            with open(path, "r+b", 0) as file:
+                os.pwrite(file.fileno(), b"x", first)
+                os.pwrite(file.fileno(), b"x", first + 1)
+                if first % 3 == 0:
+                    os.fsync(file)
+            expected = [b"xx"]
+        except OSError as error:
+            expected = {errno.ESTALE: [b".."], errno.EIO: [b"x.", b"xx"]}[error.errno]
+        assert until_done(path.read_bytes)[pair] in expected
 
 
 def increment_in_place(path, lock, unlocks):
@@ -126,6 +155,14 @@ def test_an_append_whose_close_fails_is_not_in_the_file(here, there):
     content = (there / "file").read_bytes()
     assert content[:len(slots)] == b"x" * len(slots)
     assert sorted(content[len(slots):]) == list(slots)
+
+
+@pytest.mark.timed  # For its syncs, as above.
+def test_the_error_of_a_conflict_says_whether_a_part_is_in_the_file(here, there):
+    folders, firsts = [here, there] * 8, range(0, 512, 2)
+    (here / "file").write_bytes(b"." * firsts.stop)
+    run_all([(set_pairs, each / "file", firsts[at::len(folders)])
+             for at, each in enumerate(folders)])
 
 
 @pytest.mark.parametrize("lock", [fcntl.flock, fcntl.lockf])
