@@ -18,7 +18,7 @@ class Patching : public testing::Test {
     append_patch(write, kKey.block, offset, bytes, patch_checksum(kKey, op, offset, bytes));
     const BlockHead head{kKey.block, 1, 0, read_head<BlockHead>(write).bytes};
     put_heads(write, {&head, 1});
-    prepared_.assign({.region = kKey.region, .op = op, .keeps_sums = true}, write);
+    prepared_.assign({{.region = kKey.region, .op = op, .keeps_sums = true}, write});
     prepared_.prepare();
     PreparedWrite::Item& item = prepared_.items().front();
     ASSERT_FALSE(item.refusal);
