@@ -2,6 +2,7 @@
 """check.py FOLDER: checks the hosts' packed evidence. Exits 0 only if every promise held."""
 import sys
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -96,13 +97,13 @@ def main() -> int:
     history = load(Path(sys.argv[1]))
     describe_faults(history)
     summarise(history)
-    held = True
-    for promise in promises_for(history):
-        violations = promise(history)
-        held &= not violations
+    promises = promises_for(history)
+    with ThreadPoolExecutor() as threads:  # NumPy sorts without the GIL.
+        found = list(threads.map(lambda promise: promise(history), promises))
+    for promise, violations in zip(promises, found):
         verdict = "VIOLATED" if violations else "held"
         print(f"{promise.__name__}: {verdict}", *violations, sep="\n  ")
-    return 0 if held else 1
+    return 1 if any(found) else 0
 
 
 if __name__ == "__main__":
