@@ -346,7 +346,8 @@ void Trainer::audit() {
       // A key that has been stepped is listed once.
       std::uint64_t* listed = nullptr;
       std::size_t count = 0;
-      require(ff_list_keys(table.region(), &listed, &count));
+      const ff_status status = ff_list_keys(table.region(), &listed, &count);
+      if (status != FF_OK) entries = with_outcome({entries[0]}, status, now_ns(), now_ns());
       const std::multiset keys(listed, listed + count);
       ff_free_keys(listed);
       for (std::size_t row = 0; row < entries.size(); ++row) {
