@@ -8,6 +8,7 @@
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
 #include "client/stand_in_io_worker.h"
+#include "known_issue.h"
 #include "protocol/agent_pulse.h"
 
 namespace ff {
@@ -138,6 +139,23 @@ TEST_F(TimeoutsTest, ATicketThatIsPolledLateReachesTheNextAgent) {
   while (status == FF_PENDING) status = ff_poll(job.get(), ticket);
   EXPECT_EQ(status, FF_OK);
   EXPECT_EQ(out.value(), 1001);
+}
+
+// The read's wait counts as a stall of the thread, which is then made up to each ticket in turn.
+TEST_F(TimeoutsTest, TicketsThatExpireDuringAReadEndTogether) {
+  const auto region = job.open("data");
+  EXPECT_EQ(read(region, 0), 1000);
+  pause_agent();
+  Stamped block;
+  std::array<ff_ticket, 24> tickets{};
+  for (ff_ticket& ticket : tickets)
+    ASSERT_EQ(ff_write_start(region.get(), 1, &block, &ticket), FF_PENDING);
+  ASSERT_EQ(ff_read(region.get(), 2, &block), FF_TIMEOUT);
+  EXPECT_EQ(ff_wait(job.get(), tickets[0]), FF_WRITE_UNKNOWN);
+  const Nanos first_ended = clock_now();
+  for (const ff_ticket ticket : std::span(tickets).subspan(1))
+    EXPECT_EQ(ff_wait(job.get(), ticket), FF_WRITE_UNKNOWN);
+  expect_known_issue([&] { EXPECT_LT(clock_now() - first_ended, kTimeout / 3); });
 }
 
 TEST_F(TimeoutsTest, TheFirstHintAfterALongAbsenceSaysThatTheAgentHasGone) {
