@@ -99,7 +99,8 @@ def main() -> int:
     summarise(history)
     promises = promises_for(history)
     with ThreadPoolExecutor() as threads:  # NumPy sorts without the GIL.
-        found = list(threads.map(lambda promise: promise(history), promises))
+        checks = [threads.submit(promise, history) for promise in promises]
+    found = [check.result() for check in checks]
     for promise, violations in zip(promises, found):
         verdict = "VIOLATED" if violations else "held"
         print(f"{promise.__name__}: {verdict}", *violations, sep="\n  ")
