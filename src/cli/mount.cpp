@@ -8,7 +8,7 @@
 namespace ff {
 namespace {
 
-constexpr const char* kDetails =
+constexpr const char* kMountDetails =
     R"(The mount stays in the foreground, outlasts a restart of its agent, and prints the cause of
 each error that it gives a program. If it and its child are both killed, the folder gives ENOTCONN
 until the next mount there or `fusermount3 -u`.
@@ -91,7 +91,7 @@ void add_mount(CLI::App& app) {
   auto arguments = std::make_shared<MountArguments>();
   mount::Options& options = arguments->options;
   CLI::App* command = app.add_subcommand("mount", "Show the tenant's regions as files and folders");
-  command->footer(kDetails);
+  command->footer(kMountDetails);
   command->add_option("FOLDER", options.folder, "An empty folder")->required();
   add_size_option(*command, "--local", arguments->local_bytes, "How much of the files stays local")
       ->required();

@@ -15,7 +15,7 @@
 namespace ff {
 namespace {
 
-constexpr const char* kDetails =
+constexpr const char* kRunDetails =
     R"(Allocations of 1 KiB or more from malloc, and private anonymous mappings of 1 MiB or more,
 go to far memory. It needs Linux 6.8, and root, access to /dev/userfaultfd or
 vm.unprivileged_userfaultfd=1. It refuses `ulimit -v`, a hard `ulimit -f` of about 2 MiB or less,
@@ -124,7 +124,7 @@ void add_run(CLI::App& app) {
   auto arguments = std::make_shared<RunArguments>();
   CLI::App* command =
       app.add_subcommand("run", "Run a program with its large allocations in far memory");
-  command->footer(kDetails);
+  command->footer(kRunDetails);
   add_size_option(*command, "--local", arguments->local_bytes,
                   "How much of those allocations stays local, for all its processes together. "
                   "2M or more")
