@@ -37,6 +37,7 @@ struct RowLookup::Group {
   std::array<const void*, kLead> homes;
   std::array<RowSlot*, kLead> slots;
   std::array<std::uint64_t, kLead> cells;  // 0 for a miss.
+  std::uint32_t may_lie_elsewhere;         // A bit for each that its home bucket lacks.
 };
 
 std::size_t RowLookup::find(std::span<const Piece> pieces, RowPlace* places, Purpose purpose) {
@@ -48,8 +49,8 @@ std::size_t RowLookup::find_by_tags(std::span<const Piece> pieces, RowPlace* pla
   return find_indexed(pieces, places, Purpose::kRead, /*reads_headers=*/false);
 }
 
-// A lookup waits for memory twice, for a bucket and for a header. So pieces go through three stages
-// in groups, and each stage starts the loads that the next needs.
+// A lookup waits for memory for its bucket, sometimes for the next one, and for its header. So
+// pieces go through four stages in groups, and each stage starts the loads that the next needs.
 std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* places,
                                     Purpose purpose, bool reads_headers) {
   has_unchecked_pages_ = true;
@@ -58,7 +59,7 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
   std::optional<CacheWriting> writing;  // From the first mark that changes.
   const std::size_t count = (pieces.size() + kLead - 1) / kLead;
   std::size_t unread_bytes = 0;
-  for (std::size_t step = 0; step < count + 2; ++step) {
+  for (std::size_t step = 0; step < count + 3; ++step) {
     std::span<const void* const> homes;
     if (step < count) {
       const auto rest = pieces.subspan(step * kLead);
@@ -66,11 +67,14 @@ std::size_t RowLookup::find_indexed(std::span<const Piece> pieces, RowPlace* pla
     }
     if (const std::size_t at = step - 1; at < count) {
       search(group(at), homes);
-      if (reads_headers) expect_headers(group(at), pieces.size() <= kShortBatch);
     } else {
       expect_pages(homes);
     }
     if (const std::size_t at = step - 2; at < count) {
+      search_further(group(at));
+      if (reads_headers) expect_headers(group(at), pieces.size() <= kShortBatch);
+    }
+    if (const std::size_t at = step - 3; at < count) {
       RowPlace* const own = places + at * kLead;
       const std::uint32_t to_mark = reads_headers ? check(group(at), own) : trust(group(at), own);
       unread_bytes += mark(group(at), to_mark, own, purpose, writing);
@@ -98,8 +102,7 @@ std::span<const void* const> RowLookup::hash(std::span<const Piece> pieces, Grou
 void RowLookup::search(Group& group, std::span<const void* const> next_homes) const {
   const RowIndex index = cache_->index();
   const bool has_just_grown = cache_->state->overlap_bytes > 0;
-  // A row that starts below this may run on into the tables, which is harmless.
-  const std::size_t limit = cache_->layout.page_limit() << cache_->layout.page_shift();
+  const std::size_t limit = address_limit();
   const std::size_t count = group.pieces.size();
   std::uint32_t may_lie_elsewhere = 0;
   for (std::size_t at = 0; at < count;) {
@@ -119,12 +122,17 @@ void RowLookup::search(Group& group, std::span<const void* const> next_homes) co
     }
   }
   for_each_bit(may_lie_elsewhere, [&](int at) { expect_read(&index.home(group.hashes[at]) + 1); });
-  for_each_bit(may_lie_elsewhere, [&](int at) {
-    RowSlot* slot = index.find(group.hashes[at]);
-    if (slot == nullptr && has_just_grown) slot = find_in_earlier_index(group.hashes[at]);
+  group.may_lie_elsewhere = may_lie_elsewhere;
+}
+
+void RowLookup::search_further(Group& group) const {
+  for_each_bit(group.may_lie_elsewhere, [&](int at) {
+    RowSlot* slot = cache_->index().find(group.hashes[at]);
+    if (slot == nullptr && cache_->state->overlap_bytes > 0)
+      slot = find_in_earlier_index(group.hashes[at]);
     const RowCell cell{slot != nullptr ? slot->load(std::memory_order_acquire) : 0};
     group.slots[at] = slot;
-    group.cells[at] = !cell.is_empty() && cell.address() < limit ? cell.bits : 0;
+    group.cells[at] = !cell.is_empty() && cell.address() < address_limit() ? cell.bits : 0;
   });
 }
 

@@ -163,6 +163,11 @@ class RowLookup {
   // Returns the buckets that `search` will need.
   std::span<const void* const> hash(std::span<const Piece> pieces, Group& group) const;
   void search(Group& group, std::span<const void* const> next_homes) const;
+  void search_further(Group& group) const;
+  // A row that starts below this may run on into the tables, which is harmless.
+  [[nodiscard]] std::size_t address_limit() const {
+    return cache_->layout.page_limit() << cache_->layout.page_shift();
+  }
   [[nodiscard]] RowSlot* find_in_earlier_index(std::uint64_t hash) const;
   void expect_headers(const Group& group, bool expects_rows) const;
   // Both set the places, and return a bit for each cell that may need a new mark.
