@@ -6,6 +6,7 @@
 #include <cstring>
 #include <span>
 
+#include "base/expect.h"
 #include "base/types.h"
 
 namespace {
@@ -104,19 +105,25 @@ FF_API void match_rows(const Id* ids, Id count, EarlierBatch* batches, Id batch_
 FF_API void copy_rows(std::byte* target, const Id* to, const std::byte* source, const Id* from,
                       Id count, Id row_bytes) {
   constexpr Id kLookAhead = 8;
-  constexpr Id kLineBytes = 64;
-  const Id expected_bytes = std::min(row_bytes, 8 * kLineBytes);
-  const auto start = [&](const Id* places, Id i) {
-    return (places == nullptr ? i : places[i]) * row_bytes;
+  // So many would push each other out of the processor's caches before the program reads them.
+  constexpr Id kLeastStreamedBytes = 16 << 20;
+  const bool streams = count * row_bytes >= kLeastStreamedBytes;
+  const auto row = [=]<typename Byte>(Byte* rows, const Id* places, Id i) {
+    return std::span(rows + (places == nullptr ? i : places[i]) * row_bytes, row_bytes);
   };
-  for (Id i = 0; i < count; ++i) {
+  for (Id i = 0; i < count && row_bytes != 0; ++i) {
     const Id coming = std::min(i + kLookAhead, count - 1);
-    for (Id at = 0; at < expected_bytes; at += kLineBytes) {
-      __builtin_prefetch(source + start(from, coming) + at);
-      __builtin_prefetch(target + start(to, coming) + at, 1);
+    ff::expect_bytes(row(source, from, coming));
+    if (streams) {  // Only the lines that a row shares with its neighbours are read first.
+      ff::expect_read(&row(target, to, coming).front());
+      ff::expect_read(&row(target, to, coming).back());
+      ff::start_copy_for_other_core(row(target, to, i).data(), row(source, from, i));
+    } else {
+      ff::expect_bytes(row(target, to, coming));
+      std::memcpy(row(target, to, i).data(), row(source, from, i).data(), row_bytes);
     }
-    std::memcpy(target + start(to, i), source + start(from, i), row_bytes);
   }
+  ff::finish_copies();
 }
 
 }  // extern "C"
