@@ -1,5 +1,6 @@
 #include "base/precedence.h"
 
+#include <cstdlib>
 #include <sched.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -44,7 +45,7 @@ void Precedence::take() {
 
 void Precedence::give_back() const { schedule({.nice = usual_nice_, .slice_ns = usual_slice_ns_}); }
 
-void watch_time_slices() { next_slice_check = 0; }
+void watch_time_slices() { if (!getenv("FF_OLD")) next_slice_check = 0; }
 
 // Reading the thread's CPU time makes the scheduler bring its accounts up to date, and act on them.
 void check_time_slice() {
