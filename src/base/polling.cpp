@@ -29,7 +29,7 @@ thread_local const Polling* this_threads = nullptr;
 // of 700 us or more. See journal/demand-first-on-cores.md.
 Nanos time_slice_ns(Duty duty) {
   if (duty <= Duty::kDemand) return kShortestSliceNs;
-  return duty == Duty::kBatchedReads ? (getenv("FF_OLD") ? 1 : 3) * kShortestSliceNs : 0;
+  return duty == Duty::kBatchedReads ? (atoi(getenv("FF_OLD") ? getenv("FF_OLD") : "0") & 1 ? 1 : 3) * kShortestSliceNs : 0;
 }
 
 }  // namespace
@@ -96,7 +96,7 @@ void Polling::let_go() {
 }
 
 bool Polling::does_batches() const {
-  static const bool is_old = getenv("FF_OLD");
+  static const bool is_old = atoi(getenv("FF_OLD") ? getenv("FF_OLD") : "0") & 4;
   if (is_old) return false;
   return options_.duty == Duty::kBatchedReads || options_.duty == Duty::kBatchedWrites;
 }

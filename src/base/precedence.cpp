@@ -45,7 +45,7 @@ void Precedence::take() {
 
 void Precedence::give_back() const { schedule({.nice = usual_nice_, .slice_ns = usual_slice_ns_}); }
 
-void watch_time_slices() { if (!getenv("FF_OLD")) next_slice_check = 0; }
+void watch_time_slices() { if (!(atoi(getenv("FF_OLD") ? getenv("FF_OLD") : "0") & 2)) next_slice_check = 0; }
 
 // Reading the thread's CPU time makes the scheduler bring its accounts up to date, and act on them.
 void check_time_slice() {
