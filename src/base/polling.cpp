@@ -23,6 +23,7 @@ constexpr Nanos kLongPeriodNs = 32 * kMillisecond;
 // With fewer cores, none is to spare for long.
 constexpr std::size_t kAmpleCores = 8;
 
+const int old_bits = atoi(getenv("FF_OLD") ? getenv("FF_OLD") : "0");
 thread_local const Polling* this_threads = nullptr;
 
 // A thread that is woken takes the core from one with longer slices. Zero is the kernel's default,
@@ -81,7 +82,7 @@ void Polling::note_work() {
 
   const bool is_brisk = now - long_period_.began >= kLongPeriodNs &&
                         std::exchange(long_period_, {now}).had_few_lulls(now);
-  if (does_batches() || (!is_steady && !is_brisk)) return;
+  if ((does_batches() && !(old_bits & 8)) || (!is_steady && !is_brisk)) return;
   brisk_until_ = now + kLongestLullNs;
   idle_cores_.note_brisk_work(brisk_until_);
 }
@@ -111,7 +112,7 @@ bool Polling::may_use_spare_core(Nanos now) const {
 // A thread that polled for long on a core of others' would wait out their time slices.
 Nanos Polling::worth_ns(Nanos now) const {
   if (cores_ == 1) return 0;
-  if (does_batches()) return kBusyCoreWorthNs;
+  if (does_batches() && !(old_bits & 16)) return kBusyCoreWorthNs;
   if (core_.is_held() && may_use_spare_core(now)) return kSpareCoreWorthNs;
   const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
   return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();
