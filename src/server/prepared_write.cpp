@@ -12,6 +12,7 @@ namespace {
 // Blocks whose pages are looked up together, and by how many the lines are loaded ahead.
 constexpr std::size_t kPagesTogether = 32;
 constexpr std::size_t kLinesAhead = 6;
+constexpr std::size_t kChangesAhead = 2;
 constexpr std::size_t kHeadsAhead = 8;
 // Of one block. From there on the processor's own prefetcher has caught on.
 constexpr int kExpectedSectors = 24;
@@ -32,17 +33,20 @@ PreparedWrite::Terms PreparedWrite::Terms::of(const Write& write, BagVectors::Sh
           .vectors = std::move(vectors)};
 }
 
-void PreparedWrite::assign(Terms terms, Bytes patches, std::size_t most_blocks, Bytes forms) {
-  forms_ = forms;
-  terms_ = std::move(terms);
+void PreparedWrite::assign(Input input) {
+  terms_ = std::move(input.terms);
+  row_bytes_ = terms_.stepping.terms.row_bytes();
+  input_bytes_ = terms_.stepping.terms.input_bytes();
   block_bytes_ = access_.options.block_bytes_of(terms_.region);
-  rest_ = patches;
-  most_blocks_ = most_blocks;
+  rest_ = input.patches;
+  most_blocks_ = input.most_blocks;
+  forms_ = input.forms;
+  if (input.buffer.capacity() != 0) made_ = std::move(input.buffer);
 }
 
 // A block's slot in the index, its record and its bytes are each a wait for memory. All the blocks
 // take each of those steps together, with other work between, and the waits overlap.
-void PreparedWrite::prepare() {
+[[gnu::flatten]] void PreparedWrite::prepare() {
   list_items();
   find_blocks();
   ranges_.clear();
@@ -55,7 +59,10 @@ void PreparedWrite::prepare() {
   const bool revises = terms_.stepping.state == 0 || terms_.stepping.inline_states;
   for (std::size_t at = 0; at < items_.size() + kLinesAhead; ++at) {
     if (at % kPagesTogether == 0) expect_pages(at);
-    if (at < items_.size()) expect_lines(items_[at]);
+    if (at < items_.size()) {
+      expect_vectors(items_[at]);
+      expect_lines(items_[at]);
+    }
     if (at < kLinesAhead) continue;
     if (Item& item = items_[at - kLinesAhead]; revises && !item.refusal) revise(item, false, {});
   }
@@ -66,14 +73,15 @@ void PreparedWrite::list_items() {
   items_.clear();
   PatchReader reader(rest_);
   while (items_.size() < most_blocks_) {
-    const auto patches = reader.next();
-    if (!patches) break;
+    const std::byte* const start = reader.rest().data();
+    if (!reader.next()) break;
+    const Bytes own(start, reader.rest().data());
     // The heads may be in another core's cache, and are as a rule evenly spaced.
-    expect_read(reader.rest().data() + kHeadsAhead * (sizeof(BlockHead) + patches->head.bytes));
+    expect_read(reader.rest().data() + kHeadsAhead * own.size());
     const bool is_forwarded = !forms_.empty() && forms_[items_.size()] != std::byte{};
-    Item& item = items_.emplace_back(*patches);
+    Item& item = items_.emplace_back(own);
     item.is_step = is_forwarded || terms_.op == PatchOp::kStep;
-    const ShardId shard = patches->head.shard;
+    const ShardId shard = item.given.head.shard;
     if (shard < shards.size() && shards[shard].extents) {
       shards[shard].extents->expect(extent_of(key_of(item)));
     }
@@ -126,18 +134,16 @@ std::optional<Reason> PreparedWrite::lay_out_patches(Item& item) const {
 std::optional<Reason> PreparedWrite::lay_out_steps(Item& item) {
   if (!is_intact(item, PatchOp::kStep)) return Reason::kCorrupt;
   const StepTerms& terms = terms_.stepping.terms;
-  const std::size_t row_bytes = terms.row_bytes();
-  const std::size_t input_bytes = terms.input_bytes();
   // A state is set by a new version of its row's block too, which needs some patch.
   const auto length =
-      static_cast<std::uint16_t>(terms.sets_state == StepTerms::kStateAlone ? 1 : row_bytes);
+      static_cast<std::uint16_t>(terms.sets_state == StepTerms::kStateAlone ? 1 : row_bytes_);
   item.first_range = ranges_.size();
   std::size_t end = 0;
   item.given.for_each([&](const PatchHead& patch, Bytes given) {
     const bool is_whole = terms_.vectors
-                              ? VectorList{given}.lies_in(terms_.vectors->size, input_bytes)
-                              : given.size() == input_bytes;
-    end = is_whole && patch.offset >= end ? patch.offset + row_bytes : SIZE_MAX;
+                              ? VectorList{given}.lies_in(terms_.vectors->size, input_bytes_)
+                              : given.size() == input_bytes_;
+    end = is_whole && patch.offset >= end ? patch.offset + row_bytes_ : SIZE_MAX;
     ranges_.push_back({patch.offset, length});
   });
   if (end > block_bytes_ || (terms_.stepping.inline_states && !lay_out_inline_states(item))) {
@@ -225,11 +231,20 @@ void PreparedWrite::expect_pages(std::size_t first) const {
   for (std::size_t at = 0; at < count; ++at) sums.expect_change(ids[at], 0);
 }
 
+void PreparedWrite::expect_vectors(const Item& item) const {
+  if (!terms_.vectors || !item.is_step || item.refusal) return;
+  const VectorList list{item.given.patches.subspan(sizeof(PatchHead))};
+  expect_bytes(terms_.vectors->at(list[0], input_bytes_));
+}
+
+void PreparedWrite::expect_after(const Item& item) const {
+  const std::size_t later = &item - items_.data() + kChangesAhead;
+  if (later >= items_.size() || items_[later].block == nullptr) return;
+  items_[later].block->expect();
+  expect_lines(items_[later]);
+}
+
 void PreparedWrite::expect_lines(const Item& item) const {
-  if (terms_.vectors && item.is_step && !item.refusal) {
-    const VectorList list{item.given.patches.subspan(sizeof(PatchHead))};
-    expect_bytes(terms_.vectors->at(list[0], terms_.stepping.terms.input_bytes()));
-  }
   const FramePool::Id frame = item.block != nullptr ? item.block->frame.load() : FramePool::kZeros;
   SectorSums::Sectors sectors = item.revision.sectors;
   if (frame == FramePool::kZeros || sectors == 0) return;
@@ -310,7 +325,7 @@ std::uint32_t PreparedWrite::load(const Item& item, FramePool::Id frame) {
 const std::byte* PreparedWrite::gradient_from(Bytes given) {
   if (!terms_.vectors) return given.data();
   const StepTerms& terms = terms_.stepping.terms;
-  const std::size_t bytes = terms.input_bytes();
+  const std::size_t bytes = input_bytes_;
   const VectorList list{given};
   const auto vector = [&](std::size_t at) { return terms_.vectors->at(list[at], bytes).data(); };
   if (list.size() == 1) return vector(0);

@@ -28,9 +28,19 @@ class PreparedWrite {
     // At its primary.
     static Terms of(const Write& write, BagVectors::Shared vectors);
   };
+  struct Input {
+    Terms terms;
+    Bytes patches;  // They must last while their items are used.
+    std::size_t most_blocks = SIZE_MAX;
+    Bytes forms;  // With these they are steps at a backup, as in forwarded_steps.h.
+    // For what steps will make, in place of the one that `take_made` took. It may have no room.
+    std::vector<std::byte> buffer;
+  };
   // One block's part.
   struct Item {
-    explicit Item(const BlockPatches& patches) : given(patches) {}
+    explicit Item(Bytes block_and_patches)
+        : given{read_head<BlockHead>(block_and_patches),
+                block_and_patches.subspan(sizeof(BlockHead))} {}
 
     BlockPatches given;
     std::optional<Reason> refusal;  // The patches are damaged, or make no sense.
@@ -54,11 +64,7 @@ class PreparedWrite {
 
   explicit PreparedWrite(ReadAccess& access) : access_(access) {}
 
-  // Takes up to `most_blocks` of the patches, which must last while their items are used.
-  // With `forms` they are steps at a backup, as in forwarded_steps.h.
-  void assign(Terms terms, Bytes patches, std::size_t most_blocks = SIZE_MAX, Bytes forms = {});
-  // For what steps will make, in place of the one that `take_made` took.
-  void set_buffer(std::vector<std::byte> buffer) { made_ = std::move(buffer); }
+  void assign(Input input);
   // It needs the machine's lock, or else an EpochReclaimer::Visit that lasts while the items are
   // used.
   void prepare();
@@ -75,6 +81,8 @@ class PreparedWrite {
   // For an item with no refusal. A step's caller has checked the sectors that it builds on, and
   // gives the place of each row's state unless that is inline.
   void revise_again(Item& item, const Block& block, std::span<std::byte* const> states = {});
+  // Starts loading what the change of a later item will touch.
+  void expect_after(const Item& item) const;
   // The patches of all its steps' revisions. Those of items that were not taken mean nothing.
   std::vector<std::byte> take_made() { return std::move(made_); }
 
@@ -97,6 +105,7 @@ class PreparedWrite {
   bool lay_out_inline_states(Item& item);
   void make_room();
   void expect_pages(std::size_t first) const;
+  void expect_vectors(const Item& item) const;
   void expect_lines(const Item& item) const;
 
   // Leaves it unrevised if the block is changing, or a step can't tell that its bytes are sound.
@@ -110,6 +119,8 @@ class PreparedWrite {
 
   ReadAccess& access_;
   Terms terms_;
+  std::size_t row_bytes_ = 0;  // These two are of a step.
+  std::size_t input_bytes_ = 0;
   std::size_t block_bytes_ = 0;
   std::size_t most_blocks_ = 0;
   std::size_t given_bytes_ = 0;

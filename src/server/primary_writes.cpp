@@ -149,9 +149,14 @@ void PrimaryWrites::go_on(Nanos now) {
   take_up(task, now);
 }
 
-void PrimaryWrites::assign(PreparedWrite& prepared, const Staged& staged, Bytes patches) const {
-  prepared.assign(PreparedWrite::Terms::of(staged.write, staged.vectors), patches,
-                  staged.lane == Lane::kBulk ? kBlocksAtOnce : SIZE_MAX);
+PreparedWrite::Input PrimaryWrites::input_of(const Staged& staged, Bytes patches) {
+  PreparedWrite::Input input{PreparedWrite::Terms::of(staged.write, staged.vectors), patches};
+  if (staged.lane == Lane::kBulk) input.most_blocks = kBlocksAtOnce;
+  if (staged.write.op == PatchOp::kStep) {
+    input.buffer =
+        replica_.buffers.take(staged.row_bytes + state_bytes_for(staged.write, staged.row_bytes));
+  }
+  return input;
 }
 
 // A write that holds blocks keeps its patches, so that they can be refused at any time.
@@ -168,17 +173,14 @@ void PrimaryWrites::take_up(std::uint64_t task, Nanos now) {
   ++staged.commits;
   WriteTask& aside = replica_.tasks.add(task);
   aside.patches = set_left(staged, {});
-  assign(aside.prepared, staged, aside.patches);
-  if (staged.write.op == PatchOp::kStep) {
-    aside.prepared.set_buffer(replica_.buffers.take(staged.row_bytes));
-  }
+  aside.input = input_of(staged, aside.patches);
 }
 
 void PrimaryWrites::finish_task(WriteTask& task, Nanos now) {
   Staged& staged = staged_.at(task.staged);
   --staged.commits;
   set_left(staged, std::move(task.patches));
-  apply(task.staged, now, &task.prepared);
+  apply(task.staged, now, task.prepared.get());
   replica_.tasks.release(task);
   conclude(now);
   go_on(now);
@@ -205,7 +207,8 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now, PreparedWrite* prepared
   ++staged.commits;
   std::vector<std::byte> patches = set_left(staged, {});
   if (prepared == nullptr) {
-    assign(*(prepared = &prepared_), staged, patches);
+    prepared = &prepared_;
+    prepared->assign(input_of(staged, patches));
     prepared->prepare();
   }
   const bool is_step = staged.write.op == PatchOp::kStep;
@@ -221,7 +224,7 @@ void PrimaryWrites::apply(std::uint64_t task, Nanos now, PreparedWrite* prepared
   }
   if (is_step) replica_.buffers.give(std::exchange(patches, prepared->take_made()));
   launch(staged, std::move(patches), now);
-  prepared->assign({}, {});
+  prepared->assign({});
 }
 
 // The writer need not confirm its own invalidation first, since that is ahead of the receipt on one
@@ -316,6 +319,7 @@ void PrimaryWrites::apply_blocks(std::uint64_t task, Staged& staged, PreparedWri
   OpenShards open;
   const std::size_t noted = record.blocks.size();
   for (PreparedWrite::Item& item : items) {
+    prepared.expect_after(item);
     const BlockHead& head = item.given.head;
     const BlockKey key{write.region, head.block};
     const bool is_led = open.admits(head, [&] { return can_commit(head.shard, head.epoch, now); });

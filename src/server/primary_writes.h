@@ -122,7 +122,7 @@ class PrimaryWrites {
   [[nodiscard]] bool is_wanted(const Staged& staged, Nanos now) const;
   // Makes a task of a write from the bulk lane, if any are taken. It applies others at once.
   void take_up(std::uint64_t task, Nanos now);
-  void assign(PreparedWrite& prepared, const Staged& staged, Bytes patches) const;
+  PreparedWrite::Input input_of(const Staged& staged, Bytes patches);
   // Does nothing for a write that has no patches left. They may have been prepared.
   void apply(std::uint64_t task, Nanos now, PreparedWrite* prepared = nullptr);
   void launch(Staged& staged, std::vector<std::byte> patches, Nanos now);
