@@ -7,6 +7,8 @@
 #include "link/echo.h"
 #include "net/socket.h"
 
+#include "base/trial.h"
+
 namespace ff {
 namespace {
 
@@ -96,6 +98,9 @@ void CourierThread::close(LinkId line) {
 
 void CourierThread::send(LinkId line, const Message& message) {
   Line& to = *lines_.at(line);
+  if (const auto* gather = std::get_if<Gather>(&message); gather != nullptr && gather->urgency == Urgency::kSingle) {
+    trial::stamp(0, gather->session, gather->id);
+  }
   const Bytes payload = encode(message, head_);
   if (shared_.wire.is_emulated()) stamp_times(head_, clock_now(), 0);
   to.outbox.push(head_, payload, net::Custody::kCopied);
@@ -302,6 +307,7 @@ void CourierThread::deliver(Line& line) {
     if (line.has_ended) return;
     const auto& [message, lag] = *arrival;
     if (const auto* fragment = std::get_if<Fragment>(&message)) {
+      if (courier_.urgency() == Urgency::kSingle) trial::stamp(3, 0, fragment->id);
       courier_.on_landed(line.link, *fragment, now, lag.path_ns);
       note_work(now);
     } else if (const auto answer = answer_to_echo(message, now - lag.socket_ns)) {

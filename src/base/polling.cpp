@@ -5,6 +5,8 @@
 #include "base/clock.h"
 #include "base/parallel.h"
 
+#include "base/trial.h"
+
 namespace ff {
 namespace {
 
@@ -97,6 +99,9 @@ bool Polling::may_use_spare_core(Nanos now) const {
 // A thread that polled for long on a core of others' would wait out their time slices.
 Nanos Polling::worth_ns(Nanos now) const {
   if (cores_ == 1) return 0;
+  if (trial::knob(trial::kNoPoll) == 1 && cores_ <= 2) return 0;
+  if (trial::knob(trial::kNoPoll) == 2 && !core_.is_held()) return 0;
+  if (trial::knob(trial::kNoPoll) == 3) return 0;
   if (core_.is_held() && may_use_spare_core(now)) return kSpareCoreWorthNs;
   const bool is_exempt = options_.duty == Duty::kSingleReads && core_.is_held();
   return is_exempt ? kIdleCoreWorthNs : idle_cores_.worth_ns();

@@ -9,10 +9,14 @@
 #include "net/pool.h"
 #include "protocol/codec.h"
 
+#include "base/trial.h"
+
 namespace ff::net {
 namespace {
 
 ssize_t write_parts(int socket, std::span<const iovec> parts, Splicer* splicer) {
+  trial::count(trial::kSends);
+  for (const iovec& part : parts) trial::count(trial::kBytes, part.iov_len);
   if (splicer != nullptr) return splicer->send(socket, parts);
   const msghdr header{.msg_iov = const_cast<iovec*>(parts.data()), .msg_iovlen = parts.size()};
   return sendmsg(socket, &header, MSG_NOSIGNAL);

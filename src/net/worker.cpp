@@ -9,6 +9,8 @@
 #include "net/memory_reserve.h"
 #include "net/socket.h"
 
+#include "base/trial.h"
+
 namespace ff::net {
 namespace {
 
@@ -35,6 +37,10 @@ thread_local Worker* this_worker = nullptr;
 // An echo is stamped here, since neither its wait for this thread nor for the lock is the path's.
 Message take_message(Connection& connection) {
   Message message = decode(connection.inbox.take());
+  trial::count(trial::kTaken);
+  if (const auto* gather = std::get_if<Gather>(&message); gather != nullptr && gather->urgency == Urgency::kSingle) {
+    trial::stamp(1, gather->session, gather->id);
+  }
   if (auto* echo = std::get_if<Echo>(&message)) {
     const Nanos now = clock_now();
     const Nanos socket_ns = connection.lag.divide(connection.echoes.front(), now).socket_ns;
@@ -148,7 +154,21 @@ void Worker::run() {
                        .may_claim = options_.spin,
                        .stands_ground = std::ranges::any_of(sources_, &WorkSource::serves_programs),
                        .delay_ns = options_.delay_ns});
+  const bool is_server = std::ranges::count(options_.lanes, Lane::kBulk) != 0;
+  trial::is_bulk = options_.name == "ff-bulk" && is_server;
+  long epoch = 0;
   while (!stopping_) {
+    if (std::exchange(epoch, trial::knob(trial::kEpoch)) != trial::knob(trial::kEpoch)) {
+      const long cls = trial::knob(trial::kClass), write = trial::knob(trial::kWrite);
+      if (trial::is_bulk) trial::schedule(cls == 1 ? SCHED_IDLE : cls == 2 || cls == 4 ? SCHED_BATCH : SCHED_OTHER, cls >= 3 ? 10 : 0, 0);
+      if (options_.takes_tasks) trial::schedule(write == 2 ? SCHED_BATCH : SCHED_OTHER, write == 3 ? 5 : 0, write == 1 ? 100000 : 0);
+      if (options_.name == "ff-batch" || options_.name == "ff-demand") {
+        const long boost = trial::knob(trial::kBoost);
+        trial::schedule(SCHED_OTHER, boost == 1 ? -10 : 0, boost == 2 && options_.name == "ff-batch" ? 1000000 : 100000);
+      }
+    }
+    trial::count(trial::kTurns);
+    if (trial::is_bulk && trial::knob(trial::kYield) != 0) sched_yield();
     if (has_adopted_) take_adopted();
     Nanos now = clock_now();
     polling_->begin_turn(now);
@@ -468,6 +488,14 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   // They would only join the backlog, and each would cost a wake-up.
   const bool has_enough =
       options_.duty == Duty::kPrefetches && waits_for_link() && timeout_ns <= kLongestPacedDozeNs;
+  if (const Nanos nap = trial::knob(trial::kNap) * kMicrosecond; nap != 0 && trial::is_bulk && waits_for_link()) {
+    asleep_until_ = kAwake;
+    const timespec time{0, std::clamp(timeout_ns, nap, 2 * nap)};
+    nanosleep(&time, nullptr);
+    last_look_.after_sleep();
+    for (WorkSource* source : sources_) source->after_sleep();
+    return poller_.wait(0);
+  }
   const auto events = dozes || has_enough ? poller_.doze(timeout_ns) : poller_.wait(timeout_ns);
   last_look_.after_sleep();
   if (may_doze_ && events.size() < Poller::kMostEvents) drained_at_ = clock_now();

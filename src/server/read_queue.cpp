@@ -3,6 +3,8 @@
 #include "server/range_reader.h"
 #include "server/sum_reader.h"
 
+#include "base/trial.h"
+
 namespace ff {
 namespace {
 
@@ -39,6 +41,7 @@ class ReadChore final : public Chore {
         waited_us_(waited_us) {}
 
   void run(Outlet& outlet) override {
+    if (order_->head.urgency == Urgency::kSingle) trial::stamp(2, order_->head.session, order_->head.id);
     if (!order_->relayed.empty()) return pass_on(outlet);
     visit_ = access_.store.grace().visit();
     std::vector<Referral::Item> referred;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/trial.h"
+
 namespace ff {
 namespace {
 
@@ -23,14 +25,14 @@ void publish(std::atomic<T>& place, T value) {
 
 std::uint32_t Neighbour::before_pick(Pacer& pacer, WireLoad load, Nanos now) {
   if (load.is_short_of_cores) wire_.leeway.note_shortage(now);
-  pacer.set_leeway(wire_.leeway.bytes(pacer.ceiling_bytes_per_ns(), now));
+  pacer.set_leeway(wire_.leeway.bytes(pacer.ceiling_bytes_per_ns(), now) * (1 + trial::knob(trial::kLeeway)));
   if (!is_reads()) count_strays(pacer, load, now);
   pacer.set_wire_busy(wire_.idle_at() - static_cast<double>(now));
 
   const SharedWire::Backlog& other = wire_.backlog_beside(side_);
   const Nanos next_turn = other.next_turn;
-  const bool is_waiting = next_turn != 0 && now < next_turn + kLateNs;
-  prefetches_wait_until_ = is_waiting ? std::max(next_turn, now) + kLookAgainNs : 0;
+  const bool is_waiting = next_turn != 0 && now < next_turn + kLateNs + trial::knob(trial::kLate) * kMicrosecond;
+  prefetches_wait_until_ = is_waiting ? std::max(next_turn, now) + kLookAgainNs + (pacer.leeway_bytes() > 0 ? trial::knob(trial::kLook) * kMicrosecond : 0) : 0;
   // Demand gives way only while the other side keeps the wire busy, so it never waits for a thread.
   for (std::size_t lane = 0; lane < rival_weights_.size(); ++lane) {
     rival_weights_[lane] = is_waiting ? other.weights[lane].load() : 0;
