@@ -36,7 +36,7 @@ def work(folder):
     plain, state = stage._drivers.work, {}
     def timed(each):
         words[64:68] = 0; words[128] = 0
-        perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join(str(c) for h in stage._cluster.servers for c in h.cores), "sleep", "4"])
+        perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join({str(c) for h in stage._cluster.servers for c in h.cores}), "sleep", "4"])
         start = time.time()
         plain(each)
         state["counts"] = np.array(words[64:68]) / (time.time() - start) / 4
@@ -61,11 +61,11 @@ def work(folder):
               *(f"{n[0:2]}={use('ff-' + n)}" for n in ("write", "bulk", "batch", "demand")), f"k/s:t{turns / 1e3:.1f},s{sends / 1e3:.1f},m{taken / 1e3:.1f},{sent / max(sends, 1) / 1e3:.0f}KB", flush=True)
         if state["perf"]:
             for comm, n in (("ff-bulk", 44), ("ff-batch", 30)):
-                text = subprocess.run(f"perf report -i /tmp/ff-perf.data --comm {comm} --children -g none --sort sym --stdio 2>/dev/null | grep -v '^#' | grep . | head -150", shell=True, capture_output=True, text=True).stdout
+                text = subprocess.run(f"perf report -i /tmp/ff-perf.data --comm {comm} --percentage relative --children -g none --sort sym --stdio 2>/dev/null | grep -v '^#' | grep . | head -150", shell=True, capture_output=True, text=True).stdout
                 last, out = None, []
                 for line in text.splitlines():
                     all_, own, _, name = line.split(None, 3)
-                    if last is None or last - float(all_[:-1]) > 0.12 or float(own[:-1]) > 0.5: out.append(f"{name.split()[0][-26:]} {float(all_[:-1]):.1f}/{float(own[:-1]):.1f}")
+                    if last is None or last - float(all_[:-1]) > 0.7 or float(own[:-1]) > 1.0: out.append(f"{name.split()[0][-26:]} {float(all_[:-1]):.1f}/{float(own[:-1]):.1f}")
                     last = float(all_[:-1])
                 print(comm, "; ".join(out[:n]), flush=True)
 
