@@ -27,13 +27,13 @@ inline std::atomic<long>* words() {
 inline long knob(Knob which) { return words()[which].load(std::memory_order_relaxed); }
 inline thread_local bool is_bulk = false;
 inline void count(Knob which, long more = 1) { if (is_bulk) words()[which] += more; }
-inline void stamp(long kind, std::uint64_t session, std::uint64_t id) {
+inline void stamp(long kind, std::uint64_t session, std::uint64_t id, long value = -1) {
   static const long pid = getenv("FF_KNOBS") != nullptr ? getpid() : 0;
   if (pid == 0) return;
   const long at = kFirstStamp + 4 * words()[kStamps]++;
   if (at + 4 > (16 << 20)) return;
   words()[at] = kind + 16 * pid, words()[at + 1] = session, words()[at + 2] = id;
-  words()[at + 3] = read_clock(CLOCK_MONOTONIC);
+  words()[at + 3] = value >= 0 ? value : read_clock(CLOCK_MONOTONIC);
 }
 inline void schedule(unsigned policy, int nice, long slice) {
   struct { unsigned size, policy; long flags; int nice, prio; long slice, a, b; } at{48, policy, 0, nice, 0, slice, 0, 0};

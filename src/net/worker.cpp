@@ -34,12 +34,29 @@ constexpr Nanos kLockedOutNs = 100 * kMicrosecond;
 
 thread_local Worker* this_worker = nullptr;
 
+long run_delay() {
+  thread_local const int fd = open("/proc/thread-self/schedstat", O_RDONLY);
+  char text[80] = {};
+  long ran = 0, waited = 0;
+  if (pread(fd, text, 79, 0) > 0) sscanf(text, "%ld %ld", &ran, &waited);
+  return waited;
+}
+thread_local long delay_before = 0;
+thread_local int rank = 0;
+// `yield` is how many ranks do so, and `spare` how many only have their slices checked.
+void offer_core() {
+  if (rank == 0) return;
+  if (rank <= trial::knob(trial::kYield)) sched_yield();
+  else if (rank <= trial::knob(trial::kSpare)) read_clock(CLOCK_THREAD_CPUTIME_ID);
+}
+
 // An echo is stamped here, since neither its wait for this thread nor for the lock is the path's.
 Message take_message(Connection& connection) {
   Message message = decode(connection.inbox.take());
   trial::count(trial::kTaken);
   if (const auto* gather = std::get_if<Gather>(&message); gather != nullptr && gather->urgency == Urgency::kSingle) {
     trial::stamp(1, gather->session, gather->id);
+    trial::stamp(4, gather->session, gather->id, run_delay() - delay_before);
   }
   if (auto* echo = std::get_if<Echo>(&message)) {
     const Nanos now = clock_now();
@@ -157,6 +174,7 @@ void Worker::run() {
   const bool is_server = std::ranges::count(options_.lanes, Lane::kBulk) != 0;
   trial::is_bulk = options_.name == "ff-bulk" && is_server;
   long epoch = 0;
+  rank = !is_server && !options_.takes_tasks ? 0 : trial::is_bulk ? 1 : options_.takes_tasks ? 2 : options_.name == "ff-batch" ? 3 : 0;
   while (!stopping_) {
     if (std::exchange(epoch, trial::knob(trial::kEpoch)) != trial::knob(trial::kEpoch)) {
       const long cls = trial::knob(trial::kClass), write = trial::knob(trial::kWrite);
@@ -168,7 +186,7 @@ void Worker::run() {
       }
     }
     trial::count(trial::kTurns);
-    if (trial::is_bulk && trial::knob(trial::kYield) != 0) sched_yield();
+    offer_core();
     if (has_adopted_) take_adopted();
     Nanos now = clock_now();
     polling_->begin_turn(now);
@@ -402,7 +420,9 @@ void Worker::do_tasks_and_leave(Nanos now) {
       return is_worth_a_send(*connection) && !connection->flush();
     });
     wake_others_(errands_);
+    offer_core();
     task->prepare();
+    offer_core();
     now = enter();
     board_.finish_task(*task);
   }
@@ -427,6 +447,7 @@ void Worker::do_errands() {
   wake_others_(errands_);
   if (errands_.chores.empty()) return;
   board_.do_chores(errands_);
+  if (trial::knob(trial::kSpare) != 0) offer_core();
   polling_->note_work();
   if (errands_.refusals.empty()) return;
   enter();
@@ -485,6 +506,7 @@ std::span<const epoll_event> Worker::sleep(Nanos now) {
   asleep_until_ = until;
   const Nanos timeout_ns = until == kNever ? kNever : until - now;
   last_look_.before_sleep();
+  if (options_.duty == Duty::kSingleReads) delay_before = run_delay();
   // They would only join the backlog, and each would cost a wake-up.
   const bool has_enough =
       options_.duty == Duty::kPrefetches && waits_for_link() && timeout_ns <= kLongestPacedDozeNs;

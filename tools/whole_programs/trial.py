@@ -8,10 +8,14 @@ from isolation import run_isolated
 from network import Layout
 from program import Settings
 
+SERVERS = int(os.environ.get("SERVERS", 4))
+if SERVERS < 4:
+    import network
+    network.FLOODER_CORES = 2
 KNOBS = "epoch cls look nopoll write nap leeway yield boost spare late".split()
 limit, *variants = sys.argv[1:]
 names = os.environ.get("PROGRAMS", "training serving graph columnar").split()
-job = main_job.MainJob(names, Settings(float(os.environ.get("SCALE", 0.25)), 11, 25), Layout(4, len(names), 4), 4.0, True)
+job = main_job.MainJob(names, Settings(float(os.environ.get("SCALE", 0.25)), 11, 25), Layout(SERVERS, len(names), min(SERVERS, 4)), 4.0, True)
 began = time.time()
 
 def stamps():
@@ -24,10 +28,11 @@ def stamps():
     sessions = set(own[:, 1].tolist())
     seen = collections.defaultdict(dict)
     for kind, session, id, at in rows.tolist():
-        if kind // 16 == pid or (kind % 16 in (1, 2) and session in sessions): seen[id].setdefault(kind % 16, at)
-    parts = np.diff(np.array([[e[k] for k in range(4)] for e in seen.values() if len(e) == 4]), axis=1) / 1e3
+        if kind // 16 == pid or (kind % 16 in (1, 2, 4) and session in sessions): seen[id].setdefault(kind % 16, at)
+    parts = np.diff(np.array([[e[k] for k in range(4)] for e in seen.values() if len(e) == 5]), axis=1) / 1e3
+    core = np.array([e[4] for e in seen.values() if len(e) == 5]) / 1e3
     total = parts.sum(1)
-    slow = parts[total >= np.percentile(total, 98)]
+    slow = np.c_[parts, np.minimum(core, parts[:, 0])][total >= np.percentile(total, 98)]
     return f"ag99={np.percentile(total, 99):.0f} slow=" + "/".join(f"{x:.0f}" for x in slow.mean(0))
 
 def work(folder):
@@ -36,10 +41,10 @@ def work(folder):
     plain, state = stage._drivers.work, {}
     def timed(each):
         words[64:68] = 0; words[128] = 0
-        perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join({str(c) for h in stage._cluster.servers for c in h.cores}), "sleep", "4"])
+        perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "--switch-events", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join({str(c) for h in stage._cluster.servers for c in h.cores}), "sleep", "2"])
         start = time.time()
         plain(each)
-        state["counts"] = np.array(words[64:68]) / (time.time() - start) / 4
+        state["counts"] = np.array(words[64:68]) / (time.time() - start) / SERVERS
         if perf: perf.wait()
     stage._drivers.work = timed
     for variant in variants:
