@@ -20,6 +20,7 @@ began = time.time()
 
 def stamps():
     rows = np.array(words[256:256 + 4 * min(int(words[128]), 4_000_000)]).reshape(-1, 4)
+    np.save("/tmp/ff-stamps.npy", rows)
     sent = rows[rows[:, 0] % 16 == 0]
     if len(sent) == 0: return ""
     pid = collections.Counter(sent[:, 0] // 16).most_common()
@@ -41,7 +42,7 @@ def work(folder):
     plain, state = stage._drivers.work, {}
     def timed(each):
         words[64:68] = 0; words[128] = 0
-        perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "--switch-events", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join({str(c) for h in stage._cluster.servers for c in h.cores}), "sleep", "2"])
+        perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "--switch-events", "-k", "CLOCK_MONOTONIC", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join({str(c) for h in stage._cluster.servers for c in h.cores}), "sleep", "3"])
         start = time.time()
         plain(each)
         state["counts"] = np.array(words[64:68]) / (time.time() - start) / SERVERS
