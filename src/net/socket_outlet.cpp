@@ -83,10 +83,12 @@ class SocketOutlet final : public Outlet {
 
 }  // namespace
 
+void offer_core();
 void do_chores(std::span<const AssignedChore> chores, Wire& wire, std::vector<Reason>& refusals) {
   thread_local const auto outlet = std::make_unique_for_overwrite<SocketOutlet>();
   for (const auto& [connection, chore] : chores) {
     outlet->aim(*connection, wire);
+    if (&chore != &chores.front().chore) offer_core();
     chore->run(*outlet);
   }
   outlet->flush_all();

@@ -44,11 +44,13 @@ long run_delay() {
 thread_local long delay_before = 0;
 thread_local int rank = 0;
 // `yield` is how many ranks do so, and `spare` how many only have their slices checked.
+}
 void offer_core() {
   if (rank == 0) return;
   if (rank <= trial::knob(trial::kYield)) sched_yield();
   else if (rank <= trial::knob(trial::kSpare)) read_clock(CLOCK_THREAD_CPUTIME_ID);
 }
+namespace {
 
 // An echo is stamped here, since neither its wait for this thread nor for the lock is the path's.
 Message take_message(Connection& connection) {
@@ -178,11 +180,11 @@ void Worker::run() {
   while (!stopping_) {
     if (std::exchange(epoch, trial::knob(trial::kEpoch)) != trial::knob(trial::kEpoch)) {
       const long cls = trial::knob(trial::kClass), write = trial::knob(trial::kWrite);
-      if (trial::is_bulk) trial::schedule(cls == 1 ? SCHED_IDLE : cls == 2 || cls == 4 ? SCHED_BATCH : SCHED_OTHER, cls >= 3 ? 10 : 0, 0);
+      if (trial::is_bulk) trial::schedule(cls == 1 ? SCHED_IDLE : cls == 2 || cls == 4 ? SCHED_BATCH : SCHED_OTHER, cls == 3 || cls == 4 ? 10 : cls == 6 ? 5 : 0, cls >= 5 ? 20000000 : 0);
       if (options_.takes_tasks) trial::schedule(write == 2 ? SCHED_BATCH : SCHED_OTHER, write == 3 ? 5 : 0, write == 1 ? 100000 : 0);
       if (options_.name == "ff-batch" || options_.name == "ff-demand") {
         const long boost = trial::knob(trial::kBoost);
-        trial::schedule(SCHED_OTHER, boost == 1 ? -10 : 0, boost == 2 && options_.name == "ff-batch" ? 1000000 : 100000);
+        trial::schedule(SCHED_OTHER, boost == 1 ? -10 : 0, boost >= 2 && options_.name == "ff-batch" ? boost * 100000 : 100000);
       }
     }
     trial::count(trial::kTurns);
