@@ -24,6 +24,8 @@ constexpr Nanos kLongPeriodNs = 32 * kMillisecond;
 // With fewer cores, none is to spare for long.
 constexpr std::size_t kAmpleCores = 8;
 
+thread_local bool is_batch = false, is_write = false;
+long mode() { return trial::knob(trial::kLate); }
 thread_local const Polling* this_threads = nullptr;
 
 }  // namespace
@@ -36,6 +38,9 @@ Polling::Polling(const Options& options, IdleCores& idle_cores)
                                                : OwnCore::Rank::kSpare),
       precedence_(options.may_claim && options.duty != Duty::kPrefetches) {
   this_threads = this;
+  char name[16] = {};
+  pthread_getname_np(pthread_self(), name, 16);
+  is_batch = std::string_view(name) == "ff-batch", is_write = std::string_view(name) == "ff-write";
 }
 
 const Polling& Polling::of_this_thread() { return *this_threads; }
@@ -49,7 +54,7 @@ void Polling::begin_turn(Nanos now) {
   const bool stands_ground = options_.stands_ground && is_crowded(now);
   const bool is_spare = is_exempt || !idle_cores_.are_scarce();
   const bool has_use = now < steady_until_ || (now < frequent_until_ && may_use_spare_core(now));
-  core_.want(has_use && is_spare && (!is_crowded(now) || stands_ground), now);
+  core_.want(!(mode() >= 4 && (is_batch || is_write)) && has_use && is_spare && (!is_crowded(now) || stands_ground), now);
   if (crowding_.take_rival()) core_.move_on();
   precedence_.want(stands_ground);
 }
@@ -77,7 +82,7 @@ void Polling::note_work() {
                         std::exchange(long_period_, {now}).had_few_lulls(now);
   if (!is_steady && !is_brisk) return;
   brisk_until_ = now + kLongestLullNs;
-  idle_cores_.note_brisk_work(brisk_until_);
+  if (mode() == 0 || !(is_batch || is_write)) idle_cores_.note_brisk_work(brisk_until_);
 }
 
 float Polling::load(Nanos now) const {
@@ -91,6 +96,7 @@ void Polling::let_go() {
 
 bool Polling::may_use_spare_core(Nanos now) const {
   if (cores_ < kAmpleCores) return false;
+  if (mode() != 0 && (is_batch || (is_write && mode() >= 3))) return false;
   if (options_.duty == Duty::kSingleReads && now < brisk_until_) return true;
   return idle_cores_.are_to_spare() && idle_cores_.has_brisk_work(now);
 }
@@ -99,6 +105,7 @@ bool Polling::may_use_spare_core(Nanos now) const {
 // A thread that polled for long on a core of others' would wait out their time slices.
 Nanos Polling::worth_ns(Nanos now) const {
   if (cores_ == 1) return 0;
+  if (mode() >= 2 && (is_batch || (is_write && mode() >= 3))) return kBusyCoreWorthNs;
   if (trial::knob(trial::kNoPoll) == 1 && cores_ <= 2) return 0;
   if (trial::knob(trial::kNoPoll) == 2 && !core_.is_held()) return 0;
   if (trial::knob(trial::kNoPoll) == 3) return 0;

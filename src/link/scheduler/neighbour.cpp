@@ -31,7 +31,7 @@ std::uint32_t Neighbour::before_pick(Pacer& pacer, WireLoad load, Nanos now) {
 
   const SharedWire::Backlog& other = wire_.backlog_beside(side_);
   const Nanos next_turn = other.next_turn;
-  const bool is_waiting = next_turn != 0 && now < next_turn + kLateNs + trial::knob(trial::kLate) * kMicrosecond;
+  const bool is_waiting = next_turn != 0 && now < next_turn + kLateNs;
   prefetches_wait_until_ = is_waiting ? std::max(next_turn, now) + kLookAgainNs + (pacer.leeway_bytes() > 0 ? trial::knob(trial::kLook) * kMicrosecond : 0) : 0;
   // Demand gives way only while the other side keeps the wire busy, so it never waits for a thread.
   for (std::size_t lane = 0; lane < rival_weights_.size(); ++lane) {
