@@ -18,6 +18,8 @@ names = os.environ.get("PROGRAMS", "training serving graph columnar").split()
 job = main_job.MainJob(names, Settings(float(os.environ.get("SCALE", 0.25)), 11, 25), Layout(SERVERS, len(names), min(SERVERS, 4)), 4.0, True)
 began = time.time()
 
+def steal(): return int(open("/proc/stat").readline().split()[8]) / 100
+
 def stamps():
     rows = np.array(words[256:256 + 4 * min(int(words[128]), 4_000_000)]).reshape(-1, 4)
     np.save("/tmp/ff-stamps.npy", rows)
@@ -43,9 +45,10 @@ def work(folder):
     def timed(each):
         words[64:68] = 0; words[128] = 0
         perf = state["perf"] and subprocess.Popen(["perf", "record", "-q", "-g", "--switch-events", "-k", "CLOCK_MONOTONIC", "-F", "1500", "-o", "/tmp/ff-perf.data", "-C", ",".join({str(c) for h in stage._cluster.servers for c in h.cores}), "sleep", "3"])
-        start = time.time()
+        start, stolen = time.time(), steal()
         plain(each)
         state["counts"] = np.array(words[64:68]) / (time.time() - start) / SERVERS
+        state["steal"] = steal() - stolen
         if perf: perf.wait()
     stage._drivers.work = timed
     for variant in variants:
@@ -64,7 +67,7 @@ def work(folder):
         try: traced = stamps()
         except Exception as error: traced = repr(error)[:40]
         print(f"{variant}@{time.time() - began:.0f}:", *(f"{s:.1f}" for s in seconds), f"gm={statistics.geometric_mean(seconds):.2f} cpu={o.cpu_seconds:.0f}/{o.cpu_seconds_by_role['servers']:.0f} link={100 * o.links_full:.0f} fl={o.flood_gbps:.1f} sh={100 * o.shares.worst_error if o.shares else 0:.1f} p99={o.probe_ms['p99']:.2f}", traced,
-              *(f"{n[0:2]}={use('ff-' + n)}" for n in ("write", "bulk", "batch", "demand")), f"k/s:t{turns / 1e3:.1f},s{sends / 1e3:.1f},m{taken / 1e3:.1f},{sent / max(sends, 1) / 1e3:.0f}KB", flush=True)
+              *(f"{n[0:2]}={use('ff-' + n)}" for n in ("write", "bulk", "batch", "demand")), f"steal={state['steal']:.0f}", flush=True)
         if state["perf"]:
             for comm, n in (("ff-bulk", 44), ("ff-batch", 30)):
                 text = subprocess.run(f"perf report -i /tmp/ff-perf.data --comm {comm} --percentage relative --children -g none --sort sym --stdio 2>/dev/null | grep -v '^#' | grep . | head -150", shell=True, capture_output=True, text=True).stdout
