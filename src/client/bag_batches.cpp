@@ -1,6 +1,7 @@
 #include "client/bag_batches.h"
 
 #include "base/invariant.h"
+#include "base/knob.h"
 
 namespace ff {
 namespace {
@@ -25,7 +26,8 @@ void BagBatches::add(std::uint32_t source, const SectionHead& head, const BagSte
   for (const auto& [server, rows] : step.shares()) {
     std::deque<Rest>& queue = queues_[server];
     const auto order = [&](const BagStep& each) {
-      return std::pair(each.vector_bytes(), each.row_count());
+      const long k = knob(6, 0), n = each.row_count();
+      return std::pair(each.vector_bytes(), k == 1 ? -n : k == 2 ? 0 : k == 3 ? (server % 2 ? n : -n) : n);
     };
     const auto place = std::ranges::upper_bound(
         queue, order(step), std::greater(),
@@ -58,7 +60,7 @@ std::size_t BagBatches::plan_batch(RouteOf route_of, WritePlan::OnBlock on_block
   piles_.clear();
   listed_ = rows_ = runs_ = sections_bytes_ = 0;
   WritePlan plan(heads_);
-  while (!queue.empty() && planned_bytes() < kSharedBatchBytes &&
+  while (!queue.empty() && planned_bytes() < (std::size_t)knob(1,256)*1024 &&
          tables_[queue.front().table].step->vector_bytes() == vector_bytes_) {
     take(queue.front(), plan, route_of);
     if (!queue.front().rows.empty()) break;

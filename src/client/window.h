@@ -5,6 +5,7 @@
 
 #include "agent/write_outcome.h"
 #include "base/clock.h"
+#include "base/knob.h"
 #include "client/batch.h"
 #include "client/failures.h"
 
@@ -39,7 +40,7 @@ class Window {
   // Each operation's own timeout runs from its start, so none may queue behind more than that
   // allows. This says whether so many more would.
   [[nodiscard]] bool exceeds_timeout(std::size_t operations) const {
-    return flying_ + operations > operations_per_timeout_;
+    return flying_ + operations > (std::size_t)knob(0,1024)/4;
   }
   void add(std::optional<ff_ticket> ticket, BlockKey key, std::size_t operations = 1) {
     if (!ticket) return;

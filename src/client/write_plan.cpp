@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "client/write_plan.h"
 
 #include <algorithm>
@@ -153,7 +154,7 @@ std::size_t WritePlan::pack_section(Pile& pile, std::span<std::byte> room, OnBlo
   // What a server will make of it, which has a gradient in place of each list of vectors.
   std::size_t expanded = used;
   const bool uses_vectors = head.role == SectionRole::kUsesVectors;
-  const std::size_t usual_bytes = uses_vectors ? kBagSectionBytes : kSectionBytes;
+  const std::size_t usual_bytes = uses_vectors ? (std::size_t)knob(5,kBagSectionBytes>>10)<<10 : kSectionBytes;
   for (std::size_t claimed = 0; !pile.runs_.empty() && expanded < usual_bytes;) {
     Pile::Run& run = pile.runs_.back();
     if (run.source != source) break;

@@ -1,3 +1,4 @@
+#include "base/knob.h"
 #include "net/worker.h"
 
 #include <spdlog/spdlog.h>
@@ -47,7 +48,7 @@ Message take_message(Connection& connection) {
 // Whether what it has waiting should not wait for more.
 bool is_worth_a_send(const Connection& connection) {
   constexpr std::size_t kLongBytes = std::size_t{16} << 10;
-  return connection.lane == Lane::kDemand || connection.outbox.waiting_bytes() >= kLongBytes;
+  return connection.lane == Lane::kDemand || connection.outbox.waiting_bytes() >= (std::size_t)knob(4,kLongBytes>>10)<<10;
 }
 
 }  // namespace
@@ -373,7 +374,7 @@ void Worker::advance_and_leave() {
 
 // What a task has for others' bulk lanes shares its sends with the tasks that follow it directly.
 void Worker::do_tasks_and_leave(Nanos now) {
-  for (const Nanos until = now + kTasksNs; now < until;) {
+  for (const Nanos until = now + knob(3,200)*1000; now < until;) {
     Task* const task = board_.take_task();
     if (task == nullptr) break;
     board_.unlock(errands_);

@@ -1,6 +1,7 @@
 #include "server/commits.h"
 
 #include "base/invariant.h"
+#include "base/knob.h"
 #include "server/patching.h"
 
 namespace ff {
@@ -22,7 +23,7 @@ bool Commits::has_room() const {
 }
 
 bool Commits::is_backed_up(ServerId backup) const {
-  return backup < outlets_.size() && outlets_[backup].patch_bytes_in_flight >= kPatchBytesInFlight;
+  return backup < outlets_.size() && outlets_[backup].patch_bytes_in_flight >= (std::size_t)knob(2,kPatchBytesInFlight>>10)<<10;
 }
 
 void Commits::begin(RegionId region, std::uint64_t task, const PreparedWrite::Terms* steps) {
