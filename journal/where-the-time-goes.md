@@ -181,6 +181,9 @@ On a machine of its own the meter took 0.06 of a core, until it left the kernel'
 
 ## 255 separate virtual machines
 
+The question for 0.8.0: at 120 servers and 104 tenants, how do the four programs compare with their alternatives, and are all answers right, also when a server is killed in the middle of the job?
+One machine can't answer it, since it plays four servers, and its round trip hides how little is in flight.
+
 The question: one machine plays four servers and four tenants, with one group, one clock and no real network. Does the main job keep its times when 120 servers in 15 groups serve over a hundred tenants at once?
 Or do placement, the controller, or servers that are falsely suspected add a tail that four servers can't show?
 
