@@ -87,7 +87,7 @@ Before the last change to polling, `auto` took 0.68, 0.79 and 0.79 of the time o
 **With 120 servers and 104 tenants on a slow network, the programs take 1.15 times as long as their alternatives, and training 2.5 times.**
 
 This is one run of each side of `machines.py` at commit 1acbd224, on 255 separate virtual machines, 30 of them flooders. Every link was held to 1.5 Gb/s, a round trip took 4 ms or more, and the machines' speeds differ.
-All tenants finished, and one began 16 s late. The flooders got 35% of their links, against 88% on the alternatives. [The journal](where-the-time-goes.md#255-separate-virtual-machines) says where the time goes.
+All tenants finished, and one began 16 s late. The flooders got 35% of their links, against 88% on the alternatives. [The journal](where-the-time-goes.md#255-separate-virtual-machines-in-070) says where the time goes.
 
 | seconds, of 26 tenants each | fairfetch: median, last | alternative: median, last | ratio of medians |
 |---|---|---|---|
@@ -202,7 +202,7 @@ These are virtual machines whose speeds differ, on a tunnelled network with roun
 
 | run | result |
 |---|---|
-| The main job on 255 machines: 120 servers, 104 tenants and 30 flooders, at 1.5 Gb/s | Every tenant finishes with right answers. The median times over the alternatives' are **2.49** for training, 1.15 for serving, 0.69 for the graph and 0.89 for columnar. The controller uses 3% of its link, and suspects a live server 25 times in five minutes, mostly for being slow. [Details](where-the-time-goes.md#255-separate-virtual-machines). |
+| The main job on 255 machines: 120 servers, 104 tenants and 30 flooders, at 1.5 Gb/s | Every tenant finishes with right answers. The median times over the alternatives' are **2.49** for training, 1.15 for serving, 0.69 for the graph and 0.89 for columnar. The controller uses 3% of its link, and suspects a live server 25 times in five minutes, mostly for being slow. [Details](where-the-time-goes.md#255-separate-virtual-machines-in-070). |
 | 2.5 times Tarnwell's daemons on 208 machines: 300 servers, 1,004 agents and three controllers | **Of 2,250 `put`s by one tenant at the same moment, 343 fail.** The last ends after 21 s. |
 | The promise check there, on 34 of the agents, with a kill, a pause and two partitions | In 9 million reads and writes no answer is wrong, no write is lost, and the cluster recovers. **0.1% of the recorded calls fail,** some with one server's fault or with none, so `failover`, `reattachment` and `paging` do not hold. [Details](map-traffic.md#1304-daemons-on-208-machines). |
 

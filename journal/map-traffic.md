@@ -61,7 +61,7 @@ It is now told to keep 5,000 to 6,000. That was not measured again. `docs/scale.
 
 The simulator has no TCP, no shared cores and no stalling machines.
 
-1. Does the job now finish at full size, and what does each suspicion then come from? 87 machines did not collapse, so no smaller cluster answers that. [It finishes](where-the-time-goes.md#255-separate-virtual-machines).
+1. Does the job now finish at full size, and what does each suspicion then come from? 87 machines did not collapse, so no smaller cluster answers that. [It finishes](where-the-time-goes.md#255-separate-virtual-machines-in-070).
 2. Do 1,300 daemons, 2.5 times Tarnwell's, start, attach their jobs and fail over with three controllers, and are clients' answers right under kills and partitions? 520 already overload one machine.
 
 ### 1,304 daemons on 208 machines

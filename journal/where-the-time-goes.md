@@ -184,6 +184,63 @@ On a machine of its own the meter took 0.06 of a core, until it left the kernel'
 The question for 0.8.0: at 120 servers and 104 tenants, how do the four programs compare with their alternatives, and are all answers right, also when a server is killed in the middle of the job?
 One machine can't answer it, since it plays four servers, and its round trip hides how little is in flight.
 
+**Every tenant finished and passed its check in all eight runs, the kill included. But the job is no faster than in 0.7.0: the geometric mean is 1.15, 1.16 and 1.07 of the alternatives', where the target is 0.5.** Training takes 2.2 times as long.
+
+The product is 858ac0f8, with the same layout, seeds and links of 1.5 Gb/s [as for 0.7.0](#255-separate-virtual-machines-in-070), but on other machines. The sides ran in turn, and each run on fairfetch had a fresh cluster, whose daemons stood idle during the alternatives' run before it.
+The least round trip was 2 ms, and the benchmark's own programs were built for AVX2. **The hosts withheld 14 to 15% of the servers' processor time in every run, and 45 to 63% of the worst server's.** The tunnels took a third of a core on each server.
+So this is far slower and noisier than Tarnwell's cluster, and a difference of a tenth between two runs means little.
+
+| median seconds of 26 tenants | fairfetch | alternative | ratio | in 0.7.0, once | the slowest tenant | on the alternative |
+|---|---|---|---|---|---|---|
+| training | 59.8, 54.4, 62.8 | 27.2, 26.4, 28.1 | **2.20, 2.06, 2.24** | 2.49 | 83, 106, 129 | 36, 61, 46 |
+| serving | 49.6, 51.4, 53.0 | 39.0, 37.8, 42.8 | **1.27, 1.36, 1.24** | 1.15 | 71, 126, 91 | 59, 73, 66 |
+| graph | 20.0, 19.8, 19.4 | 33.0, 32.8, 35.8 | 0.61, 0.60, 0.54 | 0.69 | 37, 36, 42 | 45, 58, 51 |
+| columnar | 25.7, 27.4, 22.7 | 25.1, 25.4, 25.8 | 1.03, 1.08, 0.88 | 0.89 | 61, 51, 67 | 48, 45, 53 |
+
+Serving is worse than in 0.7.0 in all three runs, and training and the graph are better. 0.7.0 was not run on these machines, so the code and the machines can't be told apart.
+Flooders stop after 70 s, so the slowest tenants ended with no flood.
+
+One more run came first, and took 50.0, 38.2, 20.5 and 23.2 s, which is a mean of 1.01. It is not comparable: its command reached the machines only 42 s before the start, so 46 tenants began up to 81 s late and had fewer rivals. Its answers were right too.
+
+| the second pair, up to the 90% | cores busy | link out, in | on the alternatives | one call, p50 and p99, ms | on the alternatives |
+|---|---|---|---|---|---|
+| servers | 47% | 27%, 10% | 36% busy; 45%, 9% | | |
+| flooders | 58% | 0%, 41% | 59% busy; 0%, 96% | | |
+| training | 14% | 12%, 10% | 27% busy; 57%, 46% | a step: **804, 3,976** | 333, 1,557, in the next lookup |
+| serving | 24% | 1%, 16% | 17% busy; 0%, 19% | 19.2, 118 | 16.3, 89 |
+| graph | 29% | 1%, 25% | 15% busy; 1%, 17% | | |
+| columnar | 25% | 0%, 17% | 27% busy; 0%, 21% | a scan: 147, 4,111 | 79, 4,465 |
+
+The controller made 106 to 127 maps in the first 70 s, and sent 250 to 420 MB. It suspected a live server 15, 19 and 18 times in a run, loading included: 41 times as slow, 9 on complaints and 2 for silence.
+
+### A server is killed
+
+One server was killed 8 s into a further run, and stayed dead. Its group was the one that had two tenants of each program. The map without it came 0.11 s later. **No call failed, every check passed, and no region lost a block.**
+No shard was degraded 39 s after the kill, which includes the repairs for seven other suspicions. One of those took a second server of the same group out for 0.08 s.
+
+| the group's two tenants | seconds | with no kill, in groups with two trainers: median and range | the longest call under way in the second after the kill | the median call before, and from 1 to 6 s after |
+|---|---|---|---|---|
+| training | 81.8, 81.6 | 55 (46 to 81) | **6.5 and 5.0 s** | 1.2 s, 4.3 s |
+| serving | 60.5, 61.0 | 54 (41 to 69) | 207 and 177 ms | 22 and 25 ms, 57 and 71 ms |
+| graph | 26.3, 28.5 | 22 (17 to 42) | not timed singly; its bytes halved for 2 s | |
+| columnar | 24.8, 29.4 | 25 (18 to 61) | 1.1 and 1.2 s, which is usual for a scan | 85 and 184 ms, 0.3 s |
+
+So training lost up to 27 s, serving 7, the graph 5 and columnar 2, against those medians. That is one kill, and placement alone moves a tenant as far: trainers on the same eight servers took 51 to 81 s in the other runs.
+The steps' stall is clear, though. It lasted for seconds after the failover, while the shards were being copied, and was not traced. All tenants' medians in that run were 70.3, 51.9, 22.2 and 24.8 s.
+
+Training's check is exact only for the steps that it takes in turn before the start. Of the timed steps, it shows a lost or doubled one in the rows that were used once. [The final check](final-check.md) covers the rest, on one machine.
+
+### What stands in the way at 120 servers
+
+1. **Trainers share their group's servers, and placement stacks them.** A trainer takes 40 s alone in its group, 55 s as one of two, 63 s of three and 91 s of four (medians of 15, 34, 21 and 8). Those of one group mostly end within a few seconds of each other.
+   That is the tail that 0.7.0 left untraced, together with slow machines. Placement evens out tenants and not their load, whereas the benchmark spreads each alternative evenly. But 26 trainers in 15 groups would still be mostly two to a group, so this is the tail and not the median.
+2. **The servers' threads wait for a core two to three times as long as they run,** though the cores are 47% busy: `ff-write` 0.12 + 0.24, `ff-bulk` 0.11 + 0.25, `ff-batch` 0.08 + 0.25. A step needs all eight servers and their backups, so it probably goes at the pace of the one whose host withholds most.
+3. **The window was the wrong guess,** or the smaller part. With [three times as much under way](wider-steps.md), the median step takes 804 ms where it took 817.
+   Ten machines, with four servers and one tenant of each program, showed the same. Training took 37.2 s on 0.7.0, 31.5 s with a draft of the wider window, and 23.7 s on the parameter server. Alone and with no flood it took 22.1 and 19.0 s. Each ran once.
+4. **Serving is bound by round trips** on both sides, and slows with the trainers beside it: 44 s beside one, 54 beside two and 64 beside three. With none it took 49, so that is not all.
+
+## 255 separate virtual machines, in 0.7.0
+
 The question: one machine plays four servers and four tenants, with one group, one clock and no real network. Does the main job keep its times when 120 servers in 15 groups serve over a hundred tenants at once?
 Or do placement, the controller, or servers that are falsely suspected add a tail that four servers can't show?
 
@@ -236,7 +293,7 @@ They stop after 70 s, so the last trainers ended with no flood.
 
 Of the last 25 suspicions, 16 were of slow machines, 6 came from complaints and 3 from silence. Most of what the controller still sends is checkups.
 
-### What stands in the way at that size
+### What stood in the way at that size
 
 1. **Training waits, with its link 23% full.** The parameter server fills 90% of it. A step takes 817 ms where its 5.2 MB need 28, and nothing that the meters watch is full, so too little is probably in flight for this round trip.
    A thread has 1 MiB of writes under way, and the servers' threads wait for a core twice as long as they run. Neither was traced, nor why a tenth of the trainers take twice the median's time.
