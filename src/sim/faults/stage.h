@@ -1,6 +1,8 @@
 // What the programs and the faults of one trial share.
 #pragma once
 
+#include <set>
+
 #include "checkers/row_history.h"
 #include "controller/sites.h"
 #include "sim/cluster.h"
@@ -93,6 +95,7 @@ struct Stage {
   Habits habits;
   // Whether a server may lose its data before the last such loss has been repaired.
   bool is_beyond_limits = false;
+  std::set<ServerId> crashed_servers;  // That have not started again.
   bool flips_bits = false;
   bool is_mendable = false;         // See kFirstMendableSeed.
   bool must_be_repaired = false;    // By now.
