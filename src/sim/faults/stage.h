@@ -1,8 +1,6 @@
 // What the programs and the faults of one trial share.
 #pragma once
 
-#include <set>
-
 #include "checkers/row_history.h"
 #include "controller/sites.h"
 #include "sim/cluster.h"
@@ -95,7 +93,6 @@ struct Stage {
   Habits habits;
   // Whether a server may lose its data before the last such loss has been repaired.
   bool is_beyond_limits = false;
-  std::set<ServerId> crashed_servers;  // That have not started again.
   bool flips_bits = false;
   bool is_mendable = false;         // See kFirstMendableSeed.
   bool must_be_repaired = false;    // By now.
