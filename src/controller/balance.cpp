@@ -50,7 +50,9 @@ class Balancer {
                  ServerId keeper) const {
     if (servers_[to].draining) return false;
     // Loads shift while a server empties, so evening them out meanwhile would move copies twice.
-    if (emptying_[servers_[from].group]) return servers_[from].draining;
+    if (emptying_[servers_[from].group]) {
+      return servers_[from].draining && !awaits_a_farther_server(to, from, keeper);
+    }
     const int closeness = placement_.domains().closeness(from, keeper);
     if (const int then = placement_.domains().closeness(to, keeper); then != closeness)
       return then < closeness && can_keep_promises(to);
@@ -71,6 +73,21 @@ class Balancer {
     return room.fullness_with(id, to) <= Room::kCrowded &&
            std::pair(placement_.band_load(id, to), placement_.load(to, 2)) <
                std::pair(placement_.band_load(id, from), placement_.load(from, 1));
+  }
+
+  // A drain brings no copies into one rack, or onto one host, while a server that would keep them
+  // apart may come back. That rack may have just died, and the move would then lose the shard.
+  bool awaits_a_farther_server(ServerId to, ServerId from, ServerId keeper) const {
+    const Domains& domains = placement_.domains();
+    const int closeness = domains.closeness(to, keeper);
+    if (closeness <= domains.closeness(from, keeper)) return false;
+    for (std::size_t id = 0; id < servers_.size(); ++id) {
+      const ServerEntry& server = servers_[id];
+      const bool may_return =
+          !server.takes_copies() && !server.forgotten && server.incarnation != 0;
+      if (may_return && !server.draining && domains.closeness(id, keeper) < closeness) return true;
+    }
+    return false;
   }
 
   // A host that is too small for a copy of everything takes only shards that have room to grow.

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "controller/capacity.h"
+#include "controller/forgetting.h"
+#include "controller/room.h"
 #include "sim/scripted_cluster.h"
 
 namespace ff::sim {
@@ -35,6 +37,40 @@ TEST(RackDrain, LosesNothingWhenTheOtherRackDies) {
       ASSERT_EQ(cluster.read(key).value, 7) << "after " << delay_ns << " ns";
     }
   }
+}
+
+// Servers 0 and 2 are one rack, and 1 and 3 the other.
+class DrainBesideAServerThatIsDown : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster_.servers[3].stop(true);
+    ASSERT_TRUE(cluster_.await([&] { return !cluster_.map().servers[3].up && !has_shards(3); }));
+    cluster_.control.edit([](ClusterMap& next) { next.servers[1].draining = true; });
+    cluster_.wait(5 * kSecond);
+    ASSERT_FALSE(has_shards_in_one_rack());
+  }
+  bool has_shards(ServerId id) {
+    return std::ranges::any_of(cluster_.map().shards,
+                               [&](const ShardConfig& shard) { return shard.has_role(id); });
+  }
+  bool has_shards_in_one_rack() {
+    const ClusterMap& map = cluster_.map();
+    return std::ranges::any_of(map.shards, std::bind_front(is_in_one_rack, std::cref(map)));
+  }
+
+  ScriptedCluster cluster_{{.servers = 4, .shards = 8, .racks = 2}};
+};
+
+TEST_F(DrainBesideAServerThatIsDown, KeepsCopiesApartAndEndsOnceThatIsBack) {
+  cluster_.servers[3].start(nullptr);
+  EXPECT_TRUE(cluster_.await([&] { return !has_shards(1); }));
+  EXPECT_FALSE(has_shards_in_one_rack());
+}
+
+TEST_F(DrainBesideAServerThatIsDown, EndsInOneRackOnceThatIsForgotten) {
+  cluster_.control.edit([](ClusterMap& next) { forget(next, 3); });
+  EXPECT_TRUE(cluster_.await([&] { return !has_shards(1); }));
+  EXPECT_TRUE(has_shards_in_one_rack());
 }
 
 }  // namespace
