@@ -1,4 +1,4 @@
-// Marks a test of a bug that the README lists, or of a broken assumption.
+// Marks a test of a bug that KNOWN_ISSUES.md lists, or of a broken assumption.
 #pragma once
 
 #include <gtest/gtest-spi.h>
