@@ -140,7 +140,10 @@ void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t
 void require_copies_to_stay_apart(const ClusterMap& map, ServerId server) {
   if (map.copies == 1) return;
   ClusterMap before{.servers = map.servers};
-  before.servers[server].draining = false;
+  ServerEntry& entry = before.servers[server];
+  entry.draining = false;
+  // If it is down, another drain may be waiting for it, and would then go on.
+  entry.up |= !entry.forgotten && std::ranges::any_of(before.servers, &ServerEntry::draining);
   const bool ends_on_one_host = spans_hosts(before) && !spans_hosts(map);
   if (!ends_on_one_host && (!spans_racks(before) || spans_racks(map))) return;
   fail(FF_INVALID,

@@ -67,6 +67,14 @@ TEST_F(DrainBesideAServerThatIsDown, KeepsCopiesApartAndEndsOnceThatIsBack) {
   EXPECT_FALSE(has_shards_in_one_rack());
 }
 
+TEST_F(DrainBesideAServerThatIsDown, IsNotLetGoOnByAPlainDrainOfThat) {
+  ClusterMap next = cluster_.map();
+  next.servers[3].draining = true;
+  EXPECT_THROW(require_copies_to_stay_apart(next, 3), Error);
+  next.servers[1].draining = false;
+  EXPECT_NO_THROW(require_copies_to_stay_apart(next, 3));
+}
+
 TEST_F(DrainBesideAServerThatIsDown, EndsInOneRackOnceThatIsForgotten) {
   cluster_.control.edit([](ClusterMap& next) { forget(next, 3); });
   EXPECT_TRUE(cluster_.await([&] { return !has_shards(1); }));
