@@ -70,7 +70,20 @@ A seed takes 0.105 CPU seconds, so 100,000 take 2.9 core-hours. These smaller ru
 | 242b06b4 | 1: 10,000. 600,000,000: 100. |
 | c5affe9c | 100,000,000: 1,000. 500,000,000: 500. 1,000,000,000: 2,000. 1,100,000,000: 500. 2,000,000,000: 3,000. 2,100,000,000: 500. |
 
-They are of 0.7.0's code. The run of 100,000 on the frozen code needs a machine of its own, and is not among them.
+They are of 0.7.0's code. The frozen code, 858ac0f8, then ran 144,000 seeds on a machine of its own, and **one failed**:
+
+| first seed | how many | failed |
+|---|---|---|
+| 1 | 100,000 | 0 |
+| 100,000,000 | 5,000 | 0 |
+| 500,000,000 | 4,000 | **1**: seed 500001992 |
+| 600,000,000 | 1,000 | 0 |
+| 1,000,000,000 | 10,000 | 0 |
+| 1,100,000,000 | 2,000 | 0 |
+| 2,000,000,000 | 20,000 | 0 |
+| 2,100,000,000 | 2,000 | 0 |
+
+That was [a real loss in a drain](bugs/a-drain-moved-shards-into-a-lost-rack.md), which 0.7.0 has too, and it is fixed. The whole sweep was not repeated after the fix. [One process for each core](figures-of-0.8.0.md#what-was-not-measured-and-why) runs seeds over three times as fast as one process for all.
 
 ## Saved clusters
 

@@ -4,6 +4,57 @@ Repeat this before choosing what to speed up, and after each big change. [The pr
 
 ## One machine
 
+858ac0f8, real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The runs alternated with 0.7.0's, and [all their figures](figures-of-0.8.0.md#the-main-job) are kept.
+The first table has all three. The others are of the second, in which the host withheld 4 core-seconds.
+
+| seconds | fairfetch | alternative | all data local, once | the link's limit | the cores' limit | median over the limit | 0.7.0, in turn |
+|---|---|---|---|---|---|---|---|
+| training | 11.7, 11.9, 11.6 | 10.4, 9.4, 9.5 | 2.3 | **2.5** | 2.1 | 4.7 | 5.2 |
+| serving | 8.9, 8.5, 8.2 | 11.4, 11.5, 11.4 | 2.2 | **2.9** | 1.9 | 2.9 | 3.0 |
+| graph | 6.4, 5.0, 5.1 | 10.6, 10.5, 10.2 | 2.9 | **1.9** | **1.9** | 2.7 | 2.6 |
+| columnar | 9.2, 8.5, 8.2 | 11.3, 11.2, 11.4 | 3.9 | 1.3 | **2.9** | 2.9 | 2.9 |
+
+The limits are those of [0.7.0](#one-machine-in-070), since the programs are the same. **No program is within twice its limit.**
+
+| phase | seconds inside | with no flood | on the alternative | one call, p50 and p99, ms | on the alternative |
+|---|---|---|---|---|---|
+| **training** | 11.6 | 9.1 | 9.3 | | |
+| forward | 0.5 | 0.5 | 2.5 | 6, 77 | 36, 171 |
+| backward | 0.9 | 0.9 | 6.6, with its step | 15, 28 | 113, 155 |
+| step | **10.0** | 7.6 | | 158, 261 | |
+| **serving** | 8.3 | 7.8 | 11.2 | 3.2, 14 | 3.7, 22 |
+| **graph** | 4.9 | 4.7 | 10.5 | | |
+| sampling | **3.1** | 2.9 | 4.0 | | |
+| walks | 0.9 | 0.9 | 5.5 | | |
+| BFS and PageRank | 0.9 | 0.9 | 1.1 | | |
+| **columnar** | 8.5 | 8.1 | 11.2 | | |
+| scans | **4.2** | 3.8 | 6.0 | 87, 630 | 52, 1,135 |
+| joins | 2.3 | 2.4 | 2.9 | 179, 337 | 171, 512 |
+| point queries | 1.0 | 1.0 | 1.0 | 54, 83 | 57, 99 |
+| written results | 1.0 | 1.0 | 1.3 | 171, 196 | 223, 256 |
+
+**There is no tail.** In every run the last process ended within 5% of the median one.
+
+| up to the 90% | cores busy | link out, in | held back by a server's cores, in runs 1, 2, 3 | by its own | cores that each thread used + waited for |
+|---|---|---|---|---|---|
+| servers | 87% | 70%, 19% | | 55%, 70%, 72% | `ff-write` 0.67 + 0.23, `ff-bulk` 0.45 + 0.35, `ff-batch` 0.45 + **0.49**, `ff-demand` 0.07 + 0.05 |
+| training | 37% | 30%, 24% | 78%, 84%, 96% | 0% | the program 0.92 + 0.48, the agent 0.52 + 0.31 |
+| serving | 68% | 2%, 37% | 79%, 81%, 100% | 0% | the program 2.28 + 0.52, the agent 0.42 + 0.18 |
+| graph | 64% | 1%, 45% | 50%, 77%, 82% | 7%, 14%, 18% | the program 1.65 + 0.52, the agent 0.46 + 0.10 |
+| columnar | 70% | 0%, 23% | 72%, 73%, 66% | 7%, 13%, 34% | the engines 2.00 + 2.01, the mount 0.55 + **2.86**, the agent 0.24 + 0.19 |
+
+The alternatives were held back by full links for 81 to 100% of their time.
+
+### What stands in the way now
+
+1. **The servers' two cores, more than before.** They are 87% busy, against 83% in 0.7.0's second run, and take 81 CPU seconds, against the alternatives' 28.
+2. **Training's gain was taken from the others.** With [more of a step under way](wider-steps.md), `ff-write` runs 0.67 of a core in place of 0.59. `ff-batch` waits 0.49 in place of 0.38, and the flooder gets 15% less. So the mean has not moved. That is read from the meters, and the changes were not timed apart here.
+3. **Training's step** is 86% of its time. With no flood it takes a quarter less, and training is then level with the parameter server. Only a cheaper step gains without a loss elsewhere.
+4. **Serving's own work** fell from 21 CPU seconds to 19, and its time did not, since it waits for the servers.
+5. **Almost nothing is prefetched:** a tenth of the graph's bytes, and none of the others'.
+
+## One machine, in 0.7.0
+
 b87e8f67, real processes, 32 idle cores of an AMD EPYC, four servers, links of 4 Gb/s, the flooder, seed 2027. The runs alternated with 0.6.0's. The first table has all three.
 The others are of the second, which was **the slowest**: the host withheld 27 core-seconds. Only the parts of time were kept from the other two.
 
