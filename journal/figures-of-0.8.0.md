@@ -171,3 +171,15 @@ In one run of `control_load 120 400 900 3 1`, 900 jobs attached and created a re
 Time ran out before the main job at 2 and 8 Gb/s, c89baa11, d7bd88e0 over loopback, most repeats of the drills, and the simulated Tarnwell.
 The cause was a wrong guess about `sim_seeds`. It starts a thread for each core, but kept only about 9 of 32 busy, so two sweeps of 50,000 seeds were stopped after 7 and 10 minutes with no result. I did not find what its threads wait for.
 As 32 processes, each confined to one core with `taskset`, all 100,000 seeds took 5 minutes. [The release's check](release-check.md#the-simulator) has the counts.
+
+## Three drills in turn with 0.7.0
+
+The single `shrink kill` above broke p99, so was that a regression? These are three more runs of 032c6b57, in turn with c5affe9c, at `--length 0.5` on 32 idle cores of an AMD EPYC. The host withheld under 0.7 core-seconds in each. No read was wrong.
+
+| drill | 0.7.0: p99 ratio | link, % | 0.8.0: p99 ratio | link, % |
+|---|---|---|---|---|
+| `shrink kill` | 1.48, 0.99, 1.23 | 95, 96, 95 | 0.95, 1.12, 1.04 | 94, **65**, 94 |
+| `flood plain` | 1.20, 1.23, 1.23 | 93, 93, 93 | 1.25, 1.14, 1.16 | 94, 93, 92 |
+| `flood demand` | 1.36, **1.60**, 1.45 | 91, 95, **89** | 1.39, 1.35, 1.33 | 94, **just under 90**, 97 |
+
+So p99 shows no regression. But in one run `shrink kill` chose 25 Gb/s in place of 12.5 and could not fill it. That has now happened twice with the new threads, and was not seen with the old.
