@@ -42,6 +42,17 @@ void scribble(ChannelTable& channels, FuzzedDataProvider& script) {
   }
 }
 
+std::size_t count_runs(std::span<const Access> accesses) {
+  std::size_t runs = accesses.size();
+  for (std::size_t at = 1; at < accesses.size(); ++at) {
+    BlockKey next = accesses[at - 1].key;
+    ++next.block;
+    if (accesses[at].key == next || accesses[at].key.bits() == accesses[at - 1].key.bits() + 1)
+      --runs;
+  }
+  return runs;
+}
+
 void serve(RingReader& reader, const ChannelTable& channels) {
   const bool had_request = reader.has_request();
   const auto request = reader.take_request();
@@ -56,7 +67,9 @@ void serve(RingReader& reader, const ChannelTable& channels) {
   }
   RingEvents events;
   if (!reader.take_events(kEventLimit, kNow, events)) return;
-  require(events.accesses.size() + events.hints.size() <= kEventLimit);
+  // An access that continues a run counts a quarter, and the last run is taken whole.
+  require(count_runs(events.accesses) + events.hints.size() <= kEventLimit);
+  require(events.accesses.size() + 4 * events.hints.size() < 4 * kEventLimit + kExtentBlocks);
   for (const Access& access : events.accesses) require(access.time >= 0 && access.time < 2 * kNow);
   reader.release_events();
 }
