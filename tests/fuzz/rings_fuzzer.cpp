@@ -67,9 +67,11 @@ void serve(RingReader& reader, const ChannelTable& channels) {
   }
   RingEvents events;
   if (!reader.take_events(kEventLimit, kNow, events)) return;
-  // An access that continues a run counts a quarter, and the last run is taken whole.
-  require(count_runs(events.accesses) + events.hints.size() <= kEventLimit);
-  require(events.accesses.size() + 4 * events.hints.size() < 4 * kEventLimit + kExtentBlocks);
+  // A run's first access counts twice, and each further one a quarter. The last is taken whole.
+  const std::size_t runs = count_runs(events.accesses);
+  const std::size_t others = events.hints.size() + events.passed.size() + events.withdrawn.size();
+  require(2 * runs + others <= kEventLimit + 1);
+  require(events.accesses.size() + 7 * runs + 4 * others < 4 * kEventLimit + 7 + kExtentBlocks);
   for (const Access& access : events.accesses) require(access.time >= 0 && access.time < 2 * kNow);
   reader.release_events();
 }
