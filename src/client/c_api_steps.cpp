@@ -27,11 +27,8 @@ ff::StepTerms known_terms(const ff_step& step, std::string_view table) {
   return ff::terms_of(step);
 }
 
-ff::StepTerms checked_terms(const ff_step& step) {
-  require(step.rows.region);
+void require_whole_rows(const ff_step& step, const ff::StepTerms& terms) {
   const ff::RegionHandle& table = *step.rows.region->handle;
-  table.check_writable();
-  const ff::StepTerms terms = known_terms(step, table.name);
   if (!terms.is_sound() || terms.row_bytes() != step.rows.row_bytes ||
       rows_span_blocks(table.info(), step.rows.first_byte, terms.row_bytes())) {
     fail(FF_INVALID,
@@ -39,7 +36,24 @@ ff::StepTerms checked_terms(const ff_step& step) {
          "block",
          step.rows.row_bytes, table.name);
   }
+}
+
+ff::StepTerms checked_terms(const ff_step& step) {
+  require(step.rows.region);
+  const ff::RegionHandle& table = *step.rows.region->handle;
+  table.check_writable();
+  const ff::StepTerms terms = known_terms(step, table.name);
+  require_whole_rows(step, terms);
   return terms;
+}
+
+// The ids may show that the region has grown, and only now has rows that span blocks.
+ff::RowPart checked_rows(const ff_step& step, const ff::StepTerms& terms, const ff_rows& first,
+                         bool needs_data) {
+  if (step.rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
+  const ff::RowPart rows = ff::checked_part(step.rows, first, needs_data);
+  require_whole_rows(step, terms);
+  return rows;
 }
 
 ff::StateLayout layout_of(const ff_step& step, const ff::StepTerms& terms) {
@@ -152,9 +166,8 @@ ff::RowWrite checked_write(const ff_step& step, const ff_rows& first, bool sets_
                            bool has_bags) {
   ff::StepTerms terms = checked_terms(step);
   terms.sets_state = sets_state ? ff::StepTerms::kStateAlone : 0;
-  if (step.rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
   ff::RowWrite write{step.rows.region->handle,
-                     ff::checked_part(step.rows, first, /*needs_data=*/!has_bags),
+                     checked_rows(step, terms, first, /*needs_data=*/!has_bags),
                      static_cast<const std::byte*>(step.rows.data), ff::PatchOp::kStep, terms};
   check_distinct(write.ranges.ids, *write.region);
   if (!sets_state) check_numbers(step);
@@ -270,8 +283,7 @@ ff_status ff_get_states(const ff_step* step) {
     require(step);
     if (ff::keyed::has_keys(*step)) return ff::keyed::get_states(*step);
     const ff::StepTerms terms = checked_terms(*step);
-    if (step->rows.stops != nullptr) fail(FF_INVALID, "a step takes single rows, and no stops");
-    const ff::Numbers ids = ff::checked_part(step->rows, step->rows, /*needs_data=*/true).ids;
+    const ff::Numbers ids = checked_rows(*step, terms, step->rows, /*needs_data=*/true).ids;
     fit_state(*step, terms, step->state, ids);
     const std::uint64_t bytes = state_stride(terms);
     if (!step->state->handle->info().inline_states) {

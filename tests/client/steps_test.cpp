@@ -82,6 +82,24 @@ TEST_F(StepsTest, TheStateGrowsWithItsTable) {
   EXPECT_EQ(read(state), (Floats{32, 32, 16, 16}));
 }
 
+TEST_F(StepsTest, NothingIsWrittenIfAnothersGrowthHasMadeRowsSpanBlocks) {
+  constexpr std::size_t kColumns = 100;
+  constexpr std::size_t kWideBytes = kColumns * sizeof(float);
+  const fairfetch::Region table = job.create("table", {.size_bytes = 10 * kWideBytes});
+  fairfetch::Job other = attach(0, {.timeout_ms = 60'000});
+  const fairfetch::Region early = other.open("table");
+  ASSERT_EQ(ff_grow(table.get(), 40 * kWideBytes), FF_OK);
+  ids = {10, 25};
+  gradient.assign(3 * kColumns, 1);
+  const ff_step step{.rows = {early.get(), 0, kWideBytes, ids.data(), nullptr, 2, gradient.data()},
+                     .element = FF_FLOAT32,
+                     .rule = FF_SGD,
+                     .learning_rate = 1};
+  EXPECT_EQ(ff_step_rows(&step, 1), FF_INVALID);
+  ids = {10, 11, 25};
+  EXPECT_EQ(read({table.get(), 0, kWideBytes}), Floats(3 * kColumns));
+}
+
 TEST_F(StepsTest, NothingIsWrittenIfAnyPartIsWrong) {
   const fairfetch::Region table = make_table("table");
   const fairfetch::Region other = make_table("other");
