@@ -7,6 +7,7 @@
 #include <string>
 
 #include "bags.h"
+#include "base/thread_spare.h"
 #include "table.h"
 
 namespace {
@@ -54,7 +55,7 @@ struct Workspace {
   std::size_t needed_bytes = 0;
 };
 
-thread_local std::unique_ptr<Workspace> spare_workspace;
+using SpareWorkspace = ff::ThreadSpare<Workspace>;
 
 void require(bool holds, const char* otherwise) {
   if (!holds) throw std::invalid_argument(otherwise);
@@ -106,11 +107,11 @@ bool append(PyObject* list, PyObject* item) {
 
 class Lookup {
  public:
-  Lookup() : space_(spare_workspace ? std::move(spare_workspace) : std::make_unique<Workspace>()) {}
+  Lookup() : space_(SpareWorkspace::take()) {}
   Lookup(const Lookup&) = delete;
   Lookup& operator=(const Lookup&) = delete;
   ~Lookup() {
-    if (space_->needed_bytes <= kMostKeptBytes) spare_workspace = std::move(space_);
+    if (space_->needed_bytes <= kMostKeptBytes) SpareWorkspace::keep(std::move(space_));
   }
 
   // See _torch/pooling.py for the arguments. Gives `use()`, or None unless it can take each table

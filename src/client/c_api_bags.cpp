@@ -1,4 +1,5 @@
 // The C ABI's sums over bags of rows.
+#include "base/thread_spare.h"
 #include "client/c_api_rows.h"
 #include "client/checked_bags.h"
 #include "client/keyed/calls.h"
@@ -81,8 +82,6 @@ class Pooling {
   BagReading reading_;
 };
 
-thread_local std::unique_ptr<Pooling> spare_pooling;
-
 }  // namespace
 }  // namespace ff
 
@@ -92,13 +91,12 @@ ff_status ff_pool_rows(const ff_pooling* parts, size_t count) {
     ff::require(parts);
     if (ff::keyed::have_keys(parts, count)) return ff::keyed::pool_rows({parts, count});
     ff::Cursor& cursor = ff::begin_rows_call(parts->rows.region);
-    auto pooling = std::move(ff::spare_pooling);
-    if (!pooling) pooling = std::make_unique<ff::Pooling>();
+    auto pooling = ff::ThreadSpare<ff::Pooling>::take();
     const std::span given(parts, count);
     pooling->check(given);
     const ff_status status =
         pooling->pool_in_place(given, cursor) ? FF_OK : pooling->pool_copies(given);
-    if (pooling->is_worth_keeping()) ff::spare_pooling = std::move(pooling);
+    if (pooling->is_worth_keeping()) ff::ThreadSpare<ff::Pooling>::keep(std::move(pooling));
     return status;
   });
 }

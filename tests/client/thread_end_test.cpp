@@ -1,4 +1,5 @@
 // Calls that come while a thread or the process ends, and what an ended thread leaves behind.
+#include <bit>
 #include <csignal>
 #include <latch>
 #include <thread>
@@ -7,6 +8,7 @@
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
+#include "fairfetch/bags.h"
 
 namespace ff {
 namespace {
@@ -71,6 +73,15 @@ TIMED_TEST_F(ThreadEndTest, CallsAtExitTouchNoMemoryThatTheProgramWasGiven) {
     std::array<std::uint64_t, 2> words{};
     EXPECT_EQ(ff_gather(region.get(), offsets.data(), 2, 8, words.data()), FF_OK);
     EXPECT_THAT(words, testing::ElementsAre(1000, 1009));
+    const std::array<std::uint64_t, 2> ids{0, 9};
+    const std::array<std::uint32_t, 2> places{0, 1};
+    const std::array<std::uint32_t, 2> starts{0, 2};
+    std::array<double, kBlockBytes / sizeof(double)> sums{};
+    const ff_pooling bag{{region.get(), 0, kBlockBytes, ids.data(), nullptr, ids.size()},
+                         {places.data(), starts.data(), 1, sums.data(), kBlockBytes},
+                         FF_FLOAT64};
+    EXPECT_EQ(ff_pool_rows(&bag, 1), FF_OK);
+    EXPECT_EQ(sums[0], std::bit_cast<double>(words[0]) + std::bit_cast<double>(words[1]));
     EXPECT_EQ(ff_touch(region.get(), 256), FF_OUT_OF_RANGE);
     EXPECT_THAT(ff_last_error(), testing::HasSubstr("block 256 is out of range"));
   };

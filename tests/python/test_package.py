@@ -319,3 +319,8 @@ def test_workers_record_a_trace_each(table: fairfetch.Table, tmp_path: Path) -> 
         first.communicate(b"\n")
     assert '"vectors",11,' in (tmp_path / "t.csv").read_text()
     assert '"vectors",22,' in (tmp_path / "t.csv.2").read_text()
+
+
+@pytest.mark.parametrize("name", ["libfairfetch.so", "fairfetch/_rows.abi3.so"])
+def test_no_library_has_a_thread_local_that_is_destroyed_before_the_atexit_handlers(name):
+    assert "__cxa_thread_atexit" not in output("nm", "-D", FAIRFETCH.parents[1] / "lib" / name)
