@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any, Callable, Iterable, Optional, Union, cast
 import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
-from fairfetch._core.abi import BLOCK_SIZE, NUMPY_API, Rows, check
+from fairfetch._core.abi import BLOCK_SIZE, NUMPY_API, Place, Rows, check
 from fairfetch._core.elements import as_new_rows, as_rows, element_of
 from fairfetch._core.in_place import without_operators_in_place
 from fairfetch._core.layout import Layout, Shape, find_layout
@@ -425,7 +425,10 @@ def _is_slice(ids: object) -> bool:
 
 
 def gather(
-    lookups: Lookups, reading: int = 0, ends: Optional[list[int]] = None, will_change: bool = False
+    lookups: Lookups,
+    reading: Optional[Place] = None,
+    ends: Optional[list[int]] = None,
+    will_change: bool = False,
 ) -> list[NDArray[Any]]:
     """Given the place for an ff_reading, it only starts to fill the arrays."""
     pairs = tuple(lookups)

@@ -35,6 +35,14 @@ PyObject* new_reference(PyObject* object) {
   return object;
 }
 
+// Null if the call raises.
+ff_reading** place_for(PyObject* arrays, PyObject* place) {
+  PyObject* address = PyObject_CallFunctionObjArgs(place, arrays, nullptr);
+  void* const found = address != nullptr ? PyLong_AsVoidPtr(address) : nullptr;
+  Py_DecRef(address);
+  return static_cast<ff_reading**>(found);
+}
+
 // The parts of a read of many tables.
 struct Lookups {
   // The array for a (table, ids), or None if it can't be taken as it is.
@@ -141,18 +149,17 @@ PyObject* ranges(PyObject* self, PyObject* arguments) {
   });
 }
 
-// _gather(pairs, reading, ends, will_change) gives a list of arrays, or None unless it can take
-// each (table, ids) as it is. If `reading` is the place for an ff_reading, and not 0, it only
-// starts to fill them. Unless `ends` is None, that list gets what to give each table's _confirm
-// afterwards.
+// _gather(pairs, place, ends, will_change) gives a list of arrays, or None unless it can take each
+// (table, ids) as it is. Unless `place` is None, it only starts to fill them, and `place(arrays)`
+// gives the place for the ff_reading. Unless `ends` is None, that list gets what to give each
+// table's _confirm afterwards.
 PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
   PyObject* pairs = nullptr;
-  unsigned long long place = 0;
+  PyObject* place = nullptr;
   PyObject* ends = nullptr;
   int will_change = 0;
-  if (PyArg_ParseTuple(arguments, "O!KOp", &PyTuple_Type, &pairs, &place, &ends, &will_change) == 0)
+  if (PyArg_ParseTuple(arguments, "O!OOp", &PyTuple_Type, &pairs, &place, &ends, &will_change) == 0)
     return nullptr;
-  auto** reading = reinterpret_cast<ff_reading**>(place);
   return with_reference(PyList_New(0), [&](PyObject* handles) {
     return with_reference(PyList_New(PyTuple_Size(pairs)), [&](PyObject* arrays) -> PyObject* {
       Lookups lookups{handles};
@@ -163,6 +170,8 @@ PyObject* gather(PyObject* /*nothing*/, PyObject* arguments) {
         if (!lookups.add_last_end(ends)) return nullptr;
       }
       if (lookups.last_table == nullptr) return new_reference(arrays);
+      ff_reading** reading = nullptr;
+      if (place != Py_None && (reading = place_for(arrays, place)) == nullptr) return nullptr;
       lookups.will_change.assign(will_change * lookups.parts.size(), 1);
       const bool succeeded =
           succeeds_without_gil(*lookups.last_table, [&] { return lookups.read(reading); });

@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures as futures
 import gc
 import time
+import weakref
 
 import fairfetch
 import numpy as np
@@ -185,6 +186,21 @@ def test_a_future_outlasts_its_job_and_may_be_dropped(stored):
     del table, brief
     gc.collect()
     assert_same(future.result(), ARRAYS["wide"][ids])
+
+
+def test_a_read_that_is_interrupted_as_it_starts_keeps_its_array(stored, monkeypatch):
+    def interrupted(*arguments):
+        arrays.extend(map(weakref.ref, gather(*arguments)))
+        raise KeyboardInterrupt
+
+    arrays, gather = [], fairfetch.table.gather
+    monkeypatch.setattr(fairfetch.table, "gather", interrupted)
+    with pytest.raises(KeyboardInterrupt) as caught:  # Its traceback keeps the read going.
+        stored[0][0].take_async(np.arange(0, 50_000, 7))
+    assert arrays[0]() is not None
+    del caught
+    gc.collect()
+    assert arrays[0]() is None
 
 
 @pytest.mark.timed

@@ -9,7 +9,9 @@ import math
 import os
 from ctypes import c_char_p, c_int, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Optional, TypedDict, Union, get_args
+from typing import (
+    TYPE_CHECKING, Any, Callable, Literal, NamedTuple, Optional, TypedDict, Union, get_args,
+)
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -18,6 +20,9 @@ BLOCK_SIZE = 4096
 
 Prefetch = Literal["auto", "off", "readahead", "leap", "leap64"]
 Directory = Union[str, "os.PathLike[str]", None]
+# Gives the place for an ff_reading, and keeps the arrays that it will fill until that is freed. So
+# no read can start first, and be left with freed arrays by a Ctrl-C.
+Place = Callable[[list[NDArray[Any]]], int]
 
 
 class Status(enum.IntEnum):

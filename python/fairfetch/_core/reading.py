@@ -9,7 +9,7 @@ from typing import Any, Callable, Optional
 
 from numpy.typing import NDArray
 
-from fairfetch._core.abi import Error, Owner, check, lib
+from fairfetch._core.abi import Error, Owner, Place, check, lib
 
 _PENDING = 1  # An ff_status.
 _FREE = ctypes.cast(lib.ff_reading_free, ctypes.c_void_p).value
@@ -24,15 +24,20 @@ class Reading(Future[Any]):
     def __init__(
         self,
         handles: list[object],
-        start: Callable[[int], list[NDArray[Any]]],
+        start: Callable[[Place], list[NDArray[Any]]],
         result: Callable[[list[NDArray[Any]]], Any],
     ) -> None:
-        """`start` is given the place for an ff_reading, and returns the arrays that it fills."""
+        """`start` returns the arrays that it has begun to fill."""
         super().__init__()
         needed = list(handles)  # Until the reading is freed.
-        self._owner: Optional[Owner] = Owner(_FREE, needed)
-        self._arrays = start(self._owner.place())
-        needed += self._arrays
+        owner = Owner(_FREE, needed)
+
+        def place(arrays: list[NDArray[Any]]) -> int:
+            needed.extend(arrays)
+            return owner.place()
+
+        self._owner: Optional[Owner] = owner
+        self._arrays = start(place)
         self._make_result: Optional[Callable[[list[NDArray[Any]]], Any]] = result
         self._is_awaited = False
         self.set_running_or_notify_cancel()

@@ -15,7 +15,7 @@ from typing import Any, Callable, Generic, Iterator, Mapping, NamedTuple, Option
 
 from numpy.typing import NDArray
 
-from fairfetch._core.abi import Error, RowsPart, check, lib
+from fairfetch._core.abi import Error, Place, RowsPart, check, lib
 from fairfetch._core.reading import Reading
 from fairfetch._lookahead.buffers import Buffers
 from fairfetch._lookahead.row_plans import Lookup, Planner, is_worth_planning
@@ -74,9 +74,10 @@ def _start_reading(slices: tuple[_Slice, ...]) -> Reading:
         part.row_bytes, part.count = lookup.table._row_bytes, len(ids)
         part.ids, part.data = ids.ctypes.data, rows.ctypes.data
 
-    def start(place: int) -> list[NDArray[Any]]:
-        check(lib.ff_read_rows_start(ctypes.byref(parts), len(parts), place))
-        return [each.rows for each in slices]
+    def start(place: Place) -> list[NDArray[Any]]:
+        arrays = [each.rows for each in slices]
+        check(lib.ff_read_rows_start(ctypes.byref(parts), len(parts), place(arrays)))
+        return arrays
 
     return Reading(list(handles), start, len)
 
