@@ -27,6 +27,7 @@ def main() -> None:
         graph = fairfetch.Graph(
             job.store("indptr", np.arange(VERTICES + 1) * DEGREE, replace=True),
             job.store("indices", neighbours.ravel(), replace=True),
+            by_destination=True,  # A vertex's neighbours send it messages.
         )
         store = fairfetch.pyg.FeatureStore(
             {"x": job.store("features", features, replace=True), "y": community}
@@ -42,7 +43,8 @@ def main() -> None:
             torch.nn.functional.cross_entropy(scores, labels).backward()
             optimizer.step()
         print(f"accuracy {(scores.argmax(1) == labels).float().mean():.3f}")
-        print("a walk:", *graph.walk([0], steps=5, rng=0)[0])
+        along_lists = fairfetch.Graph(graph.indptr, graph.indices)
+        print("a walk:", *along_lists.walk([0], steps=5, rng=0)[0])
 
 
 if __name__ == "__main__":

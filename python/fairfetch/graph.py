@@ -10,10 +10,12 @@ from numpy.typing import ArrayLike, NDArray
 
 from fairfetch._core.abi import unsigned
 from fairfetch._core.layout import Layout
+from fairfetch._core.values import require_places
 from fairfetch._graphs import stored_graph as _stored_graph
 from fairfetch._graphs.csr import Csr, windows
 from fairfetch._graphs.graph_build import Progress, build, chunks_of
 from fairfetch._graphs.summaries import Summaries
+from fairfetch._graphs.symmetry import is_symmetric
 from fairfetch._graphs.weight_sketch import Sketcher
 from fairfetch._tables.kernels import Ids, Rows, checked_ids, number_ids
 from fairfetch.job import Job
@@ -41,6 +43,7 @@ class Sample(NamedTuple):
 
 
 def _require_axis(name: str, rows: Rows, kinds: str, what: str) -> None:
+    require_places(rows, name)
     if not isinstance(getattr(rows, "dtype", None), np.dtype):
         raise TypeError(f"{name} must be a table or an ndarray, not a {type(rows).__name__}")
     if len(rows.shape) != 1 or rows.dtype.kind not in kinds or rows.dtype.itemsize > 8:
@@ -80,6 +83,10 @@ class Graph:
     same `rng`, which is a seed or a NumPy generator, gives the same result wherever the arrays lie,
     and for any number of threads.
 
+    A vertex's neighbours are the targets of its edges. With `by_destination` they are the sources
+    of the edges that lead to it, as PyG's loaders need. Those refuse a directed graph without it,
+    and `walk` refuses one with it.
+
     Each call goes by the arrays' present values. So one with weights, p or q first reads through
     those that could have changed, which is all but sealed tables. With `copy` the graph takes
     read-only copies of its ndarrays, and so saves that pass over them.
@@ -100,9 +107,7 @@ class Graph:
     _checked_counts: Optional[tuple[int, int]] = None
     _least_targets = 0  # For edges that lead to nodes of another type.
     _has_lost_order = False  # Whether `from_edges` moved edges from where they were given.
-    _name_by_source: Optional[str] = None  # Its name, if `from_edges` built it.
     _edge_ids: Optional[Rows] = None  # Each edge's column, if `from_edge_index` built it.
-    _is_undirected = False  # Whether its build found each edge both ways.
 
     def __init__(
         self,
@@ -112,7 +117,9 @@ class Graph:
         *,
         threads: int = 1,
         copy: bool = False,
+        by_destination: bool = False,
     ) -> None:
+        self.by_destination = bool(by_destination)
         self._summaries, self._sketcher, self.threads = Summaries(), Sketcher(), threads
         if copy:
             indptr, indices = map(self._summaries.frozen, (indptr, indices))
@@ -123,6 +130,7 @@ class Graph:
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         of_release_0_2 = {"weights": None, "threads": 1, "_summaries": Summaries()}
+        self.by_destination = state.get("_edge_ids") is not None
         self.__dict__.update(of_release_0_2 | state, _sketcher=Sketcher())
 
     @property
@@ -162,7 +170,7 @@ class Graph:
         highest that has an edge is the last. Weights are stored as float32 if that holds them all
         exactly, and else as float64. A bad vertex or weight raises ValueError, which names its
         chunk and row. A chunk may be a list or an array of columns too, unless all are so short
-        that they could as well be two or three edges.
+        that they could as well be two or three edges. An iterator with no chunk is refused.
 
         A build that fails or is killed leaves nothing behind. Besides the cache and a chunk, it
         takes about 20 MB of local memory and under 1% of the edges' bytes, and for each edge up to
@@ -208,27 +216,40 @@ class Graph:
         header = _stored_graph.read_header(region)
         tables = _stored_graph.tables(region, header)
         graph = cls(tables["indptr"], tables["indices"], threads=threads)
-        graph._edge_ids, graph._is_undirected = tables.get("edge_ids"), header.is_undirected
-        if graph._edge_ids is None:
-            graph._name_by_source, graph._has_lost_order = region.name, not header.has_given_order
+        graph._edge_ids = tables.get("edge_ids")
+        graph.by_destination = graph._edge_ids is not None
+        graph._has_lost_order = not graph.by_destination and not header.has_given_order
         graph._summary("is sorted", graph.indices, lambda: True)
         if (marks := tables.get("marks")) is not None:
             # A local copy saves each draw a read, but must stay in proportion to the vertices.
             kept = marks[:] if len(marks) <= 2 * graph.vertex_count else marks
             graph.weights = tables["weights"]
             graph._summary("marks", graph.weights, lambda: kept)
+        if header.is_undirected is not None:
+            graph._is_undirected(known=header.is_undirected)
         return graph
 
     @classmethod
     def _between_types(cls, least_targets: int, *arrays: Rows, **options: Any) -> "Graph":
         graph = cls.__new__(cls)
         graph._least_targets = least_targets
-        cls.__init__(graph, *arrays, **options)
+        cls.__init__(graph, *arrays, by_destination=True, **options)
         return graph
 
     def _weighted(self, weights: Rows) -> "Graph":
         arrays = self.indptr, self.indices, weights
         return Graph._between_types(self._least_targets, *arrays, threads=self.threads, copy=True)
+
+    def _arrays(self) -> list[Rows]:
+        return [self.indptr, self.indices] + ([] if self.weights is None else [self.weights])
+
+    def _is_undirected(self, known: Optional[bool] = None) -> bool:
+        """Whether each edge is there both ways with the same weight. Finding out takes a pass."""
+        def find() -> bool:
+            self._check()
+            return is_symmetric(self.indptr, self.indices, self.weights) if known is None else known
+
+        return self._summaries.get("is undirected", self._arrays(), find, self.threads)
 
     def sample(
         self, seeds: ArrayLike, fanouts: Sequence[int], *, replace: bool = False, rng: Seed = None
@@ -278,16 +299,20 @@ class Graph:
         the next 2 to 8 need are kept within `local_bytes`. Rows are not copied or kept where that
         would cost more than it saves: for a table that fits in the cache, rows of under 64 bytes,
         batches of under 1 MiB, or a batch that shares under an eighth of its rows.
+
+        After an error the pass goes on with the next batch, or else raises RuntimeError from then
+        on. So it does in a child that was forked after its first batch.
         """
         # It brings in `logging`, whose fork hooks can swallow Ctrl-C.
         from fairfetch._graphs.batches import with_features
 
+        require_places(features, "features")
         if isinstance(features, (Table, np.ndarray)):
             raise TypeError("give a list of features, not one")
         own = np.random.default_rng(_seed(np.random.default_rng(rng)))  # The loop may use `rng`.
         fanouts = list(fanouts)
         samples = (self.sample(each, fanouts, replace=replace, rng=own) for each in seeds)
-        runs_ahead = not any(map(is_writable_table, (self.indptr, self.indices, self.weights)))
+        runs_ahead = not any(map(is_writable_table, self._arrays()))
         return with_features(samples, list(features), runs_ahead)
 
     def walk(
@@ -303,10 +328,10 @@ class Graph:
         table. A step takes time in proportion to its vertex's edges only if p or q makes nearly all
         of them very unlikely.
         """
-        if self._edge_ids is not None and not self._is_undirected:
+        if self.by_destination and not self._is_undirected():
             raise ValueError(
-                "from_edge_index has stored these directed edges by destination, so a walk would "
-                "follow them backwards: build the graph with from_edges"
+                "these directed edges are stored by destination, as from_edge_index does, so a "
+                "walk would follow them backwards: build the graph with from_edges"
             )
         vertices, steps = self._vertices(starts), unsigned("steps", steps, 31)
         p, q, seed = _bias("p", p), _bias("q", q), _seed(np.random.default_rng(rng))

@@ -48,6 +48,12 @@ def _deep_copy(batch: Batch) -> Batch:
         return copying.deepcopy(batch)
 
 
+def _raise_or_give(outcome: tuple[Any, list[Exception]]) -> Any:
+    if outcome[1]:
+        raise outcome[1].pop()
+    return outcome[0]
+
+
 class Lookahead(Generic[Batch]):
     """Gives the same batches, each once the rows of the `depth` batches after it are hinted.
 
@@ -122,7 +128,7 @@ class Lookahead(Generic[Batch]):
 
     def _copied(self, batches: Iterable[Batch]) -> Iterator[Batch]:
         if self._copies:
-            return (_deep_copy(each) for each in batches)
+            return map(_deep_copy, batches)
         return iter(batches)
 
     def _look_into(self, kind: Any) -> Iterator[Batch]:
@@ -144,10 +150,16 @@ class Lookahead(Generic[Batch]):
     def _read_ahead(
         self, source: Iterator[Item], batch_of: Callable[[Item], Any] = lambda batch: batch
     ) -> Iterator[Item]:
+        """It goes on after an error if the source does, which a generator could not."""
+        return map(_raise_or_give, self._outcomes(source, batch_of))
+
+    def _outcomes(
+        self, source: Iterator[Item], batch_of: Callable[[Item], Any]
+    ) -> Iterator[tuple[Any, list[Exception]]]:
         waiting: collections.deque[Item] = collections.deque()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
         is_first = True
-        while not failures:
+        while True:
             try:
                 waiting.append(next(source))
             except Exception as error:  # It comes in its turn, after the batches before it.
@@ -156,10 +168,11 @@ class Lookahead(Generic[Batch]):
                 self._hint(lambda: batch_of(waiting[-1]), is_first)
                 is_first = False
             while len(waiting) > (0 if failures else self._depth):
-                yield waiting.popleft()
-        if not isinstance(failures[0], StopIteration):
-            raise failures.pop()
-        failures.clear()
+                yield waiting.popleft(), []
+            if failures and isinstance(failures[0], StopIteration):
+                return failures.clear()
+            if failures:
+                yield None, failures
 
     def _hint(self, get_batch: Callable[[], Any], is_first: bool) -> None:
         """The first batch shows a mistake in `targets`. The loop may yet fill or skip any other."""

@@ -3,21 +3,25 @@
 import contextvars
 import copy
 import functools
-from typing import Any, Callable, Iterator, Optional, Union
+from typing import Any, Callable, Generator, Iterator, Optional, Union
 
 import torch
 from torch.utils.data import DataLoader
 from torch_geometric import data, loader
 from torch_geometric.data.storage import N_KEYS
 
+from fairfetch._core.values import require_places
+from fairfetch._lookahead.data_loaders import has_fixed_order, with_own_generator
+from fairfetch._lookahead.passes import Pass
 from fairfetch._lookahead.row_stream import Batch, Found, RowStream
 from fairfetch._lookahead.staging import in_background
-from fairfetch._pyg.pyg_features import FeatureStore, Key, label, names_edges, names_nodes
+from fairfetch._pyg.pyg_features import FeatureStore, Key, as_numpy, label, names_edges, names_nodes
 from fairfetch._pyg.pyg_graphs import (
     EdgeType, Fanouts, GraphStore, NeighborSampler, generator, pass_rng, require_given_order,
     stores_of,
 )
 from fairfetch.graph import Graph
+from fairfetch.table import is_writable_table
 
 __all__ = ["FeatureStore", "GraphStore", "LinkNeighborLoader", "NeighborLoader", "NeighborSampler"]
 
@@ -41,6 +45,16 @@ def _is_edge_type(given: Any) -> bool:
     return isinstance(given, (tuple, list)) and bool(given) and isinstance(given[0], str)
 
 
+def _inputs(given: Any, what: str) -> torch.Tensor:
+    """The loader keeps these for all its passes, and would miss the writes to a table."""
+    parts = given if isinstance(given, (tuple, list)) else [given]
+    if any(map(is_writable_table, parts)):
+        raise TypeError(f"{what} can't be a writable table: give table[:], or a sealed table")
+    if getattr(given, "ndim", 1) > 1:
+        require_places(given, what)
+    return torch.as_tensor(given if isinstance(given, torch.Tensor) else as_numpy(given))
+
+
 class _GraphFeatures:
     """Knows which of a store's features are a graph's nodes', and which its edges'."""
 
@@ -51,6 +65,7 @@ class _GraphFeatures:
     def follow(self, relations: dict[EdgeType, Any]) -> None:
         self._graphs = {each: relation.graph for each, relation in relations.items()}
         self.is_typed = None not in self._graphs
+        self._known: Optional[tuple[dict[Key, Any], dict[Key, bool]]] = None
         self._classify()  # Refuses a store that doesn't fit.
 
     def _is_of_edges(self, key: Key) -> bool:
@@ -87,10 +102,15 @@ class _GraphFeatures:
         return True
 
     def _classify(self) -> dict[Key, bool]:
-        """Whether each feature is of edges."""
+        """Whether each feature is of edges. It holds for a pass, though tables may grow."""
+        present = dict(self.store._features)
+        if (known := self._known) is not None and known[0].keys() == present.keys():
+            if all(known[0][key] is rows for key, rows in present.items()):
+                return known[1]
         found = self._sort_out()
         for key in filter(found.get, found):
             require_given_order(self._graphs[key[0] if self.is_typed else None], label(key))
+        self._known = present, found
         return found
 
     def _sort_out(self) -> dict[Key, bool]:
@@ -160,6 +180,7 @@ def reads_writable_tables(batches: Any) -> bool:
 class _ReadingAhead:
     """What the two loaders add to PyG's. Only what no write can change is read ahead."""
 
+    batch_sampler: Any
     num_workers: int
     persistent_workers: bool
     transform_sampler_output: Any
@@ -221,7 +242,9 @@ class _ReadingAhead:
         return batch if self._transform is None else self._transform(batch)
 
     def _may_sample_ahead(self) -> bool:
-        return not self._sampler._has_writable_tables()
+        """A sampler of the program's own may follow the loop, or share its generator."""
+        is_apart = self.num_workers > 0 or has_fixed_order(self.batch_sampler)
+        return is_apart and not self._sampler._has_writable_tables()
 
     def _begin_pass(self) -> None:
         self._sampler.rng = None
@@ -236,10 +259,13 @@ class _ReadingAhead:
             twin.collate_fn = functools.partial(type(twin).collate_fn, twin)
             return iter(DataLoader.__iter__(twin))
         if self.persistent_workers:
-            read_there = self._features.store._features if self.filter_per_worker else {}
-            self._sampler._on_local_change(self._dismiss_workers, read_there)
-        batches: Iterator[data.Data] = super().__iter__()  # type: ignore[misc]
-        return batches if self.filter_per_worker else self._with_features(batches)
+            store = self._features.store
+            self._sampler._on_local_change(self._dismiss_workers, store, self.filter_per_worker)
+        twin = self
+        if self.num_workers == 0:
+            twin = _changed(self, batch_sampler=with_own_generator(self.batch_sampler))
+        batches: Iterator[data.Data] = super(_ReadingAhead, twin).__iter__()  # type: ignore[misc]
+        return batches if self.filter_per_worker else Pass(self._ahead(batches), self.filter_fn)
 
     def _plan(self, stream: RowStream, sample: Any) -> Batch[Any]:
         if self.transform_sampler_output is not None:  # It may choose other nodes.
@@ -247,7 +273,7 @@ class _ReadingAhead:
         wanted = self._features.ids(sample.node, sample.edge)
         return stream.plan(sample, self._features.store._lookups(wanted))
 
-    def _with_features(self, batches: Any) -> Iterator[data.Data]:
+    def _ahead(self, batches: Any) -> Generator[tuple[Any, Found], None, None]:
         """Holds on to `batches`, whose end would stop the workers."""
         stream = RowStream()
         samples: Iterator[Any] = map(functools.partial(self._plan, stream), batches.iterator)
@@ -255,8 +281,7 @@ class _ReadingAhead:
             context = contextvars.copy_context()
             context.run(pass_rng.set, generator())  # The thread must not race for the model's.
             samples = in_background(iter(functools.partial(context.run, next, samples), None))
-        for sample, ready in stream.rows_of(samples):
-            yield self.filter_fn(sample, ready)
+        yield from stream.rows_of(samples)
 
 
 class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
@@ -266,14 +291,16 @@ class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
     `weight_attr` names the edges' feature to draw them by. Workers, or else a thread, sample ahead,
     and coming batches' features are read meanwhile, or copied from earlier batches. With
     `filter_per_worker` the workers read those instead. But writable tables, be they features, edges
-    or weights, are read by the loop's own thread in the batch's turn. torch.manual_seed fixes the
-    samples.
+    or weights, are read by the loop's own thread in the batch's turn. With no workers, so is all of
+    a batch unless the sampler is PyTorch's sequential, random, weighted or distributed one.
+    torch.manual_seed fixes the samples. After an error a pass goes on with the next batch, or else
+    raises RuntimeError from then on.
 
-    `time_attr`, `disjoint` and `subgraph_type` are refused. So is a graph from `from_edges` that is
-    directed, has edge features, or was built by release 0.4.0, since its edges would be reversed.
-    If that is what you want, pass Graph(graph.indptr, graph.indices, graph.weights). Only
-    `from_edge_index` keeps the edges' order: for any other graph, `e_id` and the edges' features
-    follow `graph.indices`.
+    `time_attr`, `disjoint` and `subgraph_type` are refused, as are writable tables of seeds, links
+    or labels. So is a graph whose edges could come reversed. It must be from `from_edge_index`, be
+    a Graph with `by_destination=True`, or be undirected with no writable table and no edge
+    features. Only `from_edge_index` keeps the edges' order: for any other graph, `e_id` and the
+    edges' features follow `graph.indices`.
 
     `x` and `y` are the nodes' features. If a graph with no types has as many nodes as edges, the
     name of any other must begin with "node_" or "edge_". With no `input_nodes`, a pass has all
@@ -324,7 +351,7 @@ class NeighborLoader(_ReadingAhead, loader.NodeLoader):  # type: ignore[misc]
         self.node_sampler._check_seeds(are_typed)
         node_type, ids = given if are_typed else (None, given)
         self._has_all_nodes = ids is None
-        ids = torch.arange(self._count_all(node_type)) if ids is None else torch.as_tensor(ids)
+        ids = torch.arange(self._count_all(node_type)) if ids is None else _inputs(ids, "seeds")
         return (node_type, ids) if are_typed else ids
 
     def _count_all(self, node_type: Optional[str]) -> int:
@@ -381,7 +408,7 @@ class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc
         self.link_sampler = NeighborSampler(edges, num_neighbors, replace)
         self._follow_stores()
         edge_type, links = self._links(edge_label_index, has_labels=edge_label is not None)
-        labels = None if edge_label is None else torch.as_tensor(edge_label)
+        labels = None if edge_label is None else _inputs(edge_label, "edge_label")
         if labels is not None and len(labels) != links.shape[1]:
             raise ValueError(f"got {len(labels)} labels for {links.shape[1]} links")
         super().__init__(
@@ -414,7 +441,7 @@ class LinkNeighborLoader(_ReadingAhead, loader.LinkLoader):  # type: ignore[misc
             raise ValueError(f"the graph has no edges {edge_type}, only {list(relations)}")
         if links is None and has_labels:
             require_given_order(relations[edge_type].graph, "edge_label")
-        links = relations[edge_type].edge_index() if links is None else torch.as_tensor(links)
+        links = relations[edge_type].edge_index() if links is None else _inputs(links, "links")
         if links.ndim != 2 or len(links) != 2 or links.is_floating_point():
             found = f"{links.dtype}{list(links.shape)}"
             raise TypeError(f"edge_label_index must be two rows of integers, not {found}")

@@ -71,6 +71,35 @@ def test_a_loader_with_no_workers_stays_in_step_with_the_loop(loader_of):
     ]
 
 
+@pytest.mark.parametrize("length", [12, 3])
+def test_a_loop_may_change_its_samplers_list(length):
+    def epoch(wrap):
+        torch.manual_seed(1)
+        chosen, seen = list(range(12)), []
+        for batch in wrap(data.DataLoader(range(99), 2, sampler=data.SubsetRandomSampler(chosen))):
+            seen.append(batch.tolist())
+            chosen[:] = range(len(seen), len(seen) + length)
+            chosen += range(12 - length)
+        return seen
+
+    target = Recorder()
+    assert epoch(lambda loader: fairfetch.Lookahead(loader, target)) == (plain := epoch(iter))
+    assert list(map(int, target.hints[0])) == plain[0] and len(target.hints) == len(plain)
+
+
+class Faulty(data.TensorDataset):
+    def __getitem__(self, index):
+        return 1 // (index != 4) * index
+
+
+@pytest.mark.parametrize("options", [{"reuses_memory": False}, {"copy": True}])
+def test_a_batch_that_fails_costs_only_itself(options):
+    batches, seen = iter(fairfetch.Lookahead(data.DataLoader(Faulty(IDS)), {}, **options)), []
+    with pytest.raises(ZeroDivisionError):
+        seen.extend(map(int, batches))
+    assert seen + [4, *map(int, batches)] == IDS.tolist()
+
+
 class Noisy(data.TensorDataset):
     def __getitem__(self, index):
         return (self.tensors[0][index] + torch.rand(()),)

@@ -34,7 +34,8 @@ def job() -> Iterator[fairfetch.Job]:
 @pytest.fixture(scope="module")
 def far(job: fairfetch.Job) -> Far:
     x, half = job.store("x", X.numpy()), job.store("half", as_array(X.bfloat16()))
-    graph = fairfetch.Graph(job.store("indptr", INDPTR), job.store("indices", INDICES))
+    lists = job.store("indptr", INDPTR), job.store("indices", INDICES)
+    graph = fairfetch.Graph(*lists, by_destination=True)
     return FeatureStore({"x": x, "half": half, "y": Y}), graph
 
 
@@ -124,7 +125,8 @@ def test_edges_have_their_own_features(job, far, node_type, edge_type, options):
 
 
 def test_names_decide_where_there_are_as_many_edges_as_nodes():
-    ring, rows = fairfetch.Graph(np.arange(4), np.array([1, 2, 0])), torch.arange(3)
+    ring = fairfetch.Graph(np.arange(4), np.array([1, 2, 0]), by_destination=True)
+    rows = torch.arange(3)
     store = FeatureStore(dict.fromkeys(["x", "y", "edge_time", "edge_label"], rows))
     (batch,) = NeighborLoader(store, ring, [1], [2])
     assert batch.x.tolist() == batch.y.tolist() == [2, 0]

@@ -1,5 +1,6 @@
 """The loader goes by present edges and weights, and never guesses what a feature's rows mean."""
 
+import functools
 import pickle
 
 import numpy as np
@@ -13,6 +14,7 @@ from fairfetch import Graph
 from fairfetch.pyg import FeatureStore, GraphStore, NeighborLoader, NeighborSampler
 
 RATES = "user", "rates", "film"
+by_destination = functools.partial(Graph, by_destination=True)
 
 
 @pytest.fixture
@@ -90,7 +92,7 @@ def test_a_built_graph_has_edge_features_only_in_an_order_that_is_known(job, edg
         graph, pairs = build(*chunks)
         with pytest.raises(ValueError, match=cause):
             check(graph, pairs)
-        check(Graph(graph.indptr, graph.indices), np.sort(pairs))
+        check(by_destination(graph.indptr, graph.indices), np.sort(pairs))
 
 
 @pytest.mark.parametrize("name", ["feat", "pos", "tf", "batch"])
@@ -143,7 +145,7 @@ def test_equal_edges_in_other_tables_take_the_place_of_the_old(job, weights):
 
 
 def test_a_pass_draws_by_weights_that_were_put_since():
-    graph = Graph(np.array([0, 2, 2, 2]), np.array([1, 2]))
+    graph = by_destination(np.array([0, 2, 2, 2]), np.array([1, 2]))
     store = FeatureStore({"edge_weight": np.array([1.0, 0.0])})
     loader = NeighborLoader(store, graph, [1], [0], weight_attr="edge_weight")
     store.put_tensor(np.array([0.0, 1.0]), None, "edge_weight", None)
@@ -198,7 +200,7 @@ def test_a_sampler_takes_no_weights_for_edges_that_were_moved(job):
 
 @pytest.mark.parametrize("is_copied", [False, True])
 def test_a_graph_store_loads_as_release_0_3_0_pickled_it(is_copied):
-    graph = Graph(np.array([0, 2, 2, 2]), np.array([1, 2]), np.array([0.0, 1.0]))
+    graph = by_destination(np.array([0, 2, 2, 2]), np.array([1, 2]), np.array([0.0, 1.0]))
     edges = edges_of(torch.tensor([[2], [0]]), "coo") if is_copied else GraphStore({None: graph})
     edges._relations[None] = edges._relation(None)._replace(originals=(3, 3))  # It was the size.
     del edges._summaries
@@ -221,7 +223,7 @@ def test_a_pass_has_the_edges_of_a_new_type():
 @pytest.mark.parametrize("index", [None, torch.arange(3)])
 def test_persistent_workers_read_the_present_features(writable, index):
     store = FeatureStore({"x": writable("old", np.zeros((3, 2)))})
-    graph = Graph(np.array([0, 2, 2, 2]), np.array([1, 2]))
+    graph = by_destination(np.array([0, 2, 2, 2]), np.array([1, 2]))
     workers = {"num_workers": 1, "persistent_workers": True, "multiprocessing_context": "fork"}
     loader = NeighborLoader(store, graph, [-1], [0], filter_per_worker=True, **workers)
     assert not list(loader)[0].x.any()
@@ -251,7 +253,7 @@ def test_pygs_sampler_gets_a_list_for_each_of_them(stores_with_lonely_films):
 
 @pytest.mark.parametrize("name", ["y", "node_rank"])
 def test_a_feature_that_names_nodes_is_never_read_by_edge(name):
-    graph = Graph(np.array([0, 2, 3]), np.array([0, 1, 0]))  # The third node is not in it.
+    graph = by_destination(np.array([0, 2, 3]), np.array([0, 1, 0]))  # The third node is not in it.
     (batch,) = NeighborLoader(FeatureStore({"x": np.eye(3), name: np.arange(3)}), graph, [-1], [1])
     assert batch[name].tolist() == [1, 0]
 

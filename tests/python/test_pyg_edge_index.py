@@ -117,13 +117,14 @@ def test_a_walk_never_follows_an_edge_index_backwards(job):
 def test_a_graph_by_source_is_refused_if_pyg_would_reverse_it(job, columns, features, is_reversed):
     Graph.from_edges(job, "by source", [columns], replace=True)
     graph, store = Graph.open(job, "by source"), FeatureStore(features)
-    list(NeighborLoader(store, Graph(graph.indptr, graph.indices, graph.weights), [-1]))
+    stated = Graph(graph.indptr, graph.indices, graph.weights, by_destination=True)
+    list(NeighborLoader(store, stated, [-1]))
     if not is_reversed:
         (batch,) = NeighborLoader(store, graph, [-1], batch_size=2)
         assert sorted(batch.n_id[batch.edge_index].T.tolist()) == [[0, 1], [1, 0]]
         return
     for make in NeighborLoader, LinkNeighborLoader:
-        with pytest.raises(ValueError, match="'by source' reversed.*from_edge_index"):
+        with pytest.raises(ValueError, match="edges reversed.*from_edge_index"):
             make(store, graph, [-1])
 
 

@@ -164,7 +164,7 @@ def test_edges_are_drawn_by_a_feature(stores):
 def test_nodes_beyond_a_built_graph_have_no_edges(far):
     with fairfetch.Job() as job:
         graph = fairfetch.Graph.from_edges(job, "sold", [([0, 0, 5], [1, 2, 3], [0, 1, 1])])
-        graph = fairfetch.Graph(graph.indptr, graph.indices, graph.weights)
+        graph = fairfetch.Graph(graph.indptr, graph.indices, graph.weights, by_destination=True)
         features = FeatureStore({("user", "x"): far(X["user"]), (SOLD, "weight"): graph.weights})
         (batch,) = NeighborLoader(features, GraphStore({SOLD: graph}), [2], "user", batch_size=300)
     assert batch["item"].n_id.tolist() == [2, 3] and batch[SOLD].weight.tolist() == [1, 1]

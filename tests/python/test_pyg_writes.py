@@ -11,7 +11,7 @@ from fairfetch.pyg import FeatureStore, GraphStore, NeighborSampler
 NODES, BATCHES = 32, 8
 SEEDS = torch.arange(NODES)
 LINKS = torch.stack([SEEDS, SEEDS])
-RING = fairfetch.Graph(np.arange(NODES + 1), np.roll(np.arange(NODES), 1))
+RING = fairfetch.Graph(np.arange(NODES + 1), np.roll(np.arange(NODES), 1), by_destination=True)
 
 
 @pytest.fixture
@@ -90,7 +90,7 @@ def changing_graph(job, kind):
     if kind == "weights":
         table = job.store("weights", np.ones(NODES * NODES), writable=True, replace=True)
         everyone = np.tile(np.arange(NODES), NODES)
-        graph = fairfetch.Graph(np.arange(NODES + 1) * NODES, everyone, table)
+        graph = fairfetch.Graph(np.arange(NODES + 1) * NODES, everyone, table, by_destination=True)
         return graph, lambda vertex: table.__setitem__(slice(None), (everyone == vertex) * 1.0)
     table, graph = job.store("sources", zeros, writable=True, replace=True), GraphStore()
     graph.put_edge_index((table, np.arange(NODES + (kind == "csc"))), None, kind)

@@ -91,6 +91,18 @@ def plain_array(source: ArrayLike) -> NDArray[Any]:
     return np.asarray(values)
 
 
+def has_labels(source: object) -> bool:
+    """Whether `source[ids]` may go by label and not by place, as it does in pandas."""
+    return hasattr(type(source), "iloc")
+
+
+def require_places(source: object, what: str) -> None:
+    if has_labels(source):
+        raise TypeError(
+            f"{what} can't be a {type(source).__name__}, which goes by its labels: give its .values"
+        )
+
+
 def _check_parts(parts: Sequence[Any], places: "ColumnPlaces") -> None:
     for part in parts:
         if type(part) in _NUMBERS:
@@ -175,7 +187,7 @@ def _column_names(source: Any) -> Sequence[object]:
 
 def _field_names(row: Any) -> Sequence[object]:
     """The labels of a pandas Series, if they are names, as those of a frame's row are."""
-    labels = row.index if hasattr(type(row), "iloc") else ()
+    labels = row.index if has_labels(row) else ()
     return list(labels) if all(isinstance(each, str) for each in labels) else ()
 
 

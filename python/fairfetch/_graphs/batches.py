@@ -4,9 +4,11 @@ from typing import TYPE_CHECKING, Any, Iterator
 
 from numpy.typing import NDArray
 
+from fairfetch._core.values import require_places
+from fairfetch._lookahead.passes import Pass
 from fairfetch._lookahead.row_stream import Batch, Found, RowStream
 from fairfetch._lookahead.staging import in_background
-from fairfetch._tables.kernels import Rows, checked_ids
+from fairfetch._tables.kernels import Ids, Rows
 from fairfetch.keyed import require_numbered
 from fairfetch.table import Table
 
@@ -19,18 +21,23 @@ def with_features(
 ) -> Iterator[tuple["Sample", list[NDArray[Any]]]]:
     for rows in features:
         require_numbered(rows, "a graph's features")
+        require_places(rows, "a graph's features")
     stream = RowStream()
 
     def plan(sample: "Sample") -> Batch["Sample"]:
-        tables = {at: rows for at, rows in enumerate(features) if isinstance(rows, Table)}
-        for table in tables.values():
-            checked_ids(sample.vertices, len(table), "vertex")
-        return stream.plan(sample, {at: (table, sample.vertices) for at, table in tables.items()})
+        """A table that lacks a row now is left to the batch's turn, by when it may have grown."""
+        end = sample.vertices.max(initial=-1) + 1
+        lookups: dict[int, tuple[Table, Ids]] = {
+            at: (rows, sample.vertices)
+            for at, rows in enumerate(features)
+            if isinstance(rows, Table) and end <= len(rows)
+        }
+        return stream.plan(sample, lookups)
 
     def complete(sample: "Sample", ready: Found) -> tuple["Sample", list[NDArray[Any]]]:
         ids, numbered = sample.vertices, enumerate(features)
         return sample, [ready[at][1] if at in ready else rows[ids] for at, rows in numbered]
 
     if not runs_ahead:
-        return (complete(sample, {}) for sample in samples)
-    return (complete(*each) for each in stream.rows_of(in_background(map(plan, samples))))
+        return Pass(((sample, {}) for sample in samples), complete)
+    return Pass(stream.rows_of(in_background(map(plan, samples))), complete)

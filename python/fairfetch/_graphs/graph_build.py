@@ -15,10 +15,11 @@ from numpy.typing import ArrayLike, NDArray
 
 from fairfetch._core.abi import BLOCK_SIZE, Error, Status, unsigned
 from fairfetch._core.progress import Display
-from fairfetch._core.values import plain_array
+from fairfetch._core.values import plain_array, require_places
 from fairfetch._graphs import stored_graph as _stored_graph
 from fairfetch._graphs.csr import MOST_WEIGHT, Csr, mark_count, windows
 from fairfetch._graphs.stored_graph import fill
+from fairfetch._graphs.symmetry import Symmetry
 from fairfetch._tables.kernels import sort_records
 from fairfetch.job import Job, _closing_on_error
 from fairfetch.region import Region
@@ -34,8 +35,6 @@ _PADDING = np.uint64((1 << 64) - 1)  # Fills the last block, and sorts after eve
 _HALF = np.uint64(32)
 _RETRIES = 2
 _EDGES_AT_ONCE = 1 << 18  # Of an edge_index.
-_EDGES_IN_CACHE = 1 << 13  # Temporary arrays of so many stay in the processor's cache.
-_MIXERS = np.uint64(0xBF58476D1CE4E5B9), np.uint64(0x94D049BB133111EB)  # SplitMix64's.
 
 _Result = TypeVar("_Result")
 
@@ -57,25 +56,15 @@ def _may_be_edges(chunk: Sequence[Any]) -> bool:
     return len(next(iter(chunk))) in (2, 3) and not is_spelled_as_columns
 
 
-def _checksum(keys: Records, weights: Optional[Records]) -> int:
-    """Of a set of edges, in any order."""
-    mixed = keys.copy()
-    for mixer in _MIXERS:
-        mixed *= mixer
-        mixed ^= mixed >> _HALF
-        if weights is not None:
-            mixed += weights
-    return int(mixed.sum())
-
-
 def chunks_of(edge_index: Any) -> Iterator[tuple[ArrayLike, ArrayLike]]:
     """A part at a time, since its rows may be tables or mapped files."""
-    shape = getattr(edge_index, "shape", None)
-    rows = [edge_index[0], edge_index[1]] if _length(edge_index) == 2 else []
+    require_places(edge_index, "edge_index")
+    shape, is_frame = getattr(edge_index, "shape", None), hasattr(edge_index, "columns")
+    rows = [edge_index[0], edge_index[1]] if _length(edge_index) == 2 and not is_frame else []
     if not rows or None in map(_length, rows) or len(rows[0]) != len(rows[1]):
         found = type(edge_index).__name__ + ("" if shape is None else str(list(shape)))
         raise ValueError(f"edge_index must be two rows of one length, not this {found}")
-    starts = range(0, len(rows[0]), _EDGES_AT_ONCE)
+    starts = range(0, max(len(rows[0]), 1), _EDGES_AT_ONCE)
     return ((rows[0][at:at + _EDGES_AT_ONCE], rows[1][at:at + _EDGES_AT_ONCE]) for at in starts)
 
 
@@ -95,7 +84,7 @@ class _EdgeList:
         self._words = 0  # In a record, once the first chunk has told.
         self.is_sorted, self._last = True, np.empty((0, 2), np.uint64)
         self._by_destination = by_destination
-        self._asymmetry = 0  # The edges' checksum, less that of their reverses.
+        self._symmetry = Symmetry()
 
     def header(self) -> _stored_graph.Header:
         target_bytes, id_bytes = (4 if n <= 1 << 31 else 8 for n in (self.vertices, self.edges))
@@ -105,7 +94,7 @@ class _EdgeList:
             self.vertices,
             self.edges,
             has_given_order=self.is_sorted,
-            is_undirected=self._asymmetry % (1 << 64) == 0,
+            is_undirected=self._symmetry.holds(),
             id_bytes=id_bytes if self._by_destination else 0,
         )
 
@@ -124,10 +113,15 @@ class _EdgeList:
                 self._check(part, number, row)
                 self._pack(part, run[used:used + count])
                 self._note_order(run[used:used + count])
-                self._note_reverses(run[used:used + count])
+                self._symmetry.add(*part)
                 row, used = row + count, (used + count) % len(run)
                 if used == 0:
                     yield run
+        if self._words == 0 and not isinstance(chunks, Sequence):
+            raise ValueError(
+                "there is no chunk, as in an iterator that has been used up: for a graph with no "
+                "edges, give an empty list"
+            )
         if self.edges > 0 and not are_columns:
             raise ValueError(
                 "each chunk could be a list of edges or a list of columns: give it as a tuple of "
@@ -176,13 +170,6 @@ class _EdgeList:
             records = np.concatenate([self._last[:, :self._words], records])
             rises, repeats = records[1:, 0] > records[:-1, 0], (records[1:] == records[:-1]).all(1)
             self.is_sorted, self._last = bool((rises | repeats).all()), records[-1:].copy()
-
-    def _note_reverses(self, records: Records) -> None:
-        for first in range(0, len(records), _EDGES_IN_CACHE):
-            part = records[first:first + _EDGES_IN_CACHE]
-            keys, weights = part[:, 0], part[:, 1] if self.weight_bytes > 0 else None
-            reverses = keys << _HALF | keys >> _HALF
-            self._asymmetry += _checksum(keys, weights) - _checksum(reverses, weights)
 
     def _pack(self, part: list[NDArray[Any]], records: Records) -> None:
         if self._by_destination:

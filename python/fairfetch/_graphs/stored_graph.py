@@ -12,7 +12,8 @@ integers are little-endian:
 - At 16 (8 bytes): V, the number of vertices.
 - At 24 (8 bytes): E, the number of edges.
 - At 32 (1 byte): 1 if the edges are known to lie in the order in which they were given, and else 0.
-- At 33 (1 byte): 1 if each edge is known to be there both ways with the same weight, and else 0.
+- At 33 (1 byte): 1 if each edge is known to be there both ways, 2 if it also has a weight that is
+  known to be the same both ways, and else 0.
 
 These arrays follow. Each begins at the next multiple of 4,096 bytes, after zeros, and the region
 ends with the last. Only a graph with weights has `weights` and `marks`, and only format 2 has
@@ -32,7 +33,7 @@ ends with the last. Only a graph with weights has `weights` and `marks`, and onl
 """
 
 import struct
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Optional
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,7 +47,8 @@ from fairfetch.table import Table
 
 _BY_SOURCE, _BY_DESTINATION = 1, 2  # The formats.
 # The magic, the format, and then the fields of Header, in which the ids' width takes the weights'.
-_HEADER = struct.Struct("<8sIHHQQ??")
+_HEADER = struct.Struct("<8sIHHQQ?B")
+_BOTH_WAYS, _WITH_WEIGHTS = 1, 2
 
 
 class Header(NamedTuple):
@@ -55,7 +57,7 @@ class Header(NamedTuple):
     vertices: int
     edges: int
     has_given_order: bool  # Whether the edges are known to lie as they were given.
-    is_undirected: bool  # Whether each is known to be there both ways, with the same weight.
+    is_undirected: Optional[bool]  # Whether each is there both ways with one weight, if known.
     id_bytes: int  # Only a graph that is stored by destination has its edges' ids.
 
 
@@ -85,18 +87,21 @@ def tables(region: Region, header: Header) -> dict[str, Table]:
 def write_header(region: Region, header: Header) -> None:
     version = _BY_DESTINATION if header.id_bytes > 0 else _BY_SOURCE
     widths = header.target_bytes, header.id_bytes or header.weight_bytes
-    region.scatter(0, _HEADER.pack(GRAPH_MAGIC, version, *widths, *header[2:6]))
+    both_ways = _WITH_WEIGHTS if header.weight_bytes > 0 else _BOTH_WAYS
+    symmetry = both_ways if header.is_undirected else 0
+    region.scatter(0, _HEADER.pack(GRAPH_MAGIC, version, *widths, *header[2:5], symmetry))
 
 
 def read_header(region: Region) -> Header:
     start = region.gather(0, min(_HEADER.size, region.size_bytes)).tobytes()
     if len(start) < _HEADER.size or not start.startswith(GRAPH_MAGIC):
         raise ValueError(f"region '{region.name}' is not a graph that Graph.from_edges built")
-    _, version, target_bytes, width, vertices, edges, *facts = _HEADER.unpack(start)
+    _, version, target_bytes, width, vertices, edges, has_order, symmetry = _HEADER.unpack(start)
     if version not in (_BY_SOURCE, _BY_DESTINATION):
         raise ValueError(f"graph '{region.name}' has format {version}, which needs a later release")
     weight_bytes, id_bytes = (width, 0) if version == _BY_SOURCE else (0, width)
-    header = Header(target_bytes, weight_bytes, vertices, edges, facts[0], facts[1], id_bytes)
+    both_ways = None if symmetry == _BOTH_WAYS and weight_bytes > 0 else symmetry > 0
+    header = Header(target_bytes, weight_bytes, vertices, edges, has_order, both_ways, id_bytes)
     lacks_weights = version == _BY_SOURCE and width == 0
     has_widths = target_bytes in (4, 8) and (width in (4, 8) or lacks_weights)
     if not has_widths or size_bytes(header) != region.size_bytes:

@@ -1,5 +1,6 @@
 """What Lookahead can know of PyTorch's DataLoader, with no effect on the loop that uses it."""
 
+import contextlib
 import copy
 from typing import Any, Callable, Iterator, Sequence
 
@@ -8,6 +9,11 @@ import torch
 from torch.utils import data
 
 Indices = Sequence[int]
+
+# Only as a pass begins do these read what they were given, or draw from the global generator.
+_FIXED_SAMPLERS = (
+    data.SequentialSampler, data.RandomSampler, data.WeightedRandomSampler, data.DistributedSampler
+)
 
 
 def is_stock(loader: Any) -> bool:
@@ -29,11 +35,33 @@ def _is_plain(dataset: Any) -> bool:
     return type(dataset) in kinds
 
 
+def _samples_as(batches: Any, *kinds: Any) -> bool:
+    is_batcher = type(batches) is data.BatchSampler
+    return is_batcher and any(type(batches.sampler).__iter__ is kind.__iter__ for kind in kinds)
+
+
+def has_fixed_order(batches: Any) -> bool:
+    """Whether a loop can change this batch sampler's pass only by sharing its generator."""
+    return _samples_as(batches, *_FIXED_SAMPLERS)
+
+
+def _with_generator(batches: Any, generator: torch.Generator) -> Any:
+    twin = copy.copy(batches)
+    twin.sampler = copy.copy(batches.sampler)
+    twin.sampler.generator = generator
+    return twin
+
+
+def with_own_generator(batches: Any) -> Any:
+    """For one pass of a batch sampler of fixed order, which another thread may then go through."""
+    if (given := getattr(batches.sampler, "generator", None)) is None:
+        return batches
+    seed = int(torch.randint(1 << 62, (), generator=given, device=given.device))
+    return _with_generator(batches, torch.Generator(given.device).manual_seed(seed))
+
+
 def is_foreseeable(loader: Any) -> bool:
-    if type(loader.batch_sampler) is not data.BatchSampler:
-        return False
-    sampler = type(loader.batch_sampler.sampler)
-    is_stock_sampler = sampler.__module__.startswith("torch.") and sampler is not data.BatchSampler
+    is_stock_sampler = _samples_as(loader.batch_sampler, data.SubsetRandomSampler, *_FIXED_SAMPLERS)
     return is_stock_sampler and makes_new_tensors(loader) and _is_plain(loader.dataset)
 
 
@@ -47,17 +75,22 @@ def peek(dataset: Any, indices: Indices) -> Any:
 
 
 def _order(batches: Any, ahead: Callable[[Iterator[Indices]], Iterator[Indices]]) -> Iterator[Any]:
-    """A sampler draws only once from the global generator, but may go on drawing from one that it
-    was given. The loop may share that, so then it is a copy that runs ahead.
-    """
+    """Where the loop may share the sampler's generator or change its list, a copy runs ahead."""
     given = getattr(batches.sampler, "generator", None)
-    if given is None:
+    if given is None and has_fixed_order(batches):
         yield from ahead(iter(batches))
         return
-    twin = copy.copy(batches)
-    twin.sampler = copy.copy(batches.sampler)
-    twin.sampler.generator = torch.Generator(given.device).set_state(given.get_state())
-    yield from (indices for indices, _ in zip(batches, ahead(iter(twin))))
+    given = given or torch.default_generator
+    twin = _with_generator(batches, torch.Generator(given.device).set_state(given.get_state()))
+
+    def guesses() -> Iterator[Indices]:
+        with contextlib.suppress(IndexError):  # The list may be long enough again in its turn.
+            yield from twin
+
+    hinting = ahead(guesses())
+    for indices in batches:
+        next(hinting, None)
+        yield indices
 
 
 def in_step(loader: Any, ahead: Callable[[Iterator[Indices]], Iterator[Indices]]) -> Iterator[Any]:

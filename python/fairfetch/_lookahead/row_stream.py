@@ -11,7 +11,9 @@ import ctypes
 import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any, Callable, Generic, Iterator, Mapping, NamedTuple, Optional, TypeVar
+from typing import (
+    Any, Callable, Generator, Generic, Iterator, Mapping, NamedTuple, Optional, TypeVar,
+)
 
 from numpy.typing import NDArray
 
@@ -183,7 +185,7 @@ class RowStream:
             self._planners[key].forget()
         return batch
 
-    def rows_of(self, batches: Iterator[Batch[Item]]) -> Iterator[tuple[Item, Found]]:
+    def rows_of(self, batches: Iterator[Batch[Item]]) -> Generator[tuple[Item, Found], None, None]:
         coming: collections.deque[Batch[Item]] = collections.deque()
         failures: list[Exception] = []  # A variable would make a cycle with the traceback.
         with contextlib.closing(_Filler()) as filler:

@@ -1,8 +1,9 @@
 """Makes a loop's next item in another thread, while the program works on the one before."""
 
+import queue
 import threading
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Callable, Iterator, NamedTuple, Optional, TypeVar
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Callable, Iterator, NamedTuple, Optional, TypeVar
 
 from fairfetch.table import Table
 
@@ -10,26 +11,34 @@ Item = TypeVar("Item")
 
 
 def start_on(threads: ThreadPoolExecutor, work: Callable[[], Item]) -> Callable[[], Item]:
-    """Gives a function that waits for the result. The work is done once, even with no thread."""
+    """Gives a function that takes the result, once. The work is done once, even with no thread."""
     claim = threading.Lock()
-    outcome: Future[Item] = Future()
+    # A Future would keep an error, and so make a cycle with its traceback and the batches in that.
+    outcome: queue.SimpleQueue[tuple[Any, list[BaseException]]] = queue.SimpleQueue()
 
     def run() -> None:
         if claim.acquire(blocking=False):
             try:
-                outcome.set_result(work())
+                outcome.put((work(), []))
             except BaseException as error:
-                outcome.set_exception(error)
+                outcome.put((None, [error]))
+
+    def take() -> Item:
+        result: Item
+        result, errors = outcome.get()
+        if errors:
+            raise errors.pop()
+        return result
 
     def run_here() -> Item:
         run()
-        return outcome.result()
+        return take()
 
     try:
         threads.submit(run)
     except RuntimeError:  # Python is ending, or can't start a thread and has queued it even so.
         return run_here
-    return outcome.result
+    return take
 
 
 def in_background(items: Iterator[Item]) -> Iterator[Item]:

@@ -8,6 +8,7 @@ import torch
 from torch_geometric import data
 
 from fairfetch._core.abi import Error
+from fairfetch._core.values import has_labels
 from fairfetch._interop.tensors import as_array, as_tensor
 from fairfetch._lookahead.row_stream import Found
 from fairfetch._tables.kernels import Ids, Rows, checked_ids
@@ -40,7 +41,15 @@ class _Listed(data.TensorAttr):  # type: ignore[misc]
 
 
 def as_numpy(values: Any) -> Any:
-    return as_array(values) if isinstance(values, torch.Tensor) else values
+    if isinstance(values, torch.Tensor):
+        return as_array(values)
+    return np.asarray(values) if has_labels(values) else values
+
+
+def _present(rows: Any) -> Any:
+    """A tensor stays one while it is being learned, or is where NumPy would only get a copy."""
+    stays = isinstance(rows, torch.Tensor) and (rows.requires_grad or not rows.is_cpu)
+    return rows if stays else as_numpy(rows)
 
 
 def refuse_in_worker(what: str, remedy: str) -> None:
@@ -110,10 +119,10 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
         found: list[Any] = []
         lookups = {}
         for place, (key, given) in enumerate(wanted):
-            rows = self._features[key]
+            rows = _present(self._features[key])
             if key in ready and ready[key][0] is rows:
                 found.append(ready[key][1])
-            elif isinstance(rows, torch.Tensor):  # It is being learned.
+            elif isinstance(rows, torch.Tensor):
                 found.append(rows[_checked(rows, as_numpy(given))])
             elif not isinstance(index := _checked(rows, as_numpy(given)), np.ndarray):
                 found.append(rows[index])
@@ -173,12 +182,14 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
             if not np.array_equal(every[index] if isinstance(index, slice) else index, every):
                 raise KeyError(f"there is no feature {label(_key(attr))}: first put all its rows")
         elif attr.index is not None:
-            rows = as_numpy(self._features[_key(attr)])
-            rows[_checked(rows, _index(attr))] = as_numpy(tensor)
+            rows = _present(self._features[_key(attr)])
+            if isinstance(rows, torch.Tensor):
+                rows.data[_checked(rows, _index(attr))] = torch.as_tensor(tensor).detach().to(rows)
+            else:
+                rows[_checked(rows, _index(attr))] = as_numpy(tensor)
             return True
         self._remove_tensor(attr)
-        rows = tensor if getattr(tensor, "requires_grad", False) else as_numpy(tensor)
-        self._features[_key(attr)] = rows
+        self._features[_key(attr)] = tensor
         return True
 
     def _get_tensor(self, attr: data.TensorAttr) -> torch.Tensor:

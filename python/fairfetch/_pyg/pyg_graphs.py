@@ -3,7 +3,7 @@
 import contextvars
 import copy
 import functools
-from typing import Any, Callable, Iterable, Mapping, NamedTuple, NoReturn, Optional, Sequence, Union
+from typing import Any, Callable, Iterable, Mapping, NamedTuple, Optional, Sequence, Union
 
 import numpy as np
 import torch
@@ -12,7 +12,7 @@ from torch_geometric.data.graph_store import EdgeLayout
 from torch_geometric.sampler.neighbor_sampler import edge_sample, node_sample
 
 from fairfetch._core.calls import arguments_of
-from fairfetch._core.values import bytes_of
+from fairfetch._core.values import bytes_of, require_places
 from fairfetch._graphs.summaries import Summaries
 from fairfetch._interop.tensors import unguarded_tensor
 from fairfetch._pyg.pyg_features import FeatureStore, as_numpy, refuse_in_worker
@@ -23,6 +23,7 @@ from fairfetch.table import Table, is_writable_table
 EdgeType = Any  # (source type, relation, destination type), or None in a graph with no types.
 Fanouts = Union[Sequence[int], Mapping[EdgeType, Sequence[int]]]
 
+_STATED = "Graph(graph.indptr, graph.indices, graph.weights, by_destination=True)"
 _EDGES_AT_ONCE = 1 << 21
 _NO_IDS: Ids = np.empty(0, np.int64)
 
@@ -35,13 +36,15 @@ def generator() -> np.random.Generator:
     return np.random.default_rng(int(torch.randint(1 << 62, ())))
 
 
-def _refuse_direction(name: str) -> NoReturn:
+def _require_direction(graph: Graph, may_be_undirected: bool) -> None:
     """Nothing tells columns that were swapped for PyG from ones that weren't, so the user must."""
-    raise ValueError(
-        f"PyG would get each edge of '{name}' reversed, from its target in Graph.from_edges to its "
-        "source. Build the graph with Graph.from_edge_index. If you have swapped the columns for "
-        "this, give PyG Graph(graph.indptr, graph.indices, graph.weights)"
-    )
+    may_be_undirected = may_be_undirected and not any(map(is_writable_table, graph._arrays()))
+    if not graph.by_destination and not (may_be_undirected and graph._is_undirected()):
+        raise ValueError(
+            "PyG takes a vertex's neighbours for the sources of the edges that lead to it, so it "
+            "would get this graph's edges reversed. Build the graph with Graph.from_edge_index. If "
+            f"its lists are those already, give PyG {_STATED}"
+        )
 
 
 def require_given_order(graph: Graph, what: str) -> None:
@@ -49,10 +52,12 @@ def require_given_order(graph: Graph, what: str) -> None:
         raise ValueError(
             f"Graph.from_edges has sorted the edges, so {what} can't be matched to them: build the "
             "graph with Graph.from_edge_index. If the feature has the order of graph.indices, use "
-            "Graph(graph.indptr, graph.indices, graph.weights)"
+            f"{_STATED}, if its lists are by destination"
         )
-    if graph._name_by_source is not None:  # An edge and its reverse may differ in that.
-        _refuse_direction(graph._name_by_source)
+    _require_direction(graph, may_be_undirected=False)  # An edge and its reverse may differ there.
+
+
+_by_destination = functools.partial(Graph, by_destination=True)
 
 
 class _Relation(NamedTuple):
@@ -64,15 +69,16 @@ class _Relation(NamedTuple):
 
     def with_weights(self, weights: Rows) -> "_Relation":
         ordered = weights if self.edge_ids is None else weights[self.edge_ids[:]]
-        graph = self.graph._weighted(ordered)
-        return _Relation(graph, self.originals and (*self.originals, weights), self.edge_ids)
+        copied = () if ordered is weights else (weights,)
+        return _Relation(self.graph._weighted(ordered), self.originals + copied, self.edge_ids)
 
     def with_nodes(self, count: int) -> "_Relation":
         graph = self.graph
         if count <= graph.vertex_count:
             return self
         starts = np.pad(graph.indptr[:], (0, count - graph.vertex_count), "edge")
-        return self._replace(graph=Graph(starts, graph.indices, threads=graph.threads))
+        longer = _by_destination(starts, graph.indices, graph.weights, threads=graph.threads)
+        return _Relation(longer, self.originals or (graph.indptr, graph.indices), self.edge_ids)
 
     def copies_a_writable_table(self) -> bool:
         return any(map(is_writable_table, self.originals))
@@ -117,7 +123,8 @@ def _relation(row: Rows, col: Rows, attr: data.EdgeAttr, threads: int) -> _Relat
         destinations = checked_ids(col[:], size[1], "destination")
         order = np.argsort(destinations, kind="stable")
         row, col = row[:][order], np.cumsum(np.bincount(destinations + 1, minlength=1))
-    return _Relation(Graph(col, row, threads=threads), originals, order).with_nodes(max(size))
+    graph = _by_destination(col, row, threads=threads)
+    return _Relation(graph, originals, order).with_nodes(max(size))
 
 
 def _described(col: Rows, attr: data.EdgeAttr) -> data.EdgeAttr:
@@ -172,7 +179,7 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
         self, graphs: Optional[Mapping[EdgeType, Graph]] = None, *, threads: int = 1
     ) -> None:
         super().__init__()
-        self._threads = threads
+        self._threads, self._checks_directions = threads, True
         self._edges: dict[tuple[EdgeType, EdgeLayout], tuple[Rows, Rows, data.EdgeAttr]] = {}
         self._relations: dict[EdgeType, _Relation] = {}
         self._summaries = Summaries()
@@ -181,8 +188,7 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
                 raise TypeError(f"{edge_type} must be a Graph, not a {type(graph).__name__}")
             self.put_edge_index((graph.indices, graph.indptr), edge_type, "csc")
             self._relations[edge_type] = _Relation(graph, edge_ids=graph._edge_ids)
-            if graph._name_by_source is not None and not graph._is_undirected:
-                _refuse_direction(graph._name_by_source)
+            _require_direction(graph, may_be_undirected=True)
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         if "_summaries" not in state:  # As release 0.3.0 pickled it. Only weights aren't in _edges.
@@ -190,9 +196,20 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
             kept = {each: _Relation(x) for each, x in graphs.items() if x.weights is not None}
             state |= {"_summaries": Summaries(), "_relations": kept}
         self.__dict__.update(state)
+        for relation in self._relations.values():  # Up to 0.8.0, all counted as by destination.
+            relation.graph.by_destination |= "_checks_directions" not in state
+
+    def _present_edges(self) -> dict[tuple[EdgeType, EdgeLayout], tuple[Rows, Rows, data.EdgeAttr]]:
+        """A Graph that the store was given may have got other arrays since."""
+        edges = dict(self._edges)
+        for edge_type, (graph, originals, _) in self._relations.items():
+            if not originals:
+                key = edge_type, EdgeLayout.CSC
+                edges[key] = graph.indices, graph.indptr, edges[key][2]
+        return edges
 
     def get_all_edge_attrs(self) -> list[data.EdgeAttr]:
-        return [_described(starts, attr) for _, starts, attr in self._edges.values()]
+        return [_described(starts, attr) for _, starts, attr in self._present_edges().values()]
 
     def csc(self, *arguments: Any, **keywords: Any) -> Any:
         row, starts, order = super().csc(*arguments, **keywords)
@@ -216,7 +233,11 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
         return _for_all_nodes(starts, 0), col, order
 
     def _put_edge_index(self, edge_index: Any, attr: data.EdgeAttr) -> bool:
-        row, col = map(as_numpy, edge_index)
+        require_places(edge_index, "edges")
+        row, col = edge_index
+        for ids in row, col:
+            require_places(ids, "edges")
+        row, col = as_numpy(row), as_numpy(col)
         for ids in row, col:
             if getattr(ids, "ndim", 0) != 1 or ids.dtype.kind not in "iu":
                 raise TypeError("edges must be two tensors, ndarrays or tables of integers")
@@ -225,8 +246,10 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
         return True
 
     def _get_edge_index(self, attr: data.EdgeAttr) -> Optional[tuple[torch.Tensor, ...]]:
-        if (edges := self._edges.get((attr.edge_type, attr.layout))) is None:
+        if (edges := self._present_edges().get((attr.edge_type, attr.layout))) is None:
             return None
+        if attr.edge_type in self._relations:
+            _require_direction(self._relations[attr.edge_type].graph, may_be_undirected=True)
         return tuple(unguarded_tensor(ids[:].astype(np.int64, copy=False)) for ids in edges[:2])
 
     def _remove_edge_index(self, attr: data.EdgeAttr) -> bool:
@@ -258,6 +281,7 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
             make = functools.partial(_relation, ends[0], ends[1], attr, self._threads)
             relation = self._summaries.get(repr(edge_type), ends, make, self._threads)
             self._relations[edge_type] = relation
+        _require_direction(relation.graph, may_be_undirected=True)
         is_edge_list = attr.layout == EdgeLayout.COO or relation.graph._edge_ids is not None
         is_unsized = edge_type is None and not attr.size and is_edge_list
         return relation.with_nodes(nodes) if is_unsized else relation
@@ -325,7 +349,8 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
             self.relations[edge_type] = relation
 
     def _edges_and_weights(self) -> list[Any]:
-        given: list[Any] = [each for edges in self.store._edges.values() for each in edges[:2]]
+        edges = self.store._present_edges().values()
+        given: list[Any] = [ids for each in edges for ids in each[:2]]
         given += map(as_numpy, self._weights.values())
         given += (each.graph.weights for each in self.store._relations.values())
         return given
@@ -333,13 +358,19 @@ class NeighborSampler(sampler.BaseSampler):  # type: ignore[misc]
     def _has_writable_tables(self) -> bool:
         return any(map(is_writable_table, self._edges_and_weights()))
 
-    def _on_local_change(self, act: Callable[[], None], features: Mapping[Any, Any]) -> None:
-        """Acts if copies of this sampler and these features from the last call's time are stale."""
-        given = [*self._edges_and_weights(), *map(as_numpy, features.values())]
+    def _on_local_change(self, act: Callable[[], None], store: FeatureStore, reads: bool) -> None:
+        """Acts if workers' copies from the last call's time are stale.
+
+        They count the store's nodes, and with `reads` they read its features too.
+        """
+        features = store._features.values() if reads else ()
+        given = [*self._edges_and_weights(), *map(as_numpy, features)]
         arrays = [np.asarray(each) for each in given if isinstance(each, np.ndarray)]
         shapes = tuple((each.dtype, each.shape) for each in arrays)
         tables = tuple(each if isinstance(each, Table) else None for each in given)
-        form = repr(self.store.get_all_edge_attrs()), self._least_nodes, shapes, tables, *features
+        counts = tuple((key, store._count(key)) for key in store._features)
+        is_known = all(each is None or isinstance(each, (Table, np.ndarray)) for each in given)
+        form = repr(self.store.get_all_edge_attrs()), shapes, tables, counts, is_known or object()
         self._summaries.get("copies", list(map(bytes_of, arrays)), act, owner=form)
 
     def _generator(self) -> np.random.Generator:
