@@ -17,7 +17,8 @@ import weakref
 from glob import has_magic
 from typing import TYPE_CHECKING, Any, Callable, MutableMapping, Optional, Union
 
-from fsspec import AbstractFileSystem
+from fsspec import AbstractFileSystem, FSMap
+from fsspec.callbacks import Callback
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.utils import stringify_path, tokenize
 
@@ -44,6 +45,8 @@ Details = dict[str, Any]
 _URL = "fairfetch://"
 # Of one call. With the cached ones, they stay well within the regions that a process may have open.
 _MOST_FILES_AT_ONCE = 1024
+# Every filesystem takes these. This one keeps no listings, and has no coroutines.
+_UNUSED_KEYWORDS = "asynchronous", "use_listings_cache", "listings_expiry_time", "max_paths"
 
 
 def _refusal(number: int, name: str) -> OSError:
@@ -115,7 +118,8 @@ class _SharingJobs(type(AbstractFileSystem)):  # type: ignore[misc]
 
     def __call__(cls, *arguments: Any, **keywords: Any) -> Any:
         own = {"shares_job": False} if keywords.get("skip_instance_cache") else {}
-        return super().__call__(*arguments, **keywords, **own)
+        used = {name: value for name, value in keywords.items() if name not in _UNUSED_KEYWORDS}
+        return super().__call__(*arguments, **used, **own)
 
 
 class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[misc]
@@ -124,6 +128,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     It reads through `job`, or else through one that takes the other keywords. Filesystems with the
     same keywords, cluster and credential share that. Once a name that it has opened or described
     is replaced, those calls raise ESTALE, until `invalidate_cache`. Its own changes count as that.
+    A mapper reads only whole files, and always gets the latest.
 
     Reading. After `invalidate_cache`, an old dataset, query or FSSpecHandler goes on raising, since
     it has the old footer. So do DuckDB's new queries of that Parquet file while an old one is
@@ -132,10 +137,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     2,048 files stay open for a minute, so that the next query finds their blocks.
 
     Writing. A file that is opened with "wb" or "xb" gathers in $TMPDIR, and appears, sealed, when
-    it is closed. It doesn't if a write to it fails, if it is dropped without a `close`, or if it is
-    closed by the end of any `with` block that has raised, even through another thread or task. That
-    `close` raises the block's exception again, so one that returns has kept its file. sys.exit and
-    a generator's `close` raise too, so close a finished file before them.
+    it is closed. It doesn't if a write to it fails, if it or its writer is dropped without a
+    `close`, or if it is closed by the end of any `with` block that has raised, even through another
+    thread or task for which that waits. That `close` raises the block's exception again, so one
+    that returns has kept its file. sys.exit and a generator's `close` raise too, so close a
+    finished file before them.
 
     A transaction takes the room for all its files before it publishes the first, and raises if one
     is still open. It also covers the filesystems of the same job that its thread makes meanwhile,
@@ -143,8 +149,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     filesystem, since the wrappers "filecache" and "dir" don't pass theirs on.
 
     Names. A listing spells them as the caller spelled their folder. A pattern that is also the name
-    of a file or a folder means that alone, except to `glob`. "OWN-TENANT/*" finds the tenant's
-    files unless it has a folder of that name, so `rm` and `mv` refuse what it finds: use "/*".
+    of a file or a folder means that alone, except to `glob`. In "NAME/*", NAME is a folder and
+    never the tenant: "/*" finds the tenant's own files.
 
     DuckDB. Empty a folder with `rm` before a COPY with OVERWRITE, and give `read_parquet` with
     `union_by_name` its list of URLs in SQL. A build that exports no symbols is refused a COPY to a
@@ -157,7 +163,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     _transacting_process = 0
     _made_within: Optional[NewFiles] = None
     _listed_by_url = ""  # The last such folder.
-    _globbed_tenant = ""  # The tenant's own name, once a pattern has had it for a folder.
 
     def __init__(
         self, job: Optional[Job] = None, shares_job: bool = True, **keywords: "Unpack[JobKeywords]"
@@ -293,9 +298,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         mode: str = "rb",
         autocommit: bool = True,
         by_url: bool = False,
+        is_exclusive: bool = False,
         **options: object,
     ) -> Union[File, NewFile]:
         if mode != "rb":
+            mode = "xb" if is_exclusive else mode
             return self._new_file(self._strip_protocol(path), mode, autocommit, by_url)
         region = self._known_version(self._region(path))
         version = self._open_version(region.name) or _Version(region)
@@ -313,13 +320,26 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         adapt_codecs()
         is_duckdbs = by_url and is_duckdb_calling()
         outer = self._outer_transaction if autocommit else None
-        file = NewFile(self._new_version(name, "w" in mode), autocommit and not outer, is_duckdbs)
+        version = self._new_version(name, "w" in mode)
+        file = NewFile(version, autocommit and not outer, is_duckdbs, reads="+" in mode)
         if outer:
             outer.files.append(file)
         if is_duckdbs:
             self._duckdbs_files[name] = file
             self._unpublished_copies.add(name)
         return file
+
+    # For the mode "create" the base class only looks first, so two such calls could both succeed.
+    def pipe_file(self, path: str, value: Any, mode: str = "overwrite", **options: Any) -> None:
+        super().pipe_file(path, value, is_exclusive=mode == "create", **options)
+
+    def put_file(
+        self, lpath: Any, rpath: Any, callback: Any = None, mode: str = "overwrite", **options: Any
+    ) -> None:
+        if mode == "create" and self.exists(rpath):  # It may be a folder.
+            raise _refusal(errno.EEXIST, rpath)
+        options["is_exclusive"] = mode == "create"
+        super().put_file(lpath, rpath, Callback.as_callback(callback), **options)
 
     def _unfinished_copy(self, name: str) -> Optional[NewFile]:
         """DuckDB asks by name for the size of a file that it writes, and to remove a failed one."""
@@ -375,10 +395,32 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
                 contents.update(zip(ranges, read_ranges(list(ranges.values()))))
         return [contents[at] for at in range(len(names))]
 
+    def cat(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        """Zarr takes a chunk that its mapper can't read for one of zeros, and may write those back.
+
+        A mapper reads whole files, which mixes no versions, so it gets the latest. It also raises
+        in an outage. fsspec.get_mapper makes one without asking the filesystem for a subclass.
+        """
+        if not (arguments_of(FSMap.__getitem__) or arguments_of(FSMap.getitems)):
+            return super().cat(path, *arguments, **options)
+        found = super().cat(path, *arguments, **options, is_latest=True)
+        for each in found.values() if isinstance(found, dict) else ():
+            if isinstance(each, Error):
+                raise each
+        return found
+
     def cat_file(
-        self, path: str, start: Optional[int] = None, end: Optional[int] = None, **options: Any
+        self,
+        path: str,
+        start: Optional[int] = None,
+        end: Optional[int] = None,
+        is_latest: bool = False,
+        **options: Any,
     ) -> bytes:
         """As a slice would. The base class reads to the end if `end` is before `start`."""
+        if is_latest:
+            with File(self._region(path)) as whole:
+                return whole.read()
         with self.open(path, "rb", by_url=False, **options) as file:
             start, end = (max(file.size + at, 0) if at and at < 0 else at for at in (start, end))
             position = file.seek(start) if start else 0
@@ -468,30 +510,10 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     def glob(self, path: str, *arguments: Any, **options: Any) -> Any:
         """DuckDB calls it for each file that a query names, as it makes the query."""
-        root, _, rest = self._strip_protocol(path).partition("/")
-        if has_magic(rest.partition("/")[0]) and self._means_own_root(root):
-            self._globbed_tenant = root
-            rest += "/" * stringify_path(path).endswith("/")
-            below = super().glob(rest, *arguments, **{**options, "detail": True})
-            named = {f"{root}/{name}": {**below[name], "name": f"{root}/{name}"} for name in below}
-            named.pop(f"{root}/", None)
-            found = named if options.get("detail") else list(named)
-        else:
-            found = super().glob(path, *arguments, **options)
+        found = super().glob(path, *arguments, **options)
         if str(path).startswith(_URL):
             self._footers.note_listing(map(unrooted, found), caller_of("glob"))
         return found
-
-    def _means_own_root(self, name: str) -> bool:
-        is_candidate = bool(name) and not has_magic(name) and self._may_be_tenants_root(name)
-        return is_candidate and self._leads_to_own(name, "")
-
-    def _refuse_globbed(self, name: str) -> None:
-        """The pattern may have been meant for a folder of the tenant's name, which has gone."""
-        root = self._globbed_tenant
-        if root and name.startswith(f"{root}/") and not self._is_folder(f"/{root}"):
-            advice = "to remove or move the tenant's own files, leave its name out of the pattern"
-            raise OSError(errno.ENOENT, f"there is no folder '{root}': {advice}", name)
 
     def find(
         self,
@@ -569,7 +591,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
             if unfinished := self._duckdbs_files.get(name):
                 unfinished.discard()
             return
-        self._refuse_globbed(name)
         with as_os_errors(name):
             self.job.unlink(name)
         self._forget(name)
@@ -685,7 +706,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
                     for name in old, moves.pop(old):
                         self._forget(name)
         for old, new in files.items():
-            self._refuse_globbed(old)
             if self.isdir(new):
                 raise _refusal(errno.EISDIR, new)
             with as_os_errors(old, is_new=True):
@@ -707,7 +727,6 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
                 new = new.removeprefix(root)
                 break
         if new:
-            self._refuse_globbed(f"{folder}/")
             with as_os_errors(folder, is_new=True):
                 self.job.rename_folder(old, new)
         return bool(new)

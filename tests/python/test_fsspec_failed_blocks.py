@@ -3,14 +3,20 @@
 import asyncio
 import concurrent.futures
 import contextlib
+import dis
+import functools
 import gc
 import io
 import queue
 import threading
+import types
 
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from test_fsspec_closing import files
+
+from fairfetch._files import failed_blocks
 
 __all__ = ["files"]
 
@@ -177,12 +183,55 @@ def parquet_writer(files, name="file"):
     return pyarrow.parquet.ParquetWriter(name, pyarrow.schema({"n": "int8"}), files)
 
 
-def test_a_finalizer_stores_its_file_after_an_unrelated_block_has_failed(files):
+def test_a_writer_stores_its_file_after_an_unrelated_block_has_failed(files):
     writer = parquet_writer(files, "finished")
     with contextlib.suppress(KeyError), parquet_writer(files):
         raise KeyError
-    del writer
+    writer.close()
     assert files.cat("file") == b"whole" and files.cat("finished").endswith(b"PAR1")
+
+
+@pytest.mark.parametrize("options", [None, {"buffer_size": 100}, {"compression": "gzip"}])
+def test_a_writer_that_is_dropped_replaces_nothing(files, options):
+    arrows = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(files))
+
+    def make():
+        return arrows.open_output_stream("file", **options) if options else parquet_writer(files)
+
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        make()
+        gc.collect()
+    assert files.cat("file") == b"whole"
+    make().close()
+    assert files.cat("file") != b"whole"
+
+
+def test_a_finalizer_may_write_a_file_of_its_own(files):
+    class Log:
+        def __del__(self):
+            files.open("log", "wb").close()
+
+    Log()
+    assert files.cat("log") == b""
+
+
+def test_nothing_is_written_under_a_python_whose_failed_blocks_do_not_show(files, monkeypatch):
+    monkeypatch.setattr(failed_blocks, "_exits_after_exception", lambda *_: False)
+    failed_blocks.require_known_python.cache_clear()
+    with pytest.raises(OSError, match="can't be told from one that succeeds"):
+        files.open("file", "wb")
+
+
+def test_an_exit_is_known_whatever_instructions_await_it(monkeypatch):
+    """These are Python 3.15's."""
+    names = "WITH_EXCEPT_START GET_AWAITABLE PUSH_NULL LOAD_COMMON_CONSTANT SEND POP_JUMP_IF_TRUE"
+    steps = [
+        types.SimpleNamespace(offset=at, opname=name, opcode=dis.opmap.get(name))
+        for at, name in enumerate(names.split())
+    ]
+    monkeypatch.setattr(dis, "get_instructions", lambda _: steps)
+    is_exit = functools.partial(failed_blocks._exits_after_exception.__wrapped__, None)
+    assert list(map(is_exit, range(6))) == [True] * 5 + [False]
 
 
 def test_a_parquet_writer_whose_close_is_handed_over_replaces_nothing(files):

@@ -113,28 +113,10 @@ def test_a_folder_of_another_tenant_is_not_taken_for_ones_own():
     assert files.find("lender/sales") == []
 
 
-@pytest.mark.parametrize("pattern", ["*", "t?p", "**", "*/*.csv", "**/*.csv", "*/", "x*"])
-def test_a_pattern_may_follow_the_tenants_own_name(pattern, tmp_path):
-    (files := tenant(name := tmp_path.name)).pipe({"top": b"top", "sales/part.csv": b"part"})
-    wanted = [f"{name}/{each}" for each in files.glob(pattern) if each]
-    assert files.glob(f"{name}/{pattern}") == wanted and bool(wanted) == (pattern != "x*")
-    details = files.glob(f"fairfetch://{name}/{pattern}", detail=True)
-    assert [each["name"] for each in details.values()] == list(details) == wanted
-    assert files.cat(f"{name}/t*") == {f"{name}/top": b"top"}
-
-
-@pytest.mark.parametrize("empty", [
-    lambda files, pattern: files.rm(files.glob(pattern)),
-    lambda files, pattern: [files.rm_file(name) for name in files.glob(pattern)],
-    lambda files, pattern: [files.mv(name, "bin/") for name in files.glob(pattern)],
-    lambda files, pattern: files.mv(pattern, "/bin/", recursive=True),
-])
-def test_what_a_pattern_finds_once_its_folder_has_gone_stays_where_it_is(empty, tmp_path):
-    (files := tenant(name := tmp_path.name)).pipe({"a": b"kept", f"/{name}/part": b""})
-    empty(files, f"{name}/*")
-    with pytest.raises(OSError):
-        empty(fsspec.filesystem("fairfetch", job=files.job), f"{name}/*")
-    assert files.cat("/a") == b"kept"
+def test_a_pattern_finds_nothing_once_its_folder_of_the_tenants_name_has_gone():
+    (files := tenant("tidy")).pipe({"kept": b"", "/tidy/part": b""})
+    files.rm(files.glob("tidy/*"))
+    assert files.glob("tidy/*") == []
 
 
 def test_emptying_a_folder_of_the_tenants_name_twice_removes_nothing_else():

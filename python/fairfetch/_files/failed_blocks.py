@@ -5,8 +5,10 @@ import collections
 import concurrent.futures.thread
 import contextlib
 import dis
+import errno
 import functools
 import gc
+import itertools
 import sys
 import threading
 from types import CodeType, FrameType, FunctionType, ModuleType
@@ -20,8 +22,6 @@ from fairfetch._files.waits import (
 
 _EXITS = "__exit__", "__aexit__"
 _FAILED_EXIT = dis.opmap["WITH_EXCEPT_START"]
-# What an `await` is made of, in one release of Python or another.
-_AWAIT = {"GET_AWAITABLE", "LOAD_CONST", "SEND", "YIELD_VALUE", "YIELD_FROM", "RESUME"}
 # These lead to all that a program has, or to others' work, and not to what one manager holds.
 _SHARED = (
     type, ModuleType, FrameType, threading.Thread, asyncio.AbstractEventLoop, asyncio.Future,
@@ -45,9 +45,10 @@ def _has_swallowed(frame: FrameType) -> bool:
 
 @functools.lru_cache(maxsize=4096)
 def _exits_after_exception(code: CodeType, offset: int) -> bool:
+    """That lasts from the exit's call to the branch on its result, whatever lies between."""
     done = [step for step in dis.get_instructions(code) if step.offset <= offset]
-    names = (step.opname for step in reversed(done) if step.opname not in _AWAIT)
-    return next(names, None) == "WITH_EXCEPT_START"
+    ends = (step for step in done[::-1] if step.opcode == _FAILED_EXIT or "POP_JUMP" in step.opname)
+    return any(step.opcode == _FAILED_EXIT for step in itertools.islice(ends, 1))
 
 
 def _failed_exit(calls: Iterable[FrameType]) -> Optional[list[FrameType]]:
@@ -61,6 +62,36 @@ def _failed_exit(calls: Iterable[FrameType]) -> Optional[list[FrameType]]:
             return within
         within.append(frame)
     return None
+
+
+@functools.cache
+def require_known_python() -> None:
+    """Tries both kinds of block, so that a Python whose exits look different loses no file."""
+    def note(kind: object, *_: object) -> bool:
+        own = itertools.takewhile(lambda frame: frame is not outermost, frames())
+        seen.append(_failed_exit(own) is not None)
+        return True
+
+    async def note_later(kind: object, *_: object) -> bool:
+        return note(kind)
+
+    async def blocks(count: int) -> None:
+        with contextlib.ExitStack() as plain:
+            plain.push(note)
+            1 // count
+        async with contextlib.AsyncExitStack() as awaited:
+            awaited.push_async_exit(note_later)
+            1 // count
+
+    outermost, seen = sys._getframe(), list[bool]()
+    for count in 0, 1:
+        next(blocks(count).__await__(), None)
+    if seen != [True, True, False, False]:
+        raise OSError(
+            errno.ENOTSUP,
+            "under this Python a `with` block that fails can't be told from one that succeeds, so "
+            "half of a file could replace a whole one: use the mount, or an earlier Python",
+        )
 
 
 def _used_globals(code: CodeType, every: dict[str, Any]) -> list[Any]:
@@ -99,8 +130,8 @@ class FailedExit:
     def has_at_hand(self, waiters: list[Any]) -> bool:
         return _have_one_in_common(self._at_hand, waiters)
 
-    def holdings(self) -> tuple[dict[int, Any], bool]:
-        """The objects that it reaches, by their ids, and whether the search has found them all."""
+    def holdings(self) -> dict[int, Any]:
+        """The nearest objects that it reaches, by their ids."""
         used = [x for frame in self._calls for x in _used_globals(frame.f_code, frame.f_globals)]
         found = {id(each): each for each in self._variables + used}
         waiting = collections.deque(found.values())
@@ -108,10 +139,10 @@ class FailedExit:
             parts = {id(x): x for x in _parts(waiting.popleft()) if gc.is_tracked(x)}
             waiting += (each for key, each in parts.items() if key not in found)
             found.update(parts)
-        return found, not waiting
+        return found
 
     def holds(self, file: object) -> bool:
-        return id(file) in self.holdings()[0]
+        return id(file) in self.holdings()
 
     def abandon_futures(self) -> None:
         """An exception ends its waiting, and the closes that it has handed over go on."""

@@ -16,16 +16,25 @@ from fsspec.compression import compr
 from fsspec.transaction import Transaction
 
 from fairfetch._core.abi import Error, Status
-from fairfetch._core.calls import frames
+from fairfetch._core.calls import frames, native_callers
 from fairfetch._core.weak import WeakSet
 from fairfetch._files.duckdb import end_finder, is_duckdb_dropping_a_stream
 from fairfetch._files.failed_blocks import (
-    FailedExit, exit_that_closes, exit_that_waits, is_abandoned, own_exit, unknown_failure
+    FailedExit, exit_that_closes, exit_that_waits, is_abandoned, own_exit, require_known_python,
+    unknown_failure,
 )
 from fairfetch._files.file_names import refuse_clashes, unrooted
 from fairfetch._files.new_version import NewVersion
 from fairfetch._files.waits import other_threads, present_work, tasks_behind
 from fairfetch.file import byte_view
+
+_ARROWS_FINALIZER = b"_ZN5arrow2io8internal19CloseFromDestructor"
+
+
+def _finalized() -> set[int]:
+    """The ids of the objects whose finalizers this thread is within."""
+    finalizers = (frame for frame in frames() if frame.f_code.co_name == "__del__")
+    return {id(next(iter(frame.f_locals.values()), None)) for frame in finalizers}
 
 
 class _Closing:
@@ -37,11 +46,11 @@ class _Closing:
     _is_in_block = _is_wrapper_dropped = _is_closed = False
     _handled_before_block: Optional[BaseException] = None
     _every: "WeakSet[_Closing]" = WeakSet()
-    # A `close` that raises cuts its exit short. These tell what such exits held beside that file.
-    _was_held = _was_anything_held = False
-    _held_writers: frozenset[int] = frozenset()  # The ids of the objects that have finalizers.
+    _was_held = False  # By an exit that another file's `close` cut short, as it raised.
 
     def __init__(self) -> None:
+        require_known_python()
+        self._finalized_at_opening = _finalized()  # A finalizer may write a file of its own.
         self._opener = weakref.ref(work := present_work())
         threads = [] if isinstance(work, threading.Thread) else other_threads()
         self._writers: "WeakSet[Any]" = WeakSet()
@@ -76,25 +85,21 @@ class _Closing:
 
     def _cut_short(self, found: FailedExit) -> BaseException:
         """The exit's other files are left to finalizers, or to closes that it has handed over."""
-        is_handed_over = found.owner != threading.get_ident()
-        if is_handed_over:
+        if found.owner != threading.get_ident():
             found.abandon_futures()
-        held, is_whole = found.holdings()
-        writers = {key for key, each in held.items() if hasattr(type(each), "__del__")}
-        for each in self._every:
-            each._was_held |= is_handed_over and found.is_running and id(each) in held
-            each._was_anything_held |= not is_whole
-            each._held_writers |= writers
+            held = found.holdings() if found.is_running else {}
+            for each in self._every:
+                each._was_held |= id(each) in held
         return found.exception
 
-    def _was_skipped(self) -> bool:
-        """Whether this is the finalizer of a writer that such an exit held."""
-        finalizers = (frame for frame in frames() if frame.f_code.co_name == "__del__")
-        writers = (next(iter(frame.f_locals.values()), None) for frame in finalizers)
-        return any(self._was_anything_held or id(each) in self._held_writers for each in writers)
+    def _is_writer_dropped(self) -> bool:
+        """A finalizer closes its file whether or not the program has finished that."""
+        if self._is_wrapper_dropped or not _finalized() <= self._finalized_at_opening:
+            return True
+        return any(symbol.startswith(_ARROWS_FINALIZER) for _, symbol in native_callers())
 
     def close(self) -> None:
-        is_unasked = self._is_wrapper_dropped or self._was_skipped()
+        is_unasked = self._is_writer_dropped()
         self._is_wrapper_dropped = False
         was_closed, self._is_closed = self._is_closed, True
         may_be_failing = sys.exc_info()[1] not in (None, self._handled_before_block)
@@ -119,12 +124,14 @@ class _Closing:
 class NewFile(_Closing, io.RawIOBase):
     """Its bytes gather in $TMPDIR. If a write fails, or its `with` block does, it never appears."""
 
-    mode = "wb"
     _process, _is_finished = 0, False
 
-    def __init__(self, version: NewVersion, autocommit: bool, is_duckdbs: bool) -> None:
+    def __init__(
+        self, version: NewVersion, autocommit: bool, is_duckdbs: bool, reads: bool
+    ) -> None:
         """Without `autocommit`, as in fsspec's transactions, it waits for `commit`."""
         super().__init__()
+        self.mode = "w+b" if reads else "wb"
         # It has no `name`, since pandas would write to the local file of that name in its place.
         self.path, self._version, self._autocommit = version.name, version, autocommit
         self._may_stay_open = is_duckdbs
@@ -134,6 +141,14 @@ class NewFile(_Closing, io.RawIOBase):
 
     def writable(self) -> bool:
         return True
+
+    def readable(self) -> bool:
+        return "+" in self.mode
+
+    def readinto(self, buffer: Any) -> int:
+        if not self.readable() or self.closed:
+            raise io.UnsupportedOperation(f"the file '{self.path}' is not open for reading")
+        return cast(io.FileIO, self._spool).readinto(buffer) or 0
 
     def seekable(self) -> bool:
         return True

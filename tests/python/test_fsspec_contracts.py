@@ -1,0 +1,57 @@
+"""The modes, keywords and mappers that fsspec defines for every filesystem."""
+
+import fsspec
+import pytest
+from test_fsspec_closing import files
+
+import fairfetch
+from fairfetch.fsspec import FileSystem
+
+__all__ = ["files"]
+
+
+def test_a_mapper_reads_what_has_replaced_a_file(files):
+    mapper = fsspec.get_mapper("fairfetch://array", job=files.job)
+    for content in b"first", b"second":
+        files.pipe("array/0", content)
+        assert mapper.getitems(["0", "1"], on_error="omit") == {"0": content}
+        assert mapper["0"] == content and "1" not in mapper
+
+
+def test_a_mapper_takes_no_outage_for_a_missing_file(files, monkeypatch):
+    def fail(*_):
+        raise fairfetch.Error(fairfetch.Status.TIMEOUT, "no answer")
+
+    files.pipe({"array/0": b"0", "array/1": b"1"})
+    monkeypatch.setattr(fairfetch.File, "read", fail)
+    with pytest.raises(fairfetch.Error, match="no answer"):
+        files.get_mapper("array").getitems(["0", "1"], on_error="omit")
+
+
+@pytest.mark.parametrize("method", ["pipe_file", "put_file"])
+def test_a_creation_replaces_no_file_that_came_after_its_look(files, method, tmp_path):
+    class Overtaken(FileSystem):
+        def exists(self, path, **options):
+            found = super().exists(path, **options)
+            files.pipe("claim", b"first")
+            return found and path != "claim"
+
+    (source := tmp_path / "source").write_bytes(b"second")
+    arguments = ("claim", b"second") if method == "pipe_file" else (source, "claim")
+    with pytest.raises(FileExistsError):
+        getattr(Overtaken(files.job), method)(*arguments, mode="create")
+    assert files.cat("claim") == b"first"
+
+
+def test_the_keywords_of_every_filesystem_are_taken(files):
+    options = dict(asynchronous=True, use_listings_cache=False, listings_expiry_time=5, max_paths=9)
+    assert fsspec.filesystem("fairfetch", job=files.job, **options).cat("file") == b"whole"
+
+
+def test_a_file_that_is_opened_to_update_can_be_read_back(files):
+    with files.open("file", "w+b") as file:
+        file.write(b"superblock")
+        file.seek(5)
+        assert file.read(3) == b"blo"
+        file.write(b"!")
+    assert files.cat("file") == b"superblo!k"
