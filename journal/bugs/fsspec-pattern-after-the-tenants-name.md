@@ -1,5 +1,7 @@
 # fsspec's `glob("OWN-TENANT/*")` was empty
 
+**Outcome.** The fix below has been deleted, with its guards. Independent testing took what `glob` had found to another filesystem object, which removed all of the tenant's files. A pattern's first part is again only a folder: `test_a_pattern_finds_nothing_once_its_folder_of_the_tenants_name_has_gone`. Programs that want the tenant's own files write `/*`.
+
 **Found by.** Independent testing of fsspec.
 
 **Cause.** `glob` lists the folder before the first wildcard, and the tenant's name alone is no folder.
