@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "files/folders.h"
 #include "files/local_files.h"
+#include "files/states.h"
 #include "files/whole_regions.h"
 
 namespace ff {
@@ -35,11 +36,17 @@ void put(const CopyArguments& arguments) {
     return put_folder(attach(arguments, "put"), arguments.region, arguments.file, arguments.shape);
   }
   const Input input(find_place(arguments.file, STDIN_FILENO));
+  const ByteSource bytes = std::bind_front(&Input::read, &input);
+  if (const auto states = states_path(arguments.file); arguments.file != "-" && exists(states)) {
+    check_states(arguments.file);
+    return put_with_states(attach(arguments, "put"), arguments.region,
+                           arguments.shape.options_for(input), bytes, states);
+  }
   const std::size_t row_bytes = arguments.shape.row_bytes_of(input);
   const fairfetch::Region region =
       attach(arguments, "put")
           .create_hidden(arguments.region, arguments.shape.options_for(input), row_bytes);
-  load_region(region, std::bind_front(&Input::read, &input));
+  load_region(region, bytes);
   arguments.shape.seals ? region.seal() : region.publish();
 }
 

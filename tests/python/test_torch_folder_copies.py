@@ -86,3 +86,11 @@ def test_put_refuses_the_new_states_and_old_rows_that_a_killed_get_leaves(job, t
 def test_get_copies_a_folder_that_has_a_region_in_the_place_of_a_tables_states(job, tmp_path):
     job.store("model/.fairfetch-states/items", np.ones(3))
     output(FAIRFETCH, "get", "model", tmp_path)
+
+
+def test_a_table_that_is_put_by_itself_gets_the_states_beside_it(job, tmp_path):
+    output(FAIRFETCH, "get", "model", tmp_path)
+    output(FAIRFETCH, "put", "copy", tmp_path / "items")
+    assert (train(job.table("copy")) == train(job.table("model/items"))).all()
+    (tmp_path / "items").write_bytes(b"another")
+    assert "or remove it" in attempt(FAIRFETCH, "put", "copy", tmp_path / "items").stderr
