@@ -84,13 +84,15 @@ class KeyedTable(Table):
 
     It differs from other tables in these ways too:
 
-    - Slices, `append`, `ranges`, numpy.asarray, AveragedModel and a graph's features need numbered
-      rows, and refuse it.
+    - Slices, `append`, `ranges`, numpy.asarray, Arrow, a DataLoader, AveragedModel and a graph's
+      features need numbered rows, and refuse it.
     - A module's `adagrad` must be another keyed table, made with `scale=0`, and its `padding_idx`
-      must be from 0 to 2**63 - 1.
-    - A module's `state_dict` has `weight_keys` beside `weight`, and an optimizer's has `keys`. They
-      are read-only copies, so torch.distributed.checkpoint can save them but not load them. After
-      `load_state_dict` the table has exactly the saved ids.
+      must be from 0 to 2**63 - 1. The module gives zeros for that id, unless it has a row.
+    - A module's `state_dict` has `weight_keys` and `weight_seed` beside `weight`, and an
+      optimizer's has `keys`. They are read-only copies, so torch.distributed.checkpoint can save
+      them but not load them. `load_state_dict` needs the same `scale` and `seed`, and leaves the
+      table exactly the saved ids. The others lose their optimizers' states too. It refuses the very
+      tensors that this table gave if that has changed since: to go back, load a copy.deepcopy.
     - A restore passes the rows through the node, and needs a snapshot with the same `dim`, `scale`
       and `seed`. Ids that came later have no row afterwards, but keep their room.
     - After blocks were lost, `job.restore` gives DATA_LOST for the open table. Given its name, it
@@ -180,6 +182,8 @@ class KeyedTable(Table):
         raise TypeError(f"the rows of {self!r} have no order: use their ids, which `keys()` lists")
 
     __array__ = __reversed__ = append = ranges = _refuse
+    # Arrow and PyTorch's DataLoader would otherwise take it for a sequence of the ids from 0 on.
+    __arrow_array__ = __getitems__ = _refuse
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "KeyedTable":
         """By its keys, since the bytes of an index that is growing may not fit together."""

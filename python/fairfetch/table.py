@@ -29,6 +29,10 @@ _REPLACE = 0  # In place of an ff_element.
 stand_ins: list[Callable[["Table"], Any]] = []
 
 
+def stand_in_for(table: "Table") -> Any:
+    return next(filter(None, (each(table) for each in stand_ins)), None)
+
+
 def _blank(kind: "type[Table]") -> "Table":
     return kind.__new__(kind)
 
@@ -214,8 +218,7 @@ class Table(Rows):
         return np.asarray(rows if copy else read_only(rows), dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        region = next(filter(None, (each(self) for each in stand_ins)), self.region)
-        return _blank, (type(self),), (region, self._layout)
+        return _blank, (type(self),), (stand_in_for(self) or self.region, self._layout)
 
     def __copy__(self) -> "Table":
         return self  # It is a handle, and its base class can't be copied.

@@ -38,23 +38,25 @@ read-only copy. What would reach a view's memory unseen raises, such as `out=`, 
 collective's write. So does a backward pass that needs a view whose table this process has stepped
 or loaded since the forward pass.
 
-`load_state_dict` writes the rows back, or compares those of a sealed table. Closing a table or its
-job reads all rows into any view that is still alive, so drop the state of a large table first.
-torch.save(model) keeps the rows, which load into a private region. Any other pickle shares the
-table.
+`load_state_dict` writes the rows back, or compares those of a sealed table. A view of the same
+table, through any job, leaves it as it is. A snapshot has all of a load or none, and so can't be
+taken during one. Closing a table or its job reads all rows into any view that is still alive, so
+drop the state of a large table first. torch.save(model) keeps the rows, which load into a private
+region. Any other pickle shares the table.
 
-Importing this module replaces nothing in PyTorch. The first embedding wraps a few methods of
-Optimizer, DistributedDataParallel, AveragedModel and GradScaler, which behave as before for a model
-with no table.
+This needs PyTorch 2.5 or later, and importing it replaces nothing there. The first embedding wraps
+a few methods of Module, Optimizer, DistributedDataParallel, AveragedModel and GradScaler, which
+behave as before for a model with no table.
 """
 
+import contextlib
 import functools
 import operator
 import sys
 import threading
 import types
 import weakref
-from typing import Any, Iterable, Mapping, Optional, Sequence
+from typing import Any, Iterable, Iterator, Mapping, Optional, Sequence
 
 import numpy as np
 import torch
@@ -63,15 +65,14 @@ from fairfetch._core.calls import arguments_of
 from fairfetch._core.imports import once
 from fairfetch._core.weak import WeakSet
 from fairfetch._interop.compiling import is_tracing, outside_graphs
-from fairfetch._interop.tensors import as_array, as_tensor, dtype_of
+from fairfetch._interop.tensors import as_array, as_tensor
 from fairfetch._tables.kernels import Rows
-from fairfetch._tables.keyed_items import SavedKeyedTable, are_keys_for, restore_items, saved_items
-from fairfetch._tables.numpy_index import read_only
+from fairfetch._tables.keyed_items import SavedKeyedTable
+from fairfetch._tables.snapshots import one_step
 from fairfetch._tables.state import (
-    SavedTable, has_rows, identity, is_frozen, present_shape, restore_rows, writing_in_parts
+    SavedTable, has_rows, identity, is_frozen, open_for_writes, present_shape, writing_in_parts
 )
 from fairfetch._torch import averaging as _averaging
-from fairfetch._torch import passes as _passes
 from fairfetch._torch import ranks as _ranks
 from fairfetch._torch import scaling as _scaling
 from fairfetch._torch import trainers as _trainers
@@ -79,8 +80,10 @@ from fairfetch._torch.clipping import clip_grad_norm_
 from fairfetch._torch.learning import Learner, check_training
 from fairfetch._torch.optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from fairfetch._torch.pooling import Learning, Pooler, Pooling, checked_table
-from fairfetch._torch.state_tensors import Source, is_state_of, note_change, state_tensor
 from fairfetch._torch.switches import SHAPE, unwatched
+from fairfetch._torch.table_states import (
+    Load, described, load_in_one_step, names_in_state, planned_load, state_tensors,
+)
 from fairfetch.keyed import KeyedTable
 from fairfetch.table import Table, stand_ins
 
@@ -98,41 +101,18 @@ _former = sys.modules[f"{__package__}._given_copies"] = types.ModuleType("_given
 setattr(_former, "GivenCopies", tuple)
 
 
-def _described(table: Rows) -> str:
-    return repr(table) if isinstance(table, Table) else f"<array: {table.dtype}{list(table.shape)}>"
-
-
 def _checked_mode(mode: str) -> str:
     if mode not in ("sum", "mean", "max"):
         raise ValueError(f"mode must be sum, mean or max, not {mode!r}")
     return mode
 
 
-def _names_in_state(key: str, table: Rows) -> list[str]:
-    return [key, f"{key}_keys"] if isinstance(table, KeyedTable) else [key]
-
-
-def _state_tensors(table: Rows) -> list[torch.Tensor]:
-    """A keyed table's are copies, and refuse a change that would not reach it."""
-    if isinstance(table, KeyedTable):
-        keys, rows = saved_items(table)
-        return [as_tensor(read_only(rows)), as_tensor(read_only(keys))]
-    return [state_tensor(Source.of(table)) if isinstance(table, Table) else as_tensor(table)]
-
-
-@writing_in_parts()
-def _restore(table: Rows, saved: torch.Tensor, saved_keys: Any = None) -> None:
-    if isinstance(table, KeyedTable):
-        if not are_keys_for(keys := as_array(saved_keys), tuple(saved.shape), table.dim):
-            raise ValueError(f"{table!r} needs a row for each of some distinct int64 keys")
-        return restore_items(table, keys, lambda part: as_array(saved[part].float()))
-    if tuple(saved.shape) != present_shape(table):
-        raise ValueError(f"its shape {list(saved.shape)} doesn't fit {_described(table)}")
-    if isinstance(table, Table) and is_state_of(Source.of(table), saved):
-        return
-    dtype = dtype_of(table)
-    note_change([table])
-    restore_rows(table, len(saved), lambda part: as_array(saved[part].to(dtype)))
+@contextlib.contextmanager
+def _noting_refusal(key: str, errors: list[str]) -> Iterator[None]:
+    try:
+        yield
+    except ValueError as error:
+        errors.append(f"can't load {key}: {error}")
 
 
 def _is_setting_distributed_state() -> bool:
@@ -209,7 +189,7 @@ class _Tables(Learner):
         for new, old in zip(pooler.tables, self.tables):
             if (new.shape[1:], new.dtype) != (old.shape[1:], old.dtype):
                 raise ValueError(
-                    f"the rows of {_described(new)} are not like those of {_described(old)}"
+                    f"the rows of {described(new)} are not like those of {described(old)}"
                 )
         self._take(pooler)
 
@@ -217,8 +197,8 @@ class _Tables(Learner):
     def tables(self) -> tuple[Rows, ...]:
         return self._pooler.tables
 
-    def _learning_tables(self) -> list[Rows]:
-        return [each for place, each in enumerate(self.tables) if self._pooler.can_learn(place)]
+    def _learning_places(self) -> list[int]:
+        return list(filter(self._pooler.can_learn, range(len(self.tables))))
 
     def _sealed_tables(self) -> list[Rows]:
         pooler = self._pooler
@@ -276,7 +256,7 @@ class _Tables(Learner):
             common = functools.reduce(torch.promote_types, self._pooler.dtypes)
             if wanted not in (own, common):  # A collection's results lose nothing in that.
                 raise RuntimeError(
-                    f"this module was converted to {wanted}, but {_described(table)} can't be: "
+                    f"this module was converted to {wanted}, but {described(table)} can't be: "
                     f"store its rows in that type, or call the module's `to({common})`"
                 )
         learn = self._learner()
@@ -301,11 +281,11 @@ class _Tables(Learner):
     @property
     def _state_keys(self) -> types.SimpleNamespace:
         firsts = (key.partition(".")[0] for key in self._all_names(""))
-        rest = types.SimpleNamespace(weight=None, weight_keys=None)
+        rest = types.SimpleNamespace(weight=None, weight_keys=None, weight_seed=None)
         return types.SimpleNamespace(**dict.fromkeys(firsts, rest))
 
     def _all_names(self, prefix: str) -> list[str]:
-        return [name for each in self._tables(prefix).items() for name in _names_in_state(*each)]
+        return [name for each in self._tables(prefix).items() for name in names_in_state(*each)]
 
     def named_parameters(self, prefix: str = "", *rest: Any, **options: Any) -> Any:
         """That package also loads a wrapped model by these names, in place of its state's keys."""
@@ -318,7 +298,7 @@ class _Tables(Learner):
         super()._save_to_state_dict(destination, prefix, *rest)
         destination.pop(prefix + "table_switch", None)
         for key, table in self._tables(prefix).items():
-            destination.update(zip(_names_in_state(key, table), _state_tensors(table)))
+            destination.update(zip(names_in_state(key, table), state_tensors(table)))
 
     def _load_from_state_dict(
         self,
@@ -335,8 +315,10 @@ class _Tables(Learner):
         super()._load_from_state_dict(state, prefix, metadata, strict, missing, unexpected, errors)
         missing[:] = (key for key in missing if key != prefix + "table_switch")
         unexpected[:] = (key for key in unexpected if key not in own)
+        loads: dict[str, Load] = {}
+        earlier_errors = len(errors)
         for key, table in tables.items():
-            names = _names_in_state(key, table)
+            names = names_in_state(key, table)[:2]
             if lacking := [name for name in names if name not in state]:
                 missing += lacking
                 if lacking != names:
@@ -344,13 +326,28 @@ class _Tables(Learner):
                 if prefix + "table_switch" in state:  # It was made of named_parameters().
                     errors.append(f"`table_switch` has none of {key}: take that from state_dict()")
                 continue
-            if f"{key}_keys" in state and not isinstance(table, KeyedTable):
-                errors.append(f"{key} has rows under keys, and {_described(table)} has none")
-                continue
-            try:
-                _restore(table, *(state[name] for name in names))
-            except ValueError as error:
-                errors.append(f"can't load {key}: {error}")
+            with _noting_refusal(key, errors):
+                if load := planned_load(table, key, state):
+                    loads[key] = load
+        if len(errors) > earlier_errors:
+            return
+        with writing_in_parts(), one_step(open_for_writes(tables[key] for key in loads)):
+            for key, load in loads.items():
+                with _noting_refusal(key, errors):
+                    load()
+
+
+def _checked_padding(given: Optional[int], table: Rows) -> Optional[int]:
+    if given is None:
+        return None
+    padding = operator.index(given)
+    if isinstance(table, KeyedTable):
+        if not 0 <= padding < 1 << 63:
+            raise ValueError(f"the padding_idx of {table!r} must be from 0 to 2**63 - 1")
+        return padding
+    if not -(length := len(table)) <= padding < length:
+        raise ValueError(f"padding_idx {padding} is outside {described(table)}")
+    return padding % length
 
 
 class _OneTable(_Tables):
@@ -363,17 +360,24 @@ class _OneTable(_Tables):
         persistent: bool,
     ) -> None:
         self.embedding_dim = checked_table(table).shape[1]
-        if padding_idx is not None and isinstance(table, KeyedTable):
-            if not 0 <= padding_idx < 1 << 63:
-                raise ValueError(f"the padding_idx of {table!r} must be from 0 to 2**63 - 1")
-        elif padding_idx is not None:
-            length = len(table)
-            if not -length <= padding_idx < length:
-                raise ValueError(f"padding_idx {padding_idx} is outside {table!r}")
-            padding_idx %= length
         check_training(table, lr, adagrad)
-        self.padding_idx, self.adagrad = padding_idx, adagrad
+        self.adagrad = adagrad
         super().__init__([table], lr, persistent)
+        self.padding_idx = padding_idx
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        super().__setstate__(state)
+        if (self.padding_idx or 0) < 0 and not isinstance(self.table, KeyedTable):
+            self.padding_idx = self.padding_idx  # Release 0.8 kept what was assigned as it was.
+
+    @property
+    def padding_idx(self) -> Optional[int]:
+        padding: Optional[int] = vars(self)["padding_idx"]
+        return padding
+
+    @padding_idx.setter
+    def padding_idx(self, padding: Optional[int]) -> None:
+        self.__dict__["padding_idx"] = _checked_padding(padding, self.table)
 
     @property
     def table(self) -> Any:
@@ -381,6 +385,7 @@ class _OneTable(_Tables):
 
     @table.setter
     def table(self, table: Rows) -> None:
+        _checked_padding(self.padding_idx, checked_table(table))
         self._replace_tables([table])
 
     @property
@@ -393,7 +398,7 @@ class _OneTable(_Tables):
         self._hint([ids])
 
     def extra_repr(self) -> str:
-        return f"{_described(self.table)}, lr={self.lr}"
+        return f"{described(self.table)}, lr={self.lr}"
 
     def _named_tables(self) -> dict[str, Optional[Rows]]:
         return {"weight": self.table, "adagrad": self.adagrad}
@@ -421,11 +426,16 @@ def _tables_to_average(averaged: Any, model: torch.nn.Module) -> Optional[_avera
     return changing if pairs else None
 
 
+def _saved_tables_in(model: torch.nn.Module) -> list[Rows]:
+    modules = (each for each in model.modules() if isinstance(each, _Tables))
+    return [table for each in modules for table in each._tables("").values()]
+
+
 @once
 def _adapt_pytorch() -> None:
     """Only for the first module, so that importing this package leaves PyTorch as it is."""
     _averaging.include_tables(_tables_to_average)
-    _passes.adapt_autograd()
+    load_in_one_step(_saved_tables_in)
     _ranks.adapt_wrappers()
     _scaling.watch_scalers()
     _trainers.adapt_optimizers()
@@ -568,7 +578,7 @@ class EmbeddingBagCollection(_Tables):
         self._hint(self._checked(inputs))
 
     def extra_repr(self) -> str:
-        return "\n".join([*map(_described, self.tables), f"mode={self.mode!r}, lr={self.lr}"])
+        return "\n".join([*map(described, self.tables), f"mode={self.mode!r}, lr={self.lr}"])
 
     def _checked(self, inputs: Sequence[Any]) -> Sequence[Any]:
         if not isinstance(inputs, (list, tuple)):

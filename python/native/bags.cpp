@@ -46,7 +46,6 @@ void Bags::begin(const BagsGiven& given) {
   given_ = given;
   distinct_count_ = 0;
   read_starts();
-  given_.ids.count = starts_.data()[given.bags];
   places_.make_room(given_.ids.count + kRowsAhead);
   if (given.weights == nullptr) return;
   std::copy_n(given.weights, given_.ids.count, weights_.make_room(given_.ids.count));
@@ -70,6 +69,10 @@ void Bags::read_starts() {
                                std::to_string(ids) + " ids");
     }
     starts[bag] = start;
+  }
+  if (starts[bags] != ids) {
+    throw std::runtime_error("with include_last_offset, offsets must end at " +
+                             std::to_string(ids) + ", with the ids");
   }
 }
 
@@ -102,7 +105,7 @@ void Bags::number(const BagsGiven& given, IdCells& cells) {
     std::uint32_t* const places = places_.data() + first;
     for (std::size_t at = 0; at < length; ++at) {
       const std::uint64_t id = run[at];
-      if (id == padding && padding != UINT64_MAX) [[unlikely]] {
+      if (id == padding && static_cast<std::int64_t>(padding) >= 0) [[unlikely]] {
         places[at] = kPadding;
         continue;
       }

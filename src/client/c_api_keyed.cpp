@@ -2,6 +2,7 @@
 #include "client/keyed/forgetting.h"
 #include "client/keyed/numbering.h"
 #include "client/keyed/restoring.h"
+#include "client/keyed/states.h"
 #include "client/step_terms_of.h"
 #include "protocol/state_layout.h"
 
@@ -152,7 +153,14 @@ extern "C" FF_API ff_status ff_forget_other_keys(ff_region* region, const uint64
 extern "C" FF_API ff_status ff_clear_other_states(const ff_step* step) {
   return guarded([&] {
     require(step);
+    require(step->state);
     ff::keyed::Table& table = table_of(step->rows.region);
-    clear_states(table, *step, entries_beyond(table, {step->rows.ids, step->rows.count}));
+    auto others = entries_beyond(table, {step->rows.ids, step->rows.count});
+    if (others.empty()) return;
+    // Those beyond the state's end read as zeros already, and there may be no room for them.
+    const std::uint64_t end =
+        rows_with_states(table, *step->state, ff::terms_of(*step), others.back().row + 1);
+    std::erase_if(others, [&](const ff::keyed::Entry& each) { return each.row >= end; });
+    clear_states(table, *step, others);
   });
 }

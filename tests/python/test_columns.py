@@ -102,3 +102,10 @@ def test_other_columns_of_strings_are_stored_and_nested_nulls_refused(job):
             job.store_ragged("ragged", column, replace=True)
     with pytest.raises(ValueError, match="job.ragged"):
         job.table("ragged")
+
+
+def test_arrow_refuses_a_keyed_table_as_a_column(job):
+    table = job.keyed_table("keyed column", 2)
+    table[[100, 200]] = 1
+    with pytest.raises(TypeError, match="have no order"):
+        pa.table({"id": table.keys(), "row": table})

@@ -239,3 +239,10 @@ def test_no_table_takes_a_step_if_a_rows_sum_is_not_finite(job, number):
     with pytest.raises(RuntimeError, match="isn't finite"):
         EmbeddingBagCollection(tables, lr=1)(inputs, concatenate=True).backward(gradient)
     assert all(np.array_equal(table[:], rows) for table, rows in zip(tables, weights))
+
+
+@pytest.mark.parametrize("mode", ["sum", "mean", "max"])
+def test_a_last_offset_that_leaves_ids_out_is_refused(mode):
+    bags = far.EmbeddingBag(np.ones((6, 2), np.float32), mode, include_last_offset=True)
+    with pytest.raises(RuntimeError, match="must end at 6"):
+        bags(torch.arange(6), torch.tensor([0, 2, 4]))

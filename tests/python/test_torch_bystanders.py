@@ -12,6 +12,12 @@ def test_a_subclass_of_tensor_can_be_made_of_a_list(imports):
     assert output(sys.executable, "-c", program) == "Metres([1.5000])\n"
 
 
+def test_a_pytorch_under_which_tables_would_learn_wrongly_is_refused():
+    program = "import torch\ntorch.__version__ = '2.4.1+cpu'\n"
+    program += "try: import fairfetch.torch\nexcept ImportError as error: print(error)"
+    assert "needs PyTorch 2.5 or later" in output(sys.executable, "-c", program)
+
+
 PATCHES = """
 import sys, torch, torch.distributed.checkpoint.state_dict, torch.optim.swa_utils
 

@@ -94,6 +94,10 @@ def test_a_pickle_of_release_0_2_is_loaded(job, monkeypatch, writable):  # noqa:
         assert np.array_equal(table[:], ROWS)
 
 
+def test_the_rows_of_a_model_that_release_0_4_saved_can_be_unpacked():
+    assert pickle.loads(b"cfairfetch._tensors\nas_array\n.") is far.as_array
+
+
 def own_states(model, optimizer):
     return model.state_dict(), optimizer.state_dict()
 

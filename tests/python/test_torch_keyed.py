@@ -79,6 +79,8 @@ def random_modules(random, table, weights, options):
     """Ours, PyTorch's, and a function that gives what else a call takes, for so many ids."""
     padding = random.choice([None, 0])
     if (mode := random.choice(["rows", "sum", "mean", "max"])) == "rows":
+        if padding is not None:
+            weights[padding] = 0  # As in a new module of PyTorch's.
         near = torch.nn.Embedding.from_pretrained(weights, False, padding, sparse=True)
         return Embedding(table, padding_idx=padding, **options), near, lambda count: ()
     near = torch.nn.EmbeddingBag.from_pretrained(
@@ -125,8 +127,10 @@ def test_random_programs_give_what_pytorch_does(job, seed):
         for each in optimizers:
             each.step()
             each.zero_grad()
-    torch.testing.assert_close(torch.from_numpy(table[IDS]), near.weight, rtol=1e-3, atol=1e-3)
-    assert set(table.keys()) - {0} == set(IDS[list(met)].tolist()) - {0}
+    first = int(near.padding_idx == 0)
+    rows = torch.from_numpy(table[IDS[first:]])
+    torch.testing.assert_close(rows, near.weight[first:], rtol=1e-3, atol=1e-3)
+    assert set(table.keys()) == set(IDS[list(met)].tolist()) - {near.padding_idx}
 
 
 @pytest.mark.parametrize("clip", [torch.nn.utils.clip_grad_norm_, fairfetch.torch.clip_grad_norm_])
@@ -240,6 +244,7 @@ def test_old_ids_go_on_learning_when_the_state_has_no_room_for_new_ones():
     with fairfetch.Job(credential=credential) as job:
         module, old = Embedding(table := job.keyed_table("t", 64)), IDS[:100]
         step(module, optimizer := Adam([module], lr=0.1), old)
+        earlier = copy.deepcopy((module.state_dict(), optimizer.state_dict()))
         with pytest.raises(fairfetch.Error, match="quota"):
             step(module, optimizer, IDS[:2000])
         assert len(table) == 2000
@@ -250,6 +255,37 @@ def test_old_ids_go_on_learning_when_the_state_has_no_room_for_new_ones():
             assert (table[old] != before).any(1).all()
         (saved,) = optimizer.state_dict()["state"][0]["tables"]
         assert_array_equal(saved["keys"][saved["rows"].any(1)], old.unique())
+        module.load_state_dict(earlier[0])
+        optimizer.load_state_dict(earlier[1])
+        assert len(table) == len(old)
+
+
+def test_the_padding_is_zeros_unless_it_has_been_given_a_row(keyed):
+    module, ids = Embedding(keyed, padding_idx=7, lr=1), torch.tensor([[7, 1], [2, 7]])
+    before = keyed[[1, 2]]
+    for each in ids, ids[0, 0]:
+        assert not module(each)[each == 7].any()
+        module(each).sum().backward()
+    assert list(keyed) == [1, 2] and (keyed[[1, 2]] == before - 1).all()
+    keyed[7] = 3
+    assert (module(ids)[ids == 7] == 3).all()
+
+
+def test_a_padding_that_is_set_later_is_checked_as_one_that_is_given(keyed, dense):
+    with pytest.raises(ValueError, match="padding_idx"):
+        EmbeddingBag(keyed).padding_idx = -2
+    bags = EmbeddingBag(dense, "sum")
+    bags.padding_idx = -1
+    assert_array_equal(bags(torch.tensor([[1, len(IDS) - 1]])).detach()[0], dense[1])
+    with pytest.raises(ValueError, match="padding_idx"):
+        bags.table = dense[:9].copy()
+
+
+def test_what_takes_a_sequence_refuses_it(keyed):
+    keyed[[100, 200]] = 1
+    for take in torch.tensor, lambda rows: list(torch.utils.data.DataLoader(rows)):
+        with pytest.raises((TypeError, ValueError)):
+            take(keyed)
 
 
 def test_mistakes(job, keyed, dense):

@@ -13,7 +13,7 @@ _FOLDERS = {
     "_core": "abi imports layout membership npy progress reading values weak",
     "_files": "byte_ranges duckdb failed_blocks new_file new_version shared_jobs stream_ends",
     "_graphs": "csr graph_build stored_graph summaries",
-    "_interop": "exit_wait guarded",
+    "_interop": "exit_wait guarded tensors",
     "_lookahead": "hint_pauses staging tensor_copies",
     "_pyg": "pyg_features pyg_graphs",
     "_tables": "appends protected_rows ragged_rows row_steps state step_abi storing "

@@ -161,7 +161,7 @@ class GuardedTensor(_Fields):
     __torch_function__ = torch._C._disabled_torch_function_impl
     _plain: torch.Tensor
     _writer: Optional[Writer]  # None once it has been given memory that needs no guard.
-    _storages: dict[str, Any]  # Aliases, by their use. Its views have the same.
+    _storages: dict[str, Any]  # Aliases and notes, by their use. Its views have the same.
 
     @staticmethod
     def __new__(

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from fairfetch._core.abi import check, lib
 from fairfetch._tables.kernels import Ids
-from fairfetch._tables.state import SavedTable, gathered, sealed_or_job
+from fairfetch._tables.state import RowsOf, SavedTable, gathered, sealed_or_job
 from fairfetch.keyed import KeyedTable, blank_table
 from fairfetch.region import Region
 
@@ -23,13 +23,18 @@ def are_keys_for(keys: NDArray[Any], rows_shape: tuple[int, ...], columns: int) 
     return is_list and rows_shape == (len(keys), columns) and len(np.unique(keys)) == len(keys)
 
 
-def restore_items(table: KeyedTable, keys: Ids, rows_of: Callable[[slice], NDArray[Any]]) -> None:
+def has_items(table: KeyedTable, keys: Ids, rows_of: RowsOf) -> bool:
+    """Whether it has those, and no others."""
+    if not np.array_equal(table.keys(), np.sort(keys)):
+        return False
+    return all(table[keys[x]].tobytes() == rows_of(x).tobytes() for x in table._parts(keys))
+
+
+def restore_items(table: KeyedTable, keys: Ids, rows_of: RowsOf) -> None:
     """The table then has no other keys. Raises ValueError if a sealed one differs."""
     keys = np.array(keys)
     if table.region._is_frozen:
-        pairs = ((table[keys[part]], rows_of(part)) for part in table._parts(keys))
-        has_same_keys = np.array_equal(table.keys(), np.sort(keys))
-        if not has_same_keys or any(own.tobytes() != saved.tobytes() for own, saved in pairs):
+        if not has_items(table, keys, rows_of):
             raise ValueError(f"{table!r} is sealed, and has other rows")
         return
     for part in table._parts(keys):
@@ -42,7 +47,7 @@ class SavedKeyedTable(SavedTable):
         table = self._table
         assert isinstance(table, KeyedTable)
         described = table.region.name, table.dim, table.scale, table.seed
-        items = map(self._packed, saved_items(table))
+        items = map(self.packed, saved_items(table))
         return _load, (self._handles(), described, self._unpacked, *items)
 
 

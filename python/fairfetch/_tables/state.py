@@ -45,6 +45,12 @@ def is_frozen(table: Rows) -> bool:
     return table.region._is_frozen if isinstance(table, Table) else not table.flags.writeable
 
 
+def open_for_writes(tables: Iterable[Rows]) -> list[Table]:
+    """Those of them that are in far memory, open and not sealed."""
+    far = (each for each in tables if isinstance(each, Table))
+    return [each for each in far if each.region._open_handle is not None and not is_frozen(each)]
+
+
 def identity(table: Optional[Rows]) -> object:
     """The same for every opening of a table, as it grows, and for every view of all of an array."""
     if isinstance(table, np.ndarray):
@@ -126,13 +132,13 @@ class SavedTable:
     def __init__(
         self, table: Table, packed: Callable[[Any], Any], unpacked: Callable[[Any], Any]
     ) -> None:
-        self._table, self._packed, self._unpacked = table, packed, unpacked
+        self._table, self.packed, self._unpacked = table, packed, unpacked
 
     def __reduce__(self) -> tuple[Any, ...]:
         table, region = _whole(self._table), self._table.region
         rows = saved_rows(table)
         layout = table._layout._replace(shape=rows.shape)
-        packed = self._packed(rows.reshape(-1).view(np.uint8))
+        packed = self.packed(rows.reshape(-1).view(np.uint8))
         return _load, (*self._handles(), region.name, layout, self._unpacked, packed)
 
     def _handles(self) -> tuple[bytes, Optional[bytes]]:

@@ -12,7 +12,10 @@ from torch.optim.swa_utils import AveragedModel
 
 from fairfetch._interop.tensors import as_array, as_tensor
 from fairfetch._tables.kernels import Rows
-from fairfetch._tables.state import parts, restore_rows, saved_rows, writing_in_parts
+from fairfetch._tables.snapshots import one_step
+from fairfetch._tables.state import (
+    open_for_writes, parts, restore_rows, saved_rows, writing_in_parts,
+)
 
 Pairs = list[tuple[Rows, Rows]]  # Each mean, and the table that it follows.
 
@@ -88,6 +91,7 @@ def include_tables(find: Callable[[AveragedModel, torch.nn.Module], Optional[Pai
         if (pairs := find(self, model)) is None:
             _update_parameters(self, model)
         else:
-            _update(self, model, pairs)
+            with one_step(open_for_writes(mean for mean, _ in pairs)):
+                _update(self, model, pairs)
 
     AveragedModel.update_parameters = update_parameters

@@ -103,6 +103,8 @@ def _checked_offsets(given: Any, ids: int, has_last_offset: bool) -> Ids:
         raise RuntimeError("include_last_offset needs at least one offset")
     if offsets[:1].any() or (np.diff(offsets, append=ids) < 0).any():
         raise RuntimeError(f"offsets must start at 0, never fall, and stay within the {ids} ids")
+    if has_last_offset and offsets[-1] != ids:
+        raise RuntimeError(f"with include_last_offset, offsets must end at {ids}, with the ids")
     return offsets
 
 

@@ -90,7 +90,7 @@ class Learner(_ranks.Learner):
     def _require_own_switch(self, modules: Iterable["Learner"]) -> None:
         """That of any of those modules will do too, if it has the same tables."""
         given, own = self.table_switch, self._own_switch
-        if given is own or given is None or own is None or not is_in_functional_call():
+        if given is own or given is None or not is_in_functional_call():
             return
         known = (each for each in (self, *modules) if each._own_switch is not None)
         owners = (each.tables for each in known if stands_for(given, each._own_switch))
@@ -100,8 +100,11 @@ class Learner(_ranks.Learner):
                 "module that has the other table, or leave `table_switch` out of the parameters"
             )
 
-    def _learning_tables(self) -> list[Rows]:
+    def _learning_places(self) -> list[int]:
         raise NotImplementedError
+
+    def _learning_tables(self) -> list[Rows]:
+        return [self.tables[place] for place in self._learning_places()]
 
     def _sealed_tables(self) -> list[Rows]:
         """Those that would learn if they could be written."""

@@ -11,6 +11,7 @@ import torch
 from numpy.typing import NDArray
 
 from fairfetch._core.abi import BLOCK_SIZE, Error, Status, check, lib
+from fairfetch._core.calls import arguments_of
 from fairfetch._core.layout import Layout
 from fairfetch._interop.tensors import as_array, as_tensor
 from fairfetch._tables.kernels import Rows
@@ -18,7 +19,7 @@ from fairfetch._tables.lost_blocks import lost_spans
 from fairfetch._tables.state import gathered, parts
 from fairfetch._tables.step_abi import CStep, Method, Terms, open_state, real_of
 from fairfetch._torch.state_tensors import Source, is_state_of, state_tensor
-from fairfetch.table import Table, stand_ins
+from fairfetch.table import Table, stand_in_for
 
 _COUNT = Layout(np.dtype(np.int64), (1,), 0)
 _CACHE_LINE_BYTES = 64
@@ -33,18 +34,18 @@ class State:
     rows: Rows
     count: Rows  # One number.
 
-    def __init__(self, table: Rows, method: Method) -> None:
+    def __init__(self, table: Rows, method: Method, creates: bool = True) -> None:
         self.table, self._terms = table, Terms(method)
         layout = Layout(real_of(table), self.shape, _CACHE_LINE_BYTES)
         if isinstance(table, Table):
-            self._open(table, layout)
+            self._open(table, layout, creates)
         else:
             memory = mmap.mmap(-1, layout.size_bytes)
             self.rows = np.ndarray(layout.shape, layout.dtype, memory, layout.offset)
             self.count = np.ndarray(_COUNT.shape, _COUNT.dtype, memory)
 
-    def _open(self, table: Table, layout: Layout) -> None:
-        found = open_state(table, self._terms.method)
+    def _open(self, table: Table, layout: Layout, creates: bool) -> None:
+        found = open_state(table, self._terms.method, creates)
         region, self._is_inline = found.region, found.is_inline
         padded = layout.shape[0], found.row_bytes // layout.dtype.itemsize
         self.rows = Table._laid_out(region, layout._replace(shape=padded, offset=found.first_byte))
@@ -55,10 +56,10 @@ class State:
 
     def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
         """A pickle that holds a copy of the table, as torch.save's does, has one of this too."""
-        if not isinstance(self.table, Table) or not any(each(self.table) for each in stand_ins):
+        if not isinstance(self.table, Table) or not (saved := stand_in_for(self.table)):
             return super().__reduce_ex__(protocol)
         count, rows = self.saved()
-        return _filled, (self.table, self._terms.method, count, as_tensor(rows))
+        return _filled, (self.table, self._terms.method, count, saved.packed(rows))
 
     @property
     def shape(self) -> tuple[int, int]:
@@ -137,12 +138,20 @@ class State:
         step, rows = map(state_tensor, self._sources(self.rows).values())
         return {"step": step[0, 0], "rows": rows}
 
+    def _is_own(self, saved: dict[str, Any], key: str) -> bool:
+        rows = self.rows
+        return isinstance(rows, Table) and is_state_of(self._sources(rows)[key], saved[key])
+
+    def needs_load(self, saved: dict[str, Any]) -> bool:
+        """Not if it is this very state. Raises ValueError if that leaves the intent in doubt."""
+        return not (self._is_own(saved, "step") and self._is_own(saved, "rows"))
+
     def load_views(self, saved: dict[str, Any]) -> None:
         """Takes what `views` gave, or copies of that."""
-        if isinstance(self.rows, Table):
-            if all(is_state_of(x, saved[key]) for key, x in self._sources(self.rows).items()):
-                return
-        self.load(int(saved["step"]), as_array(saved["rows"]))
+        if self._is_own(saved, "rows"):
+            self.count[0] = int(saved["step"])
+        else:
+            self.load(int(saved["step"]), as_array(saved["rows"]))
 
     def load(self, count: int, rows: NDArray[Any]) -> None:
         if not isinstance(self.rows, Table):
@@ -173,7 +182,30 @@ class State:
             region.scatter(span.start, image[:len(span)].ljust(len(span), b"\0"))
 
 
+class _LateState(State):
+    """In the older format of torch.save, releases up to 0.8 put the rows in a tensor, which is
+    filled only after all has been unpickled. So it takes them when it is first used.
+    """
+
+    def __init__(self, table: Rows, method: Method, count: int, rows: torch.Tensor) -> None:
+        self.table, self._terms, self._saved = table, Terms(method), (count, rows)
+
+    def __getattr__(self, name: str) -> Any:
+        if name not in ("rows", "count"):
+            raise AttributeError(name)
+        count, rows = self._saved
+        self.__dict__ = vars(_filled(self.table, self._terms.method, count, as_array(rows)))
+        self.__class__ = State  # type: ignore[assignment]
+        return getattr(self, name)
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> Any:
+        self.rows
+        return self.__reduce_ex__(protocol)
+
+
 def _filled(table: Rows, method: Method, count: int, rows: Any) -> State:
+    if isinstance(rows, torch.Tensor) and arguments_of(torch.serialization._legacy_load):
+        return _LateState(table, method, count, rows)
     state = State(table, method)
     state.load(count, np.asarray(rows))
     return state

@@ -1,5 +1,6 @@
 """PyTorch optimizers for the tables of our modules."""
 
+import itertools
 import threading
 from typing import Any, Callable, ClassVar, Iterable, Iterator, NoReturn, Optional, Union
 
@@ -8,11 +9,12 @@ import torch
 from fairfetch._interop.compiling import outside_graphs
 from fairfetch._tables.kernels import Rows
 from fairfetch._tables.row_steps import has_whole_rows, named
-from fairfetch._tables.state import identity, writing_in_parts
+from fairfetch._tables.snapshots import one_step
+from fairfetch._tables.state import identity, open_for_writes, writing_in_parts
 from fairfetch._tables.step_abi import Method, Terms
 from fairfetch._torch.joint_steps import Ranks
 from fairfetch._torch.keyed_state import state_for
-from fairfetch._torch.learning import Learner, check_training
+from fairfetch._torch.learning import Learner, can_learn, check_training
 from fairfetch._torch.optimizer_state import State
 from fairfetch._torch.optimizer_steps import Plan, carry_out, counts_of
 from fairfetch._torch.piles import Pile, why_mixed
@@ -24,8 +26,7 @@ from fairfetch.table import Table
 
 Group = dict[str, Any]
 Modules = Union[torch.nn.Module, Iterable[torch.nn.Module], Iterable[Group]]
-
-_HAS_HOOKS = hasattr(Trainer, "register_state_dict_post_hook")  # Since PyTorch 2.1.
+Saved = dict[str, Any]  # One table's state, as `State.views` gives it.
 
 
 def _learners_in(modules: Any) -> list[Learner]:
@@ -67,10 +68,31 @@ def _require_fresh(piles: list[Pile]) -> None:
         raise RuntimeError(reason)
 
 
-def _saved_tables(state: dict[Any, Any], place: object) -> list[dict[str, Any]]:
-    """torch.distributed.checkpoint puts what it can't load in place under a key of text."""
+def _views_of(states: list[Optional[State]]) -> list[Optional[Saved]]:
+    """torch.distributed.checkpoint needs None for a gap. It has no key for an empty dict, so those
+    at the end leave the keys as release 0.8 had them.
+    """
+    last = max(at for at, state in enumerate(states) if state)
+    return [x.views() if x else None if at < last else {} for at, x in enumerate(states)]
+
+
+def _saved_tables(state: dict[Any, Any], place: object, learner: Learner) -> list[Saved]:
+    """One for each of the module's tables, which is empty if that had no state.
+
+    torch.distributed.checkpoint puts what it can't load in place under a key of text, and may drop
+    the empty ones. Up to release 0.8 the list had only the tables that were learning.
+    """
     found = [state[key]["tables"] for key in (place, str(place)) if "tables" in state.get(key, ())]
-    return [{name: x for part in parts for name, x in part.items()} for parts in zip(*found)]
+    saved = [
+        {name: each for part in parts if part for name, each in part.items()}
+        for parts in itertools.zip_longest(*found)
+    ]
+    if not all(saved):
+        return saved + [{}] * (len(learner.tables) - len(saved))
+    if len(saved) != len(places := learner._learning_places()):
+        return saved
+    by_place = dict(zip(places, saved))
+    return [by_place.get(at, {}) for at in range(len(learner.tables))]
 
 
 class _NoState(dict[Any, Any]):
@@ -159,9 +181,30 @@ class _Optimizer(Trainer):
             self._states[key] = state_for(table, self._method)
         return self._states[key]
 
-    def _states_in(self, learner: Learner) -> list[State]:
-        tables = learner._learning_tables()
-        return [state for table in tables if (state := self._state_of(table)) is not None]
+    def _states_in(self, learner: Learner) -> list[Optional[State]]:
+        """For each table. As in PyTorch, one that is frozen keeps the state that it had here."""
+        for table in learner._learning_tables():
+            self._state_of(table)
+        return [self._states.get(identity(table)) for table in learner.tables]
+
+    def _loads_for(self, learner: Learner, tables: list[Saved]) -> list[tuple[State, Saved]]:
+        """Raises unless each of the module's tables would get the state that it was saved with."""
+        def refuse(table: Rows) -> NoReturn:
+            raise ValueError(f"the saved state doesn't fit {named(table)}")
+
+        states, loads = self._states_in(learner), []
+        if not any(tables) and not any(states):
+            return []
+        if not any(tables) or len(tables) != len(states) or self._method == Method.SGD:
+            refuse(learner.tables[0])
+        for table, state, saved in zip(learner.tables, states, tables):
+            if not saved and state is not None and state.count[0] != 0:
+                refuse(table)
+            if saved and can_learn(table) and (state := self._state_of(table)) is not None:
+                if not state.fits(saved):
+                    refuse(table)
+                loads += [(state, saved)] if state.needs_load(saved) else []
+        return loads
 
     def _members(self) -> Iterator[Learner]:
         return (self._learners[each] for group in self.param_groups for each in group["params"])
@@ -236,37 +279,30 @@ class _Optimizer(Trainer):
         """It has views of the tables' states, as PyTorch's has the states themselves."""
         def add_tables(_: object, saved: dict[str, Any]) -> dict[str, Any]:
             for place, learner in enumerate(self._members()):
-                if tables := [state.views() for state in self._states_in(learner)]:
-                    saved["state"][place] = {"tables": tables}
+                if any(states := self._states_in(learner)):
+                    saved["state"][place] = {"tables": _views_of(states)}
             return saved
 
-        if not _HAS_HOOKS:
-            return add_tables(self, super().state_dict())
         with self._hooks_lock(), self.register_state_dict_post_hook(add_tables, prepend=True):
             saved: dict[str, Any] = super().state_dict()
         return saved
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
         """A table's state is replaced for all who train it."""
-        loads: list[tuple[State, dict[str, Any]]] = []
+        loads: list[tuple[State, Saved]] = []
 
         def take_tables(_: object, given: dict[str, Any]) -> dict[str, Any]:
             places = (each for group in given["param_groups"] for each in group["params"])
             for place, learner in zip(places, self._members()):
-                states, tables = self._states_in(learner), _saved_tables(given["state"], place)
-                if len(states) != len(tables) or not all(x.fits(y) for x, y in zip(states, tables)):
-                    raise ValueError(f"the saved state doesn't fit {named(learner.tables[0])}")
-                loads.extend(zip(states, tables))
+                tables = _saved_tables(given["state"], place, learner)
+                loads.extend(self._loads_for(learner, tables))
             return {**given, "state": {}}
 
-        @writing_in_parts()
         def load_tables(_: object) -> None:
-            for state, saved in loads:
-                state.load_views(saved)
+            with writing_in_parts(), one_step(open_for_writes(state.table for state, _ in loads)):
+                for state, saved in loads:
+                    state.load_views(saved)
 
-        if not _HAS_HOOKS:
-            super().load_state_dict(take_tables(self, state_dict))
-            return load_tables(self)
         with self._hooks_lock(), self.register_load_state_dict_pre_hook(take_tables):
             with self.register_load_state_dict_post_hook(load_tables, prepend=True):
                 super().load_state_dict(state_dict)

@@ -12,11 +12,6 @@ from fairfetch._interop.compiling import outside_graphs
 Step = Callable[[list[Any]], None]
 Parts = dict[Hashable, tuple[Step, list[Any]]]
 
-_running_node = getattr(torch._C, "_current_autograd_node", lambda: None)  # Since PyTorch 2.0.
-_apply = torch.autograd.function.BackwardCFunction.apply
-_CALLS_LATE_HOOKS = torch.__version__ >= "2.1"  # Those that a node gets while it runs.
-_late_hooks: dict[Any, list[Callable[[], None]]] = {}
-
 # Only PyTorch holds a pass, as its last callback. So one that fails goes, with its gradients.
 _by_task: "weakref.WeakValueDictionary[int, _Pass]" = weakref.WeakValueDictionary()
 _thread = threading.local()
@@ -40,7 +35,7 @@ class _Pass:
 
 def _nesting_node() -> Any:
     """The running node, if its own `backward` has started this pass, and not one of its hooks."""
-    node = _running_node()
+    node = torch._C._current_autograd_node()
     if node is None:
         return None
     call = arguments_of(torch.autograd.function.BackwardCFunction.apply)
@@ -56,20 +51,7 @@ def _hand_over(node: Any, parts: Parts) -> None:
             for gradient in gradients:
                 defer(key, step, gradient)
 
-    if _CALLS_LATE_HOOKS:
-        node.register_hook(join)
-    else:
-        _late_hooks.setdefault(node, []).append(join)
-
-
-def _apply_and_call_late_hooks(self: Any, *gradients: Any) -> Any:
-    try:
-        result = _apply(self, *gradients)
-    finally:
-        hooks = _late_hooks.pop(self, [])
-    for hook in hooks:
-        hook()
-    return result
+    node.register_hook(join)  # PyTorch calls it, though the node is running already.
 
 
 def _recomputing() -> Optional[_Pass]:
@@ -117,8 +99,3 @@ def note(key: Hashable, fact: Hashable) -> set[Hashable]:
 def defer(key: Hashable, step: Step, gradient: Any) -> None:
     """At the end of the pass under way, `step` gets all the gradients that had this key."""
     _current().parts.setdefault(key, (step, []))[1].append(gradient)
-
-
-def adapt_autograd() -> None:
-    if not _CALLS_LATE_HOOKS:
-        torch.autograd.function.BackwardCFunction.apply = _apply_and_call_late_hooks

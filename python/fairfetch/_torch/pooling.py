@@ -19,6 +19,7 @@ from fairfetch._torch.bag_inputs import (
 )
 from fairfetch._torch.learning import Learn, Part, can_learn, is_sealed
 from fairfetch._torch.steps import Numbers
+from fairfetch.keyed import KeyedTable
 from fairfetch.table import Table
 
 _POOLINGS = {None: 0, "sum": 1, "mean": 2}  # As in bags.h.
@@ -172,6 +173,9 @@ class Pooler:
     ) -> list[torch.Tensor]:
         """A row for each id, in the shape of the ids. The padding's row doesn't learn."""
         ids = [unchecked_ids(table, on_host(each)) for table, each in zip(self.tables, inputs)]
+        if padding is not None and isinstance(self.tables[0], KeyedTable):
+            if not (others := ids[0] != padding).all() and padding not in self.tables[0]:
+                return [self._among_zeros(ids[0], others, learning).to(device_of(inputs[0]))]
         found = self._call(self._to_copy, ids, None, None, learning, False)
         while found is None:
             for table, each in zip(self._open_tables(), ids):
@@ -182,6 +186,13 @@ class Pooler:
             rows.view(*each.shape, rows.shape[1]).to(device_of(given))
             for rows, each, given in zip(results, ids, inputs)
         ]
+
+    def _among_zeros(self, ids: Ids, wanted: Any, learning: Learning) -> torch.Tensor:
+        """A padding id that has no row gets none. It is zeros, as a new one of PyTorch's is."""
+        (rows,) = self.rows([ids[wanted]], None, learning)
+        places = torch.from_numpy(np.flatnonzero(wanted))
+        whole = rows.new_zeros(ids.size, rows.shape[1]).index_copy(0, places, rows)
+        return whole.view(*ids.shape, rows.shape[1])
 
     def pool(
         self, inputs: Sequence[Any], how: Pooling, learning: Learning, joins: bool = False

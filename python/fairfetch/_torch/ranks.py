@@ -6,7 +6,7 @@ The ranks exchange their rows' gradients in the same backward passes in which DD
 import functools
 import inspect
 import weakref
-from typing import Any, Callable, Optional
+from typing import Any, Optional
 
 import torch
 from torch.nn.parallel import DistributedDataParallel
@@ -177,20 +177,21 @@ def _note_forward(wrapper: DistributedDataParallel, *_: object) -> None:
         _by_wrapper[wrapper].note_forward(wrapper)
 
 
-def _enclose(name: str, before: Callable[[Rank], None], after: Callable[[Rank], None]) -> None:
-    method = getattr(DistributedDataParallel, name)
+def _enclose_preparation() -> None:
+    """Before it runs its module, it may rebuild its buckets, and make each gradient their view."""
+    method = DistributedDataParallel._pre_forward
 
     @functools.wraps(method)
     def enclosed(wrapper: Any, /, *given: Any, **named: Any) -> Any:
         if (rank := _by_wrapper.get(wrapper)) is None:
             return method(wrapper, *given, **named)
-        before(rank)
+        rank.set_aside()
         try:
             return method(wrapper, *given, **named)
         finally:
-            after(rank)
+            rank.put_back()
 
-    setattr(DistributedDataParallel, name, enclosed)
+    DistributedDataParallel._pre_forward = enclosed
 
 
 def _gives_the_mean(hook: Any) -> bool:
@@ -237,11 +238,6 @@ def is_averaged_otherwise(learner: Learner) -> bool:
 
 
 def adapt_wrappers() -> None:
-    # Before it runs its module, it may rebuild its buckets, and make each gradient a view of one.
-    if hasattr(DistributedDataParallel, "_pre_forward"):  # Since PyTorch 2.1.
-        _enclose("_pre_forward", Rank.set_aside, Rank.put_back)
-    else:
-        _enclose("forward", Rank.set_aside, Rank.put_back)
-        _enclose("_run_ddp_forward", Rank.put_back, Rank.set_aside)
+    _enclose_preparation()
     follow(DistributedDataParallel, "register_comm_hook", _note_hook)
     follow(DistributedDataParallel, "__init__", _note_wrapper)

@@ -36,7 +36,7 @@ def _watch(kind: Any) -> None:
 
 def watch_scalers() -> None:
     """A lookup would be too late: `scaler.scale(model(ids))` has found its method by then."""
-    base = getattr(torch.amp, "GradScaler", torch.cuda.amp.GradScaler)  # It moved in PyTorch 2.3.
+    base = torch.amp.GradScaler
 
     def watch_subclass(kind: Any, **options: Any) -> None:
         super(base, kind).__init_subclass__(**options)

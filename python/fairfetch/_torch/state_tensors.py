@@ -19,12 +19,19 @@ from fairfetch._core.weak import WeakSet
 from fairfetch._interop.guarded import GuardedTensor, Keeper
 from fairfetch._interop.tensors import unguarded_tensor
 from fairfetch._tables.kernels import Ids, Rows
+from fairfetch._tables.numpy_index import read_only
 from fairfetch._tables.protected_rows import ProtectedRows, protected_copy
+from fairfetch._tables.snapshots import one_step
 from fairfetch._tables.state import (
     fits_in_memory, gathered, identity, parts, present_shape, writing_in_parts,
 )
 from fairfetch.region import Region
 from fairfetch.table import Table
+
+OWN_COPY = (
+    "has changed since this state was taken of it, so to load that would undo its trainers' steps: "
+    "to go back, load a copy.deepcopy of the state, and otherwise leave the table out of it"
+)
 
 
 class Source(NamedTuple):
@@ -43,8 +50,8 @@ class Source(NamedTuple):
 
     @property
     def key(self) -> Hashable:
-        """The same for all of a job's handles on these rows."""
-        return id(self.table.region._job), identity(self.table), self.shape
+        """The same for all of a tenant's handles on these rows, in any job."""
+        return self.table.region._job._credential, identity(self.table), self.shape
 
 
 _views: "WeakSet[_View]" = WeakSet()
@@ -111,6 +118,11 @@ class _View(Keeper):
         last, row_bytes = first + (reach + 1) * view.element_size() - 1, rows[0].nbytes
         return slice(first // row_bytes, last // row_bytes + 1)
 
+    def shows(self, source: Source) -> bool:
+        """Whether it still follows those rows, through any tenant's handle."""
+        own = self.rows_identity, self._memory.rows.shape
+        return self.key is not None and own == (identity(source.table), source.shape)
+
     def is_whole_in(self, view: torch.Tensor) -> bool:
         whole = unguarded_tensor(self._memory.rows)
         is_marked = view.is_conj() or view.is_neg()
@@ -146,7 +158,7 @@ class _View(Keeper):
             before = gathered([rows], rows.dtype, rows.shape)
             with self._memory.writable(span):
                 yield
-            with writing_in_parts():
+            with writing_in_parts(), one_step([source.table]):
                 for part in parts(rows):
                     changed = _differing(rows[part], before[part])
                     if changed.size and source.table.region.kind == "sealed":
@@ -175,4 +187,18 @@ def note_change(tables: Iterable[Optional[Rows]]) -> None:
 def is_state_of(source: Source, value: torch.Tensor) -> bool:
     """To load such a state changes nothing, but copying it would undo other trainers' steps."""
     view = value._writer if isinstance(value, GuardedTensor) else None
-    return isinstance(view, _View) and view.key == source.key and view.is_whole_in(value._plain)
+    return isinstance(view, _View) and view.shows(source) and view.is_whole_in(value._plain)
+
+
+def state_copy(rows: NDArray[Any], origin: Hashable) -> torch.Tensor:
+    """For rows that can have no view. It refuses a change, which would not reach them."""
+    tensor = GuardedTensor(unguarded_tensor(read_only(rows)))
+    tensor._storages["origin"] = origin
+    return tensor
+
+
+def is_copy_of(origin: Hashable, value: object) -> bool:
+    """PyTorch would load such a state as the view that it would be, and change nothing. But a
+    program that knows it for a copy may mean to go back to it, so neither can be assumed.
+    """
+    return isinstance(value, GuardedTensor) and value._storages.get("origin") == origin

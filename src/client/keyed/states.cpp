@@ -4,6 +4,25 @@
 #include "protocol/state_layout.h"
 
 namespace ff::keyed {
+namespace {
+
+StateLayout state_layout_of(const Table& table, const StepTerms& terms) {
+  const RegionHandle& handle = *table.numbered.handle;
+  const auto layout = StateLayout::of(handle.info(), kHeaderBytes, terms);
+  if (!layout) fail(FF_INVALID, "keyed table '{}' can't have that state", handle.name);
+  return *layout;
+}
+
+}  // namespace
+
+std::uint64_t rows_with_states(Table& table, ff_region& state, const StepTerms& terms,
+                               std::uint64_t end) {
+  if (state.handle->info().inline_states) return end;
+  const std::uint64_t first_byte = state_layout_of(table, terms).first_byte();
+  const std::uint64_t needed_bytes = first_byte + end * state_stride(terms);
+  if (state.handle->size_bytes < needed_bytes) require_ok(ff_refresh_to(&state, needed_bytes));
+  return std::min(end, (state.handle->size_bytes - first_byte) / state_stride(terms));
+}
 
 void read_states(Table& table, ff_region& state, const StepTerms& terms, Numbers numbers,
                  std::byte* out) {
@@ -20,17 +39,13 @@ void read_states(Table& table, ff_region& state, const StepTerms& terms, Numbers
       spans.push_back({number * stride, (number + 1) * stride});
     return read_inline_states(table.numbered, spans, out);
   }
-  const auto layout = StateLayout::of(handle.info(), rows.first_byte, terms);
-  if (!layout) fail(FF_INVALID, "keyed table '{}' can't have that state", handle.name);
-  const std::uint64_t needed_bytes = layout->first_byte() + end * stride;
-  if (state.handle->size_bytes < needed_bytes) require_ok(ff_refresh_to(&state, needed_bytes));
-  const std::uint64_t there = (state.handle->size_bytes - layout->first_byte()) / stride;
+  const std::uint64_t first_byte = state_layout_of(table, terms).first_byte();
+  const std::uint64_t there = rows_with_states(table, state, terms, end);
   std::vector<std::uint64_t> within(numbers.begin(), numbers.end());
   // Row 0 is no key's, so its state is zeros.
   std::ranges::replace_if(
       within, [&](std::uint64_t number) { return number >= there; }, 0);
-  const ff_rows states{&state,  layout->first_byte(), stride, within.data(),
-                       nullptr, within.size(),        out};
+  const ff_rows states{&state, first_byte, stride, within.data(), nullptr, within.size(), out};
   require_ok(ff_read_rows(&states, 1));
 }
 

@@ -12,4 +12,8 @@ namespace ff::keyed {
 void read_states(Table& table, ff_region& state, const StepTerms& terms, Numbers numbers,
                  std::byte* out);
 
+// How many rows, of the first `end`, have their state within its region or their own blocks.
+std::uint64_t rows_with_states(Table& table, ff_region& state, const StepTerms& terms,
+                               std::uint64_t end);
+
 }  // namespace ff::keyed

@@ -1,0 +1,19 @@
+# Loading a table's own state undid other trainers' steps
+
+**Found by.** Independent testing with public programs' recipes.
+
+**How it showed.** `served.load_state_dict(trained.state_dict())` lost concurrent adds if the two models used different jobs. With a keyed table, the usual `state = model.state_dict(); state.update(...); model.load_state_dict(state)` undid every step in between.
+
+**Cause.** A view was known by its job, so another job's was copied like any tensor. A keyed table's state is a copy, and was written back.
+
+**Fix.** A view is known by its region's id, which has a random half, and a tenant's jobs share one view, so `copy_` between them changes nothing either. A keyed copy remembers its table. Loading it there writes nothing, and raises if the table has changed. Optimizers' states follow both rules.
+
+| for a keyed table's own copy | why not |
+|---|---|
+| Ignore it, as PyTorch would its view | The guide of 0.8.0 calls it a copy, so a program may keep it to go back to, and would silently stay where it was. |
+| Make it a view | The same, and its list of ids could not follow the table. |
+| Go by whether the module is frozen | That guesses what the program means. |
+
+**Test.** `test_a_view_through_another_job_is_not_written_back` and `test_a_keyed_tables_own_state_undoes_no_later_step`.
+
+**Cost.** A program that goes back to a keyed state needs a `copy.deepcopy`, as it does for any other. Two clusters that were cloned from one save have equal ids, so one program that opens both takes their tables for one.

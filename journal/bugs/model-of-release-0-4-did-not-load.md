@@ -1,0 +1,13 @@
+# Models that releases up to 0.5 had saved whole did not load
+
+**Found by.** Independent testing of upgrades.
+
+**How it showed.** `torch.load` raised "No module named 'fairfetch._tensors'".
+
+**Cause.** The list of modules that have moved lacked that one, and its test had no real file.
+
+**Fix.** It is on the list.
+
+**Test.** `test_the_rows_of_a_model_that_release_0_4_saved_can_be_unpacked`.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# Under PyTorch before 2.5, tables learnt wrongly or not at all
+
+**Found by.** Independent testing of the stated requirements.
+
+**How it showed.** Under 2.4 a reentrant checkpoint dropped a table's gradient, under 2.3 a loop over the parameters passed a table by, and under 2.0 every backward pass raised.
+
+**Cause.** The package allowed any release from 2.0, relied on private parts of each, and was tested from 2.10 on.
+
+**Fix.** `fairfetch.torch` refuses a release before 2.5 at import, and its code for earlier ones is deleted.
+
+**Test.** `test_a_pytorch_under_which_tables_would_learn_wrongly_is_refused`.
+
+**Cost.** Users of those releases must upgrade.
