@@ -151,8 +151,10 @@ std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
 
 void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
   if (file->draft) file->process = process_of(file->opener);
-  info->direct_io = file->is_paged() ? 0 : 1;
-  info->keep_cache = info->noflush = file->is_paged() ? 1 : 0;
+  const bool may_map_draft = file->draft && (info->flags & O_ACCMODE) != O_WRONLY;
+  info->direct_io = file->is_paged() || may_map_draft ? 0 : 1;
+  info->keep_cache = file->is_paged() || file->draft ? 1 : 0;
+  info->noflush = file->is_paged() ? 1 : 0;
   info->fh = reinterpret_cast<std::uint64_t>(file.release());
 }
 
@@ -352,7 +354,7 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
   const std::span out = read_buffer(size);
   const std::size_t length = file.draft ? file.draft->read(offset, out, is_for_cache)
                                         : read_version(*file.version, offset, out);
-  if (is_for_cache) served(request).pages->add(pages);
+  if (is_for_cache && !file.draft) served(request).pages->add(pages);
   if (!file.draft) served(request).parquet->note_other_read(length);
   reply(out.first(length));
 }
