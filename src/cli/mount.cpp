@@ -19,20 +19,21 @@ Reading:
   numpy.load with mmap_mode, needs Linux 6.6. Mapped pages get an eighth of --local, and Parquet
   files up to 15/16 of it, whatever --prefetch says.
 
-  A region that is not sealed can only be read with `read`. sendfile, splice and copy_file_range
-  give EINVAL, after which programs fall back. With CAP_SYS_ADMIN on Linux 6.12 or later, mmap
-  gives ENODEV and O_DIRECT gives EINVAL. Otherwise the first touch of a mapped page gives SIGBUS.
-  While it is open here, unlinking or replacing it gives EBUSY.
+  A region that is not sealed, and a file that is open to read and write, can only be read with
+  `read`. sendfile, splice and copy_file_range give EINVAL, after which programs fall back. With
+  CAP_SYS_ADMIN on Linux 6.12 or later, mmap gives ENODEV, and O_DIRECT gives EINVAL unless the
+  file's first writer has it too. Otherwise the first touch of a mapped page gives SIGBUS. While
+  such a region is open here, unlinking or replacing it gives EBUSY.
 
 Writing:
-  Each close, fsync, msync or unlock after a change publishes the file, and so does unmapping
-  after the last close. Until then, readers get the version before, or if there is none, those on
-  this mount follow the writers. A process that has changed nothing publishes nothing.
+  Each close, fsync or unlock after a change publishes the file. Until then, readers get the
+  version before, or if there is none, those on this mount follow its writers until the last has
+  closed. A process that has changed nothing publishes nothing. RWF_NOAPPEND gives EOPNOTSUPP.
 
   A publication replaces only the version that its writers have seen, and otherwise the write or
   the close gives ESTALE. But the first one after O_TRUNC replaces any version, appends go behind
   the latest, and a node that has only created the file replaces nothing. The error is EIO if any
-  change since the descriptor's last successful close, fsync, msync or unlock may be in the file.
+  change since the descriptor's last successful close, fsync or unlock may be in the file.
 
   fsync, O_SYNC and O_DSYNC also wait for the servers' disks. `sync FILE` saves the changes of
   this mount's writers, or gives EBUSY while one is changing published bytes. `sync FOLDER` saves
@@ -71,14 +72,14 @@ Optimizer states:
   that is being trained.
 
 Outages:
-  Lookups, listings, writes, closes and renamings wait for the cluster. A signal that ends the
-  program, or unmounting, ends the wait within 30 s, or 50 s if the program is already exiting.
+  Lookups, listings, writes, closes and renamings wait for the cluster. Ctrl-C, a signal that kills
+  the program, or unmounting ends the wait within 30 s, or 50 s if the program is already exiting.
   What it had written is published once the cluster is back, unless another version has come.
 
 Callers in another PID namespace, as when the mount has a container of its own:
-  The mount can't tell them apart. Once two have a file open to read and write, their readers
-  follow the writers. Renaming a file whose published bytes are being changed gives EBUSY unless
-  the writer calls fsync first, and renaming a new file over another publishes what it has so far.
+  The mount can't tell them apart. Renaming a file whose published bytes are being changed gives
+  EBUSY unless the writer calls fsync first, and renaming a new file over another publishes what it
+  has so far. A shell's `>` publishes the empty file before its command writes.
   In an outage, a close gives EIO after 20 to 50 s, and the file is published later.)";
 
 struct MountArguments {
@@ -99,7 +100,7 @@ void add_mount(CLI::App& app) {
       ->check(CLI::IsMember({"auto", "off", "readahead", "leap", "leap64"}));
   command->add_option("--node", options.node, "The agent to go through. Default: 0");
   command->add_flag("--allow-other", options.allows_others,
-                    "Let this host's other users read them");
+                    "Let every user of this host read every file, whatever its mode");
   command->callback([arguments] {
     arguments->options.local_bytes = *arguments->local_bytes;
     arguments->options.prefetch = find_policy(arguments->prefetch).prefetch;

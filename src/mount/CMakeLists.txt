@@ -1,1 +1,1 @@
-fairfetch_module(mount ff_files PkgConfig::fuse)
+fairfetch_module(mount ff_files ff_daemon PkgConfig::fuse)

@@ -59,9 +59,12 @@ std::optional<bool> is_told_to_end(pid_t thread) {
   const auto own = number_after("SigPnd:", status, 16);
   const auto shared = number_after("ShdPnd:", status, 16);
   const auto blocked = number_after("SigBlk:", status, 16);
-  if (!own || !shared || !blocked) return std::nullopt;
+  const auto handled = number_after("SigCgt:", status, 16);
+  if (!own || !shared || !blocked || !handled) return std::nullopt;
   if (is_exiting(thread) && was_killed(thread)) return true;
-  const std::uint64_t waiting = (*own | *shared) & ~*blocked;
+  // A handler may let its program go on. But Ctrl-C must end Python, which handles it.
+  const std::uint64_t survived = *handled & ~(1ULL << (SIGINT - 1));
+  const std::uint64_t waiting = (*own | *shared) & ~*blocked & ~survived;
   return std::ranges::any_of(kEndingSignals,
                              [&](int number) { return (waiting >> (number - 1) & 1) != 0; });
 }

@@ -15,8 +15,8 @@ inline constexpr pid_t kUnknownCaller = 0;
 // The flags that make an opening's mode.
 inline constexpr int kModeFlags = O_ACCMODE | O_APPEND;
 
-// Whether a signal that asks it to end is waiting, or is ending it. Empty if the thread can't be
-// seen.
+// Whether Ctrl-C or a signal that will end it is waiting, or is ending it. Empty if the thread
+// can't be seen.
 std::optional<bool> is_told_to_end(pid_t thread);
 
 // kUnknownCaller if the thread can't be seen.

@@ -67,9 +67,9 @@ void Draft::check_alive() const {
 void Draft::end(std::exception_ptr cause, Remains remains) {
   if (state_ == State::kEnded) return;
   if (is_in_doubt_) count_changes_as_published();
-  takes_late_pages_ = remains == Remains::kSetAside;
-  if (state_.exchange(State::kEnded) == State::kChanged && takes_late_pages_) set_aside();
   cause_of_end_ = std::move(cause);
+  if (state_.exchange(State::kEnded) == State::kChanged && remains == Remains::kSetAside)
+    set_aside();
   room_ = {};
 }
 
@@ -108,7 +108,7 @@ void Draft::lose_name() {
 
 SharedMode Draft::open(const void* handle, int mode) {
   const std::scoped_lock lock(users_mutex_);
-  openings_[handle] = {.may_map = (mode & O_ACCMODE) == O_RDWR};
+  openings_[handle] = {};
   SharedMode shared = modes_[mode].lock();
   if (!shared) modes_[mode] = shared = std::make_shared<int>(mode);
   return shared;
@@ -132,19 +132,23 @@ bool Draft::may_keep_changes_of(const void* handle) {
          (opening.has_unpublished_changes && has_only_appends_ && state_ == State::kChanged);
 }
 
-PagesHome Draft::keep_pages_in(std::uint64_t inode) {
-  const std::scoped_lock lock(users_mutex_);
-  PagesHome home = pages_home_.lock();
-  if (!home) {
-    pages_home_ = home = std::make_shared<std::uint64_t>(inode);
-    page_age_ = PageAge::kNone;
-  }
-  return *home == inode ? home : nullptr;
+void Draft::refuse_if_lost(const void* handle) {
+  if (state_ == State::kEnded && !is_unlinked_ && share_of({handle}) != Share::kNothing)
+    check_alive();
 }
 
-PagesHome::weak_type Draft::pages_home() {
+bool Draft::is_open_to_read_and_write() {
   const std::scoped_lock lock(users_mutex_);
-  return pages_home_;
+  return std::ranges::any_of(modes_, [](const auto& each) {
+    return (each.first & O_ACCMODE) == O_RDWR && !each.second.expired();
+  });
+}
+
+bool Draft::has_writer() {
+  const std::scoped_lock lock(users_mutex_);
+  return std::ranges::any_of(modes_, [](const auto& each) {
+    return (each.first & O_ACCMODE) != O_RDONLY && !each.second.expired();
+  });
 }
 
 bool Draft::is_open_only_to_append() {
@@ -165,6 +169,7 @@ Draft::Share Draft::share_of(const Author& author) {
 bool Draft::catch_up() {
   const std::scoped_lock lock(mutex_);
   if (state_ == State::kEnded) return false;
+  if (state_ == State::kPublished && has_followers_ && !has_writer()) return false;
   if (is_emptied_ && !has_only_appends_) return true;
   settle();
   Version latest = store_.open(path_);
@@ -224,12 +229,14 @@ void Draft::reserve_behind_latest(const Author& author, std::uint64_t more_bytes
 
 void Draft::take_base(std::uint64_t kept_bytes) {
   if (file_.get() >= 0) return;
-  FileDescriptor copy = nameless_file();
-  append_range(bytes_of(version_), 0, std::min(kept_bytes, size_bytes()), copy);
-  file_ = std::move(copy);
+  file_ = patiently([&] {
+    FileDescriptor copy = nameless_file();
+    append_range(bytes_of(version_), 0, std::min(kept_bytes, size_bytes()), copy);
+    return copy;
+  });
 }
 
-// It leaves no hole, since a mapped page may be written there.
+// It leaves no hole, so that a program which sizes its file first learns then that it can't.
 void Draft::extend_file(std::uint64_t size_bytes) {
   if (size_bytes <= size_bytes_) return;
   const auto end = static_cast<off_t>(size_bytes_);
@@ -245,16 +252,15 @@ void Draft::note_author(const Author& author) {
   if (author.process != 0) processes.insert(author.process);
 }
 
-void Draft::note_change(const Author& author, bool is_append, bool is_mapped) {
+void Draft::note_change(const Author& author, bool is_append) {
   has_only_appends_ = has_only_appends_ && is_append;
   needs_base_ = has_only_appends_ ? size_of(version_) != 0 : version_ && !is_emptied_;
   state_ = State::kChanged;
   modified_at_ = kNever;
   note_author(author);
   const std::scoped_lock lock(users_mutex_);
-  // The kernel doesn't say whose mapping has changed a page.
-  for (auto& [handle, opening] : openings_)
-    opening.has_unpublished_changes |= handle == author.handle || (is_mapped && opening.may_map);
+  if (const auto found = openings_.find(author.handle); found != openings_.end())
+    found->second.has_unpublished_changes = true;
 }
 
 std::optional<Nanos> Draft::modified_at() const {
@@ -271,6 +277,13 @@ void Draft::set_time(std::optional<Nanos> modified_at) {
   modified_at_ = modified_at.value_or(kNever);
 }
 
+bool Draft::set_time_of_changes(std::uint64_t version_id, Nanos modified_at) {
+  const std::scoped_lock lock(mutex_);
+  if (state_ != State::kChanged || (misses(version_id) && !has_only_appends_)) return false;
+  modified_at_ = modified_at;
+  return true;
+}
+
 void Draft::create(const Author& author) {
   const std::scoped_lock lock(mutex_);
   if (!version_) reserve(author, 0);  // That checks the name too.
@@ -279,12 +292,8 @@ void Draft::create(const Author& author) {
   state_ = State::kCreated;
 }
 
-std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out, bool is_for_cache) {
+std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out) {
   const std::scoped_lock lock(mutex_);
-  if (is_for_cache) {
-    pages_.note_given(offset, out.size());
-    if (page_age_ == PageAge::kNone) page_age_ = PageAge::kCurrent;
-  }
   if (offset >= size_bytes()) return 0;
   if (file_.get() < 0) return read_version(*version_, offset, out);
   out = out.first(std::min(out.size(), size_bytes() - offset));
@@ -292,58 +301,20 @@ std::size_t Draft::read(std::uint64_t offset, std::span<std::byte> out, bool is_
   return out.size();
 }
 
-std::size_t Draft::write_at(const Author& author, std::uint64_t offset, Bytes bytes,
-                            bool is_mapped) {
-  reserve(author, std::max(size_bytes(), offset + bytes.size()));
-  take_base(size_bytes());
-  if (!is_mapped) pages_.copy_before_write(file_, offset, bytes.size());
-  extend_file(offset);
-  written_.add(offset, bytes.size());
-  const std::size_t written =
-      checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-  size_bytes_ = std::max(size_bytes(), offset + written);
-  has_changed_versions_bytes_ |= offset < size_of(version_);
-  return written;
-}
-
 std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes) {
   const std::scoped_lock lock(mutex_);
   offset ? refuse_if_outdated() : reserve_behind_latest(author, bytes.size());
+  const std::uint64_t begin = offset.value_or(size_bytes());
+  reserve(author, std::max(size_bytes(), begin + bytes.size()));
+  take_base(size_bytes());
+  extend_file(begin);
+  written_.add(begin, bytes.size());
   const std::size_t written =
-      write_at(author, offset.value_or(size_bytes()), bytes, /*is_mapped=*/false);
+      checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(begin)));
+  size_bytes_ = std::max(size_bytes(), begin + written);
+  has_changed_versions_bytes_ |= begin < size_of(version_);
   note_change(author, !offset);
   return written;
-}
-
-void Draft::prepare_for_mapping() {
-  const std::scoped_lock lock(mutex_);
-  if (!takes_late_pages_) reserve({}, size_bytes());
-  take_base(size_bytes());
-}
-
-// The kernel takes a short write of mapped pages for a whole one.
-void Draft::write_mapped(const Author& author, std::uint64_t offset, Bytes bytes) {
-  const std::scoped_lock lock(mutex_);
-  if (takes_late_pages_) {
-    // The kernel would turn an error into EIO for any caller, so it comes from fsync or close.
-    note_author(author);
-    has_mapped_changes_ = true;
-    take_base(size_bytes());
-    written_.add(offset, bytes.size());
-    write_all_at(file_, offset, pages_.merge(file_, offset, bytes));
-    set_aside();
-    return;
-  }
-  settle();
-  or_end([&] {
-    note_change(author, /*is_append=*/false, /*is_mapped=*/true);
-    has_mapped_changes_ = true;
-    const std::vector merged = pages_.merge(file_, offset, bytes);
-    for (std::size_t written = 0; written < merged.size();) {
-      written +=
-          write_at(author, offset + written, Bytes(merged).subspan(written), /*is_mapped=*/true);
-    }
-  });
 }
 
 void Draft::resize(const Author& author, std::uint64_t size_bytes) {
@@ -371,7 +342,6 @@ void Draft::resize_locked(const Author& author, std::uint64_t size_bytes) {
   extend_file(size_bytes);
   checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
   size_bytes_ = size_bytes;
-  pages_.cut(size_bytes);
   has_changed_versions_bytes_ |= size_bytes < size_of(version_);
   note_change(author, /*is_append=*/false);
 }
@@ -390,7 +360,6 @@ void Draft::append_to(Version latest) {
   size_bytes_ = size_bytes() - size_of(version_) + size_of(latest);
   take_version(std::move(latest));
   needs_base_ = size_of(version_) != 0;
-  if (page_age_ == PageAge::kCurrent) page_age_ = PageAge::kOld;
 }
 
 Sealing Draft::seal_room(const Predecessor& predecessor) {
@@ -407,12 +376,13 @@ Sealing Draft::seal_room(const Predecessor& predecessor) {
   return outcome;
 }
 
-// A hidden region may be deleted while its node is cut off.
+// A hidden region may be deleted while its node is cut off, and lose blocks with its servers.
 bool Draft::replace(const Predecessor& predecessor) {
   for (;; Patience::pause_for_outage()) {
     store_.load(room_, path_, size_bytes(), bytes_of(file_));
     const Sealing outcome = seal_room(predecessor);
-    if (outcome != Sealing::kDeleted) return outcome == Sealing::kDone;
+    if (outcome == Sealing::kDone || outcome == Sealing::kOvertaken)
+      return outcome == Sealing::kDone;
   }
 }
 
@@ -477,7 +447,7 @@ void Draft::publish_locked(bool is_awaited) {
       note_publication();
     } else if (has_only_appends_) {
       publish_appends();
-    } else if ((has_mapped_changes_ && page_age_ == PageAge::kOld) || !replace(predecessor)) {
+    } else if (!replace(predecessor)) {
       std::rethrow_exception(loss_of_name(path_));
     }
   });
@@ -525,7 +495,6 @@ void Draft::note_publication() {
   has_only_appends_ = true;
   has_changed_versions_bytes_ = false;
   has_tried_to_publish_ = false;
-  has_mapped_changes_ = false;
   has_lost_name_ = false;
   state_ = State::kPublished;
   claim_id_ = 0;

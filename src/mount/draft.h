@@ -1,10 +1,9 @@
 // A file that is open for writing. Versions are sealed, so its bytes gather in a nameless file in
 // $TMPDIR, and each publication makes a whole new version.
 //
-// Programs ignore what close(2) returns, and can't be told that a mapped page was not written. So
-// each change first takes its room, in the cluster and in $TMPDIR. A draft ends for good if the
-// cluster refuses it or a mapped page is lost: it is never published, and later calls get that
-// error.
+// Programs ignore what close(2) returns, so each change first takes its room, in the cluster and in
+// $TMPDIR. A draft ends for good if the cluster refuses it: it is never published, and later calls
+// get that error.
 //
 // A publication replaces only the version that the draft has started from, since it would erase
 // the changes of any other. There are two exceptions. Appends move behind the latest version, and
@@ -18,7 +17,7 @@
 
 #include "base/file_descriptor.h"
 #include "base/types.h"
-#include "mount/given_pages.h"
+#include "mount/local_file.h"
 #include "mount/store.h"
 #include "mount/written_pages.h"
 
@@ -27,15 +26,12 @@ namespace ff::mount {
 // Who makes a change.
 struct Author {
   const void* handle = nullptr;
-  // The kernel's lock owner. It names none for a creation, a truncation or a mapped page.
+  // The kernel's lock owner. It names none for a creation or a truncation.
   std::uint64_t process = 0;
 };
 
 // One for all of a draft's openings that have the same mode, so its users count them.
 using SharedMode = std::shared_ptr<const int>;
-
-// The inode of all who have a draft open to read and write, since their mappings must share pages.
-using PagesHome = std::shared_ptr<const std::uint64_t>;
 
 // What becomes of drafts. They call these while they are locked.
 struct Outcomes {
@@ -81,7 +77,7 @@ class Draft {
   [[nodiscard]] bool is_claimed_by(std::uint64_t version_id) const {
     return has_changes() && claim_id_ == version_id;
   }
-  // These eight never wait for the cluster, since a child's exec closes all that it has inherited.
+  // These never wait for the cluster, since a child's exec closes all that it has inherited.
   SharedMode open(const void* handle, int mode);
   void close(const void* handle);
   // The handle's program has been told that its changes so far are published.
@@ -89,14 +85,19 @@ class Draft {
   // After a conflict: whether any change that the handle has made since then may be in the file, or
   // may still get there.
   bool may_keep_changes_of(const void* handle);
-  // Null if they are in another.
-  PagesHome keep_pages_in(std::uint64_t inode);
-  // It has expired unless the draft may be mapped.
-  PagesHome::weak_type pages_home();
   Share share_of(const Author& author);
-  [[nodiscard]] bool has_mapped_changes() const { return has_mapped_changes_; }
+  // Throws the cause of its end, if that has cost the handle any changes.
+  void refuse_if_lost(const void* handle);
+  // Whether a close has left its changes unpublished, for an outage.
+  [[nodiscard]] bool is_overdue() const { return has_tried_to_publish_; }
+  [[nodiscard]] bool is_open_to_read_and_write();
+  // A lookup has led to it, perhaps a reader's.
+  void note_follower() { has_followers_ = true; }
+  [[nodiscard]] bool has_followers() const { return has_followers_; }
+
   // Whether a new writer can join it. Unless it has been emptied, it must have its name's latest
-  // version, and takes that only if all who have it open merely append.
+  // version, and takes that only if all who have it open merely append. Its followers keep what
+  // its last writer has published.
   bool catch_up();
   // Whether its bytes may lack changes that are in the version with this id.
   [[nodiscard]] bool misses(std::uint64_t version_id) const {
@@ -105,18 +106,17 @@ class Draft {
 
   // Makes it a new, empty file, which replaces nothing unless it is changed.
   void create(const Author& author);
-  std::size_t read(std::uint64_t offset, std::span<std::byte> out, bool is_for_cache);
+  std::size_t read(std::uint64_t offset, std::span<std::byte> out);
   // With no offset it appends. Returns how many bytes it has taken, which is fewer if $TMPDIR fills
   // up. If it throws, it took none.
   std::size_t write(const Author& author, std::optional<std::uint64_t> offset, Bytes bytes);
-  // Takes the room that writing any mapped page would need, while a failure can still be a SIGBUS.
-  void prepare_for_mapping();
-  void write_mapped(const Author& author, std::uint64_t offset, Bytes bytes);
   void resize(const Author& author, std::uint64_t size_bytes);
   // For a caller that has named the file just now, and wants none of its bytes.
   void empty(const Author& author);
   // It lasts until the next change. If there are changes, their publication stores it. Empty: now.
   void set_time(std::optional<Nanos> modified_at);
+  // The same for a caller who has named that version. False if it has no changes that replace it.
+  bool set_time_of_changes(std::uint64_t version_id, Nanos modified_at);
   // Does nothing if it is published or has no name.
   void publish();
   // The same for one writer's sake. While it waited for its turn, another may have published its
@@ -151,7 +151,6 @@ class Draft {
 
   // Where a handle's changes are, since it was opened or last confirmed.
   struct Opening {
-    bool may_map = false;
     bool has_unpublished_changes = false;
     bool has_published_changes = false;
   };
@@ -173,8 +172,7 @@ class Draft {
   // Copies so much of the version to the file. A draft that is never changed needs no file.
   void take_base(std::uint64_t kept_bytes);
   void extend_file(std::uint64_t size_bytes);
-  std::size_t write_at(const Author& author, std::uint64_t offset, Bytes bytes, bool is_mapped);
-  void note_change(const Author& author, bool is_append, bool is_mapped = false);
+  void note_change(const Author& author, bool is_append);
   // Moves the appends behind that version, which may be null.
   void append_to(Version latest);
   // False if the name has another version than the predecessor.
@@ -189,6 +187,7 @@ class Draft {
   void sync_versions(std::unique_lock<PatientMutex> lock);
   void note_author(const Author& author);
   bool is_open_only_to_append();
+  bool has_writer();
 
   Store& store_;
   const Outcomes& outcomes_;
@@ -197,25 +196,20 @@ class Draft {
   std::atomic<std::uint64_t> file_id_;
   std::atomic<State> state_ = State::kPublished;
   std::atomic<std::uint64_t> claim_id_ = 0;
-  std::atomic<bool> has_mapped_changes_ = false;
+  std::atomic<bool> has_followers_ = false;
   // Its bytes can be published under this name only while the base is there.
   std::atomic<bool> needs_base_ = false;
   std::atomic<Nanos> modified_at_ = kNever;  // As a program has set it, if any has.
   std::atomic<bool> is_unlinked_ = false;
   std::atomic<bool> is_emptied_ = false;  // Since the last publication.
-  // The kernel's pages are old once appends have moved behind another version.
-  enum class PageAge : std::uint8_t { kNone, kCurrent, kOld };
-  std::atomic<PageAge> page_age_ = PageAge::kNone;
 
   PatientMutex mutex_;
   std::string path_;
   Version version_;  // The base, or the last publication. It has the bytes while there is no file.
   FileDescriptor file_;
-  GivenPages pages_;
   WrittenPages written_;  // Since the last publication.
   Room room_;
-  std::exception_ptr cause_of_end_;
-  bool takes_late_pages_ = false;  // It has ended, but what mappings write is still set aside.
+  std::exception_ptr cause_of_end_;  // Whoever sees that it has ended may read this.
   bool is_set_aside_ = false;
   // Since the last publication:
   std::atomic<bool> has_only_appends_ = true;
@@ -227,7 +221,6 @@ class Draft {
   std::mutex users_mutex_;
   std::map<int, SharedMode::weak_type> modes_;
   std::map<const void*, Opening> openings_;
-  PagesHome::weak_type pages_home_;
   // The processes of each handle, since the last publication. A change takes both mutexes.
   std::map<const void*, std::set<std::uint64_t>> authors_;
 };

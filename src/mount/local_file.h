@@ -35,9 +35,4 @@ inline void read_at(const FileDescriptor& file, std::uint64_t offset, std::span<
   if (got != std::ssize(out)) fail_locally(EIO);
 }
 
-inline void write_all_at(const FileDescriptor& file, std::uint64_t offset, Bytes bytes) {
-  checked(lseek(file.get(), static_cast<off_t>(offset), SEEK_SET));
-  checked(write_fully(file.get(), bytes));
-}
-
 }  // namespace ff::mount

@@ -4,7 +4,6 @@
 
 #include <condition_variable>
 #include <deque>
-#include <set>
 #include <thread>
 
 #include "mount/tree.h"
@@ -18,7 +17,6 @@ class MappedPages {
     InodeNumber inode = 0;
     std::uint64_t offset = 0;
     std::uint64_t bytes = 0;  // 0 is all.
-    bool is_of_draft = false;
   };
 
   // `drop` waits for the range's reads, so it runs on a thread that answers none.
@@ -37,18 +35,8 @@ class MappedPages {
   [[nodiscard]] std::uint64_t spare_bytes() const {
     return most_bytes_ - std::min(most_bytes_, bytes_.load());
   }
-  // While reads are still answered, since a drop may be waiting for one. It drops drafts' pages,
-  // which makes the kernel hand over those that mappings have changed.
-  void stop() {
-    thread_ = {};
-    std::set<InodeNumber> drafts;
-    std::unique_lock lock(mutex_);
-    for (const Range& range : ranges_) {
-      if (range.is_of_draft) drafts.insert(range.inode);
-    }
-    lock.unlock();
-    for (const InodeNumber inode : drafts) drop_({inode});
-  }
+  // While reads are still answered, since a drop may be waiting for one.
+  void stop() { thread_ = {}; }
 
  private:
   void run(const std::stop_token& stop) {

@@ -5,6 +5,7 @@
 #include <linux/fuse.h>
 #include <malloc.h>
 #include <spawn.h>
+#include <spdlog/spdlog.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -17,6 +18,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "daemon/daemon_log.h"
 #include "daemon/stop_signal.h"
 #include "mount/listeners.h"
 #include "mount/requests.h"
@@ -117,6 +119,7 @@ ssize_t send_to_kernel(int device, iovec* parts, int count, void* /*served*/) {
     reply.flags2 |= 1U << (36 - 32);
     allow_backing_files(reply);
   });
+  name_backing_file(parts[count - 1]);
   return writev(device, parts, count);
 }
 
@@ -172,6 +175,8 @@ void serve(const Options& options) {
   const StopSignal ending;
   const FileDescriptor life = watch_for_death(options.folder);
   prepare_signals();
+  const DaemonLog log(STDERR_FILENO);
+  spdlog::default_logger()->set_pattern("fairfetch: %v");
   mallopt(M_MMAP_THRESHOLD, kLeastBufferBytes);
   const std::uint64_t mapped_bytes = options.local_bytes / kMappedShare;
   Tree tree({.node = options.node,

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "mount/draft.h"
+#include "mount/known_ends.h"
 
 namespace ff::mount {
 
@@ -29,18 +30,26 @@ struct Opened {
 // Its address stands for a file, through all its versions and this mount's renamings.
 using FileIdentity = std::shared_ptr<Opened>;
 
+// What mmap(2) does, which the kernel wants to be the same for all that have an inode open.
+struct Mapping {
+  bool is_refused = false;
+};
+
 struct OpenFile : Content {
   ~OpenFile() {
     if (draft) draft->close(this);
+    if (known_ends) known_ends->note_use(this);
   }
 
   FileIdentity identity;
   std::shared_ptr<const Lockable> lockable;
   FileIdentity unsealed_region;  // If it has one. That keeps it through any node's renamings.
   SharedMode mode;               // If it has a draft.
-  PagesHome pages_home;
-  pid_t opener = 0;   // The thread, which may end while the file is open.
-  pid_t process = 0;  // If it has a draft.
+  std::shared_ptr<const Mapping> mapping;  // If it has a draft.
+  std::shared_ptr<KnownEnds> known_ends;   // Likewise.
+  bool can_refuse_mappings = false;        // See unmappable.h.
+  pid_t opener = 0;                        // The thread, which may end while the file is open.
+  pid_t process = 0;                       // If it has a draft.
   std::uint32_t stream = 0;
   std::atomic<std::uint64_t> checked_grant =
       0;  // The last lock since which it is known to be current.

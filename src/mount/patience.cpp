@@ -1,9 +1,9 @@
 #include "mount/patience.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 
 #include <atomic>
-#include <cstdio>
 #include <thread>
 #include <utility>
 
@@ -23,9 +23,7 @@ thread_local bool insists = false;
 
 void refuse(int error) { throw std::system_error(error, std::generic_category()); }
 
-void report(std::string_view cause) {
-  std::fprintf(stderr, "fairfetch: %s\n", printable(cause).c_str());
-}
+void report(std::string_view cause) { spdlog::error("{}", printable(cause)); }
 
 Patience::Patience(std::function<bool()> is_given_up) {
   is_request_given_up = std::move(is_given_up);

@@ -128,6 +128,7 @@ fuse_entry_param entry_of(const Facts& facts) {
   status.st_uid = user;
   status.st_gid = group;
   status.st_size = static_cast<off_t>(facts.size_bytes);
+  if (facts.known_ends) facts.known_ends->note_reply(facts.size_bytes);
   status.st_blocks = (status.st_size + S_BLKSIZE - 1) / S_BLKSIZE;
   status.st_blksize = kExtentBlocks * kBlockBytes;
   status.st_atim = status.st_mtim = status.st_ctim = facts.time;
@@ -141,26 +142,36 @@ void reply_entry(fuse_req_t request, const Facts& facts) {
   if (fuse_reply_entry(request, &entry) != 0) inodes.forget(facts.number, 1);
 }
 
+// 0 if the kernel allows none.
+std::int32_t unmappable_id(fuse_req_t request) {
+  static const auto id = register_unmappable_file(fuse_session_fd(served(request).session));
+  return id.value_or(0);
+}
+
 std::unique_ptr<OpenFile> new_file(fuse_req_t request) {
   static std::atomic<std::uint32_t> streams;
   auto file = std::make_unique<OpenFile>();
   file->opener = caller(request);
   file->stream = ++streams;
+  file->can_refuse_mappings = unmappable_id(request) != 0;
   return file;
 }
 
-void attach(std::unique_ptr<OpenFile> file, fuse_file_info* info) {
+// The reply must follow.
+void attach(fuse_req_t request, std::unique_ptr<OpenFile> file, fuse_file_info* info) {
   if (file->draft) file->process = process_of(file->opener);
-  const bool may_map_draft = file->draft && (info->flags & O_ACCMODE) != O_WRONLY;
-  info->direct_io = file->is_paged() || may_map_draft ? 0 : 1;
-  info->keep_cache = file->is_paged() || file->draft ? 1 : 0;
-  info->noflush = file->is_paged() ? 1 : 0;
+  info->direct_io = file->is_paged() ? 0 : 1;
+  info->keep_cache = info->noflush = file->is_paged() ? 1 : 0;
+  if (file->unsealed_region || (file->draft && file->mapping->is_refused))
+    next_backing_id = unmappable_id(request);
   info->fh = reinterpret_cast<std::uint64_t>(file.release());
 }
 
 void on_init(void* /*served*/, fuse_conn_info* connection) {
   connection->max_readahead = 0;
   connection->want |= FUSE_CAP_AUTO_INVAL_DATA;  // It asks for attributes before a cached read.
+  // The parts of one asynchronous append would come at once, and so in any order.
+  connection->want &= ~FUSE_CAP_ASYNC_DIO;
   connection->max_write = kMostReadBytes;
   // Past this many, the kernel would hold releases back, and later requests would overtake them.
   connection->max_background = std::numeric_limits<std::uint16_t>::max();
@@ -220,7 +231,7 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     const auto resize = [&] { file_of(info).draft->resize({&file_of(info)}, wanted->st_size); };
     info != nullptr ? for_writer(file_of(info), resize)
-                    : tree(request).resize(inode, wanted->st_size, caller(request));
+                    : tree(request).resize(inode, wanted->st_size);
   } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
     const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
     tree(request).set_time(inode, is_now ? std::nullopt : std::optional(as_ns(wanted->st_mtim)));
@@ -273,27 +284,15 @@ void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino
                                                caller(request)));
 }
 
-std::optional<std::int32_t> unmappable_id(fuse_req_t request) {
-  static const auto id = register_unmappable_file(fuse_session_fd(served(request).session));
-  return id;
-}
-
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   if (opens_to_write(info->flags)) refuse_unless_owner(request);
   auto file = new_file(request);
   tree(request).open(inode, info->flags, *file);
   if (file->is_paged()) drop_attributes(request, inode);
-  const auto backing_id = file->unsealed_region ? unmappable_id(request) : std::nullopt;
-  if (backing_id && (info->flags & O_DIRECT) != 0) {  // The kernel would open that file so too.
-    throw std::system_error(EINVAL, std::system_category(),
-                            "a region that is not sealed takes no O_DIRECT, and needs none");
-  }
-  attach(std::move(file), info);
-  const UnmappableOpening unmappable{.handle = info->fh, .backing_id = backing_id.value_or(0)};
-  const int error = backing_id ? fuse_reply_buf(request, reinterpret_cast<const char*>(&unmappable),
-                                                sizeof unmappable)
-                               : fuse_reply_open(request, info);
-  if (error != 0) delete &file_of(info);
+  if (file->unsealed_region && file->can_refuse_mappings && (info->flags & O_DIRECT) != 0)
+    refuse_direct_opening();
+  attach(request, std::move(file), info);
+  if (fuse_reply_open(request, info) != 0) delete &file_of(info);
 }
 
 void on_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /*mode*/,
@@ -302,8 +301,8 @@ void on_create(fuse_req_t request, fuse_ino_t parent, const char* name, mode_t /
   Tree& inodes = tree(request);
   auto file = new_file(request);
   const Facts facts = inodes.create(parent, name, info->flags, *file);
-  attach(std::move(file), info);
   const fuse_entry_param entry = entry_of(facts);
+  attach(request, std::move(file), info);
   if (fuse_reply_create(request, &entry, info) == 0) return;
   delete &file_of(info);
   inodes.forget(facts.number, 1);
@@ -315,6 +314,23 @@ bool is_vain_advice(OpenFile& file, bool is_for_cache, std::size_t size) {
   if (!is_for_cache) file.has_read = true;
   if (is_for_cache && std::cmp_less_equal(size, getpagesize())) file.has_faulted = true;
   return is_for_cache && file.has_read && !file.has_faulted && file.version;
+}
+
+// After EINVAL programs that splice use read(2). The kernel drops a draft's pages at each mmap, so
+// one that can write finds none of those that were given before it was opened.
+void refuse_unless_mappable(fuse_req_t request, const OpenFile& file) {
+  if (file.unsealed_region) {
+    throw std::system_error(EINVAL, std::system_category(),
+                            "a region that is not sealed can't be mapped or spliced, since its "
+                            "pages would miss later writes: read it, or map a snapshot");
+  }
+  if (!file.draft) return;
+  tree(request).await_releases_of(file.draft);
+  if (!file.draft->is_open_to_read_and_write()) return;
+  throw std::system_error(EINVAL, std::system_category(),
+                          "a file that is open to read and write can't be mapped or spliced, since "
+                          "a mapping's changes could be lost: use write, or map a local file and "
+                          "then copy it here");
 }
 
 void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offset,
@@ -335,26 +351,19 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
     const auto begin = static_cast<std::uint64_t>(offset);
     return served(request).parquet->read(file, {inode, begin, begin + size}, reply);
   }
-  const MappedPages::Range pages{inode, static_cast<std::uint64_t>(offset), size,
-                                 file.draft != nullptr};
+  const MappedPages::Range pages{inode, static_cast<std::uint64_t>(offset), size};
   if (is_vain_advice(file, is_for_cache, size)) {
     served(request).pages->add(pages);  // The kernel keeps them, though they are empty.
     hint_version(*file.version, offset, size);
     fuse_reply_err(request, EAGAIN);  // No program sees it: a fault asks for its page again.
     return;
   }
-  if (is_for_cache && (info->flags & O_ACCMODE) == O_RDWR) file.draft->prepare_for_mapping();
-  // The kernel would keep the page, however old. After EINVAL programs that splice use read(2).
-  if (is_for_cache && file.unsealed_region) {
-    throw std::system_error(EINVAL, std::system_category(),
-                            "a region that is not sealed can't be mapped or spliced, since its "
-                            "pages would miss later writes: read it, or map a snapshot");
-  }
+  if (is_for_cache) refuse_unless_mappable(request, file);
   check_locks();
   const std::span out = read_buffer(size);
-  const std::size_t length = file.draft ? file.draft->read(offset, out, is_for_cache)
-                                        : read_version(*file.version, offset, out);
-  if (is_for_cache && !file.draft) served(request).pages->add(pages);
+  const std::size_t length =
+      file.draft ? file.draft->read(offset, out) : read_version(*file.version, offset, out);
+  if (is_for_cache) served(request).pages->add(pages);
   if (!file.draft) served(request).parquet->note_other_read(length);
   reply(out.first(length));
 }
@@ -363,20 +372,22 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
               off_t offset, fuse_file_info* info) {
   const Bytes all = std::as_bytes(std::span(bytes, size));
   const OpenFile& file = file_of(info);
-  std::size_t written = size;
-  if (info->writepage != 0) {
-    const Patience patience = patience_of_kernel(request);
-    file.draft->write_mapped({&file}, offset, all);
-  } else {
-    std::optional<std::uint64_t> place;  // The end that the kernel knows may be old.
-    if ((info->flags & O_APPEND) == 0) place = offset;
-    for_writer(file, [&] {
-      if (!place) tree(request).publish_earlier_appends(file);
-      written = file.draft->write({&file, info->lock_owner}, place, all);
-    });
-    if ((info->flags & O_DSYNC) != 0)
-      flush_for_writer(file, [&] { file.draft->sync_changes_of(&file); });
+  if (info->writepage != 0) refuse(EIO);  // No mapping that can write gets a page.
+  std::optional<std::uint64_t> place;     // The end that the kernel knows may be old.
+  if ((info->flags & O_APPEND) == 0) place = offset;
+  file.known_ends->note_use(&file);
+  if (!place && !file.known_ends->contains(offset)) {
+    throw std::system_error(EOPNOTSUPP, std::system_category(),
+                            "RWF_NOAPPEND is not supported: open the file without O_APPEND");
   }
+  std::size_t written = 0;
+  for_writer(file, [&] {
+    if (!place) tree(request).publish_earlier_appends(file);
+    written = file.draft->write({&file, info->lock_owner}, place, all);
+  });
+  if ((info->flags & O_DSYNC) != 0)
+    flush_for_writer(file, [&] { file.draft->sync_changes_of(&file); });
+  file.known_ends->note_write(offset + written);
   fuse_reply_write(request, written);
 }
 
@@ -384,10 +395,9 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
 bool may_have_changed(const fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   const Draft::Share share = file.draft->share_of({&file, info->lock_owner});
-  // The kernel writes a page through the handle of any mapping, whichever has changed it.
-  const bool may_have_mapped = (*file.mode & O_RDWR) != 0 && file.draft->has_mapped_changes();
-  return share == Draft::Share::kOwnWrites || share == Draft::Share::kUnsignedChanges ||
-         may_have_mapped;
+  // A child's close has given up, and told nobody.
+  if (share == Draft::Share::kOthersWrites) return file.draft->is_overdue();
+  return share != Draft::Share::kNothing;
 }
 
 // The kernel reports the closing of every descriptor, also of one that a child has merely
@@ -398,7 +408,7 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
   if (!may_have_changed(info)) return false;
   if (are_of_one_process(caller(request), file.process)) {
     if (file.draft->size_bytes() != 0) return true;
-    tree(request).releases().await([&](const OpenFile* each) { return each->draft == file.draft; });
+    tree(request).await_releases_of(file.draft);
     if (file.mode.use_count() > 1) return true;  // A like opening would pass for a duplicate.
   }
   return !has_open(file.process, inode, *file.mode);
@@ -433,6 +443,9 @@ void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   if (file.draft && ends_changes(request, inode, info)) {
     served(request).exits.has_let_go(caller(request)) ? file.draft->put_off()
                                                       : publish_for_close(request, info);
+  } else if (file.draft) {  // The process that wrote may have exited, and so have ignored its
+                            // error.
+    for_writer(file, [&] { file.draft->refuse_if_lost(&file); });
   }
   std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
@@ -447,7 +460,7 @@ void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_
   fuse_reply_err(request, 0);
 }
 
-// A mapping can write after the last close. Other handles' changes are not this one's to publish: a
+// A close may have left changes. Those of other handles are not this one's to publish: a
 // release comes late, when the file may have been opened and truncated again.
 void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const std::unique_ptr<OpenFile> file(&file_of(info));
@@ -455,7 +468,7 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
     served(request).locks.drop(file->lockable.get(),
                                [&](const Lock& lock) { return lock.handle == file.get(); });
     file->mode.reset();
-    file->pages_home.reset();
+    file->mapping.reset();
     file->paged_openings.reset();
     tree(request).releases().finish(file.get());
   };

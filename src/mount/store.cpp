@@ -287,6 +287,7 @@ Sealing Store::seal_region(const Version& loaded, const Predecessor& predecessor
     const ff_status status = seal_after(loaded->region().get(), predecessor());
     if (status == FF_EXISTS) return Sealing::kOvertaken;
     if (status == FF_NOT_FOUND) return Sealing::kDeleted;
+    if (status == FF_DATA_LOST) return Sealing::kDamaged;
     check_replacement(status);
     last_change_at_ = clock_now();
     return Sealing::kDone;

@@ -103,7 +103,7 @@ struct Room {
 // before each try.
 using Predecessor = std::function<std::optional<std::uint64_t>()>;
 
-enum class Sealing : std::uint8_t { kDone, kOvertaken, kDeleted };
+enum class Sealing : std::uint8_t { kDone, kOvertaken, kDeleted, kDamaged };
 
 // Thread-safe. Failures throw. Calls that are safe to repeat wait out an outage.
 class Store {

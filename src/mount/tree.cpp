@@ -8,6 +8,7 @@
 
 #include "client/state_names.h"
 #include "controller/catalog.h"
+#include "mount/unmappable.h"
 
 namespace ff::mount {
 namespace {
@@ -42,7 +43,7 @@ MovingFolders::Hold Tree::use_paths_of(std::initializer_list<InodeNumber> number
   });
 }
 
-Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts,
+Facts Tree::refer(const Identity& identity, const std::string& path, const Facts& facts,
                   const Content& content, bool may_be_twin) {
   Kept old;  // They are closed after the lock is released.
   const std::scoped_lock lock(mutex_);
@@ -78,6 +79,8 @@ Facts Tree::refer(const Identity& identity, const std::string& path, Facts facts
     if (facts.kind == Facts::kShared) clock_gettime(CLOCK_REALTIME, &inode.facts.time);
   }
   if (content.draft) inode.facts.modified_at = content.draft->modified_at();
+  if ((content.draft || is_twin) && !inode.facts.known_ends)
+    inode.facts.known_ends = std::make_shared<KnownEnds>();
   const Version known = inode.version.lock();
   const Content& kept = kept_[0][number] = {known ? known : content.version, content.draft};
   inode.version = kept.version;
@@ -121,7 +124,6 @@ void Tree::let_go() {
   std::erase_if(identities_, has_expired);
   std::erase_if(unsealed_regions_, has_expired);
   std::erase_if(lockables_, has_expired);
-  std::erase_if(crowded_homes_, has_expired);
   const Nanos oldest = clock_now() - kMostReturningNs;
   std::erase_if(rewritten_, [&](const auto& each) { return each.second < oldest; });
   coming_writers_.remove_older_than(oldest);
@@ -133,14 +135,8 @@ void Tree::touch(InodeNumber folder) {
 }
 
 // Readers follow the writers of a file that has no version before.
-bool Tree::is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest,
-                       pid_t caller) {
-  if (!draft) return false;
-  if (latest ? draft->is_claimed_by(latest->id) : draft->makes_file()) return true;
-  if (caller != kUnknownCaller || !latest || draft->misses(latest->id)) return false;
-  const std::scoped_lock lock(mutex_);
-  const auto home = crowded_homes_.find(draft.get());
-  return home != crowded_homes_.end() && !home->second.expired();
+bool Tree::is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest) {
+  return draft && (latest ? draft->is_claimed_by(latest->id) : draft->makes_file());
 }
 
 bool Tree::is_folder(const std::string& path) {
@@ -188,9 +184,12 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
   if (was_folder && is_folder(folder)) return refer_to_folder(folder);
   const auto draft = draft_of(path);
   const bool had_changes = draft && draft->has_changes();
-  if (had_changes) releases_.await([&](const OpenFile* file) { return file->draft == draft; });
+  if (had_changes) await_releases_of(draft);
   auto latest = store_.find(path);
-  if (is_followed(draft, latest, caller)) return refer_to_draft(path, draft);
+  if (is_followed(draft, latest)) {
+    draft->note_follower();
+    return refer_to_draft(path, draft);
+  }
   if (had_changes) latest = store_.find(path);  // Its first publication may have come in between.
   if (latest && latest->is_sealed && of_writing == Chance::kPossible) {
     if (!had_changes) return refer_to_draft(path, draft_for(path));
@@ -232,6 +231,7 @@ std::shared_ptr<Draft> Tree::draft_of(const std::string& path) {
 
 std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* creator,
                                        bool is_exclusive, bool only_appends) {
+  if (const auto draft = draft_of(path); draft && draft->has_followers()) await_releases_of(draft);
   const std::scoped_lock naming(naming_);
   auto known = draft_of(path);
   if (!is_exclusive && known && known->catch_up()) return known;
@@ -293,42 +293,30 @@ FileIdentity Tree::identity_of(std::map<Key, FileIdentity::weak_type>& known, co
   return identity;
 }
 
-bool Tree::takes_twin(const Inode& inode, int flags, pid_t caller) {
-  if (caller != kUnknownCaller) return false;
-  if ((flags & O_ACCMODE) != O_RDWR) return true;
-  if (!inode.draft.expired()) return false;
-  const auto draft = draft_of(inode.path);
-  if (!draft) return true;
+void Tree::await_releases_of(const std::shared_ptr<Draft>& draft) {
   releases_.await([&](const OpenFile* file) { return file->draft == draft; });
-  return !note_crowd(*draft);
 }
 
-bool Tree::note_crowd(Draft& draft) {
-  const PagesHome::weak_type home = draft.pages_home();
-  if (home.expired()) return false;
+// The first opening decides for all that overlap. If it can't make a writable mapping, they can map
+// the file until one that can has come, and then each page is refused.
+void Tree::join_inode(InodeNumber number, int flags, OpenFile& file) {
+  const bool is_direct = (flags & O_DIRECT) != 0;
+  const bool refuses = file.can_refuse_mappings && (flags & O_ACCMODE) == O_RDWR && !is_direct;
+  if (refuses || is_direct) await_releases_of(file.draft);
   const std::scoped_lock lock(mutex_);
-  crowded_homes_[&draft] = home;
-  return true;
+  Inode& inode = inodes_.at(number).second;
+  auto mapping = inode.mapping.lock();
+  if (!mapping) inode.mapping = mapping = std::make_shared<Mapping>(Mapping{refuses});
+  if (mapping->is_refused && is_direct) refuse_direct_opening();
+  file.mapping = std::move(mapping);
+  file.known_ends = inode.facts.known_ends;
 }
 
-// From then on, lookups that lead to the draft give this inode.
-void Tree::share_pages(InodeNumber number, OpenFile& file) {
-  file.pages_home = file.draft->keep_pages_in(number);
-  if (!file.pages_home) {
-    if (file.opener == kUnknownCaller) note_crowd(*file.draft);
-    coming_writers_.add(file.opener, find(number).path);
-    refuse(ESTALE);
-  }
-  const std::scoped_lock lock(mutex_);
-  numbers_[inodes_.at(number).first = file.draft.get()] = number;
-}
-
-// After ESTALE the kernel looks the name up once more, and opens what it finds then. Writers who
-// can map the file must share its pages, and so one inode.
+// After ESTALE the kernel looks the name up once more, and opens what it finds then.
 std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t caller) {
   if (inode.facts.kind == Facts::kShared) refuse(EACCES);
   auto draft = inode.draft.lock();
-  const bool needs_twin = takes_twin(inode, flags, caller);
+  const bool needs_twin = caller == kUnknownCaller;
   const Chance chance = needs_twin ? Chance::kNone : coming_writers_.remove(caller, inode.path);
   // A busy mount may have let go of the draft that the caller's lookup made.
   const bool has_lost_draft = inode.facts.kind == Facts::kDraft && chance != Chance::kNone;
@@ -348,9 +336,7 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
     rewritten_[inode.path] = clock_now();
   } else if (chance != Chance::kSure) {
     coming_writers_.add(caller, inode.path);
-    for (const std::string& path : inode.other_paths) {
-      if (caller != kUnknownCaller) coming_writers_.add(caller, path);
-    }
+    for (const std::string& path : inode.other_paths) coming_writers_.add(caller, path);
   }
   refuse(ESTALE);
 }
@@ -359,7 +345,8 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
   if (const auto draft = inode.draft.lock()) {
     const bool may_pass_for_writer =
         caller == kUnknownCaller || coming_writers_.remove(caller, inode.path) != Chance::kNone;
-    if (may_pass_for_writer && !is_followed(draft, store_.find(inode.path), caller)) refuse(ESTALE);
+    if (may_pass_for_writer && !is_followed(draft, store_.find(inode.path))) refuse(ESTALE);
+    draft->note_follower();
     return {.draft = draft};
   }
   Version version = inode.version.lock();
@@ -374,7 +361,10 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
 
 void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number) {
   if (file.draft) file.mode = file.draft->open(&file, flags & kModeFlags);
-  if ((flags & (O_TRUNC | O_EXCL)) == O_TRUNC) file.draft->empty({&file});
+  if ((flags & (O_TRUNC | O_EXCL)) == O_TRUNC) {
+    file.draft->empty({&file});
+    file.known_ends->note_opening(&file, 0);
+  }
   file.identity = identity_of(identities_, path);
   if (file.version && !is_sealed(file.version)) {
     file.unsealed_region = identity_of(unsealed_regions_, file.version->id());
@@ -413,10 +403,10 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
   const Inode inode = find(number);
   if (opens_to_write(flags)) {
     file.draft = draft_to_write(inode, flags, file.opener);
-    if ((flags & O_ACCMODE) == O_RDWR) share_pages(number, file);
   } else {
     static_cast<Content&>(file) = content_to_read(inode, file.opener);
   }
+  if (file.draft) join_inode(number, flags, file);
   finish_opening(inode.path, flags, file, number);
 }
 
@@ -425,14 +415,19 @@ Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenF
   const std::string path = find(parent).path + name;
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
   touch(parent);
+  Facts made = refer_to_draft(path, file.draft);
+  absl::Cleanup on_failure = [&] { forget(made.number, 1); };
+  join_inode(made.number, flags, file);
   finish_opening(path, flags, file);
-  const Facts made = refer_to_draft(path, file.draft);
-  if ((flags & O_ACCMODE) == O_RDWR) file.pages_home = file.draft->keep_pages_in(made.number);
+  std::move(on_failure).Cancel();
+  made.size_bytes = file.draft->size_bytes();
+  file.known_ends->note_opening(&file, made.size_bytes);
+  made.modified_at = file.draft->modified_at();
   return made;
 }
 
 // By name, it is published at once, since no close may follow.
-void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
+void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
   const auto in_use = use_paths_of({number});
   const Inode inode = find(number);
   auto draft = inode.draft.lock();
@@ -441,12 +436,6 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
     const auto latest = store_.find(inode.path);
     if (!latest || latest->id != inode.version_id) refuse(ESTALE);
     draft = draft_for(inode.path);
-  }
-  // The kernel cuts only the pages of the inode that it has come to, so it is sent to theirs.
-  const bool is_back = coming_writers_.remove(caller, inode.path) == Chance::kSure;
-  if (inode.draft.expired() && !draft->pages_home().expired() && !is_back) {
-    coming_writers_.add(caller, inode.path);
-    refuse(ESTALE);
   }
   size_bytes == 0 ? draft->empty({}) : draft->resize({}, size_bytes);
   draft->publish();
@@ -461,9 +450,11 @@ void Tree::set_time(InodeNumber number, std::optional<Nanos> modified_at) {
   if (!version) version = store_.open(inode.path);
   if (!version || version->id() != inode.version_id) refuse(ESTALE);
   const Nanos time = modified_at.value_or(now_ns());
-  mount::set_time(version, time);
-  // The name leads to the version even while a writer has the file open.
+  // The name leads to the version even while a writer has the file open. Old bytes with the time of
+  // the new ones would pass for those.
   const auto writers = draft_of(inode.path);
+  if (writers && writers->set_time_of_changes(inode.version_id, time)) return;
+  mount::set_time(version, time);
   if (writers && writers->version_id() == inode.version_id) writers->set_time(time);
   const std::scoped_lock lock(mutex_);
   inodes_.at(number).second.facts.modified_at = time;

@@ -7,8 +7,7 @@
 // A lookup doesn't say whether its caller will write. So an open for writing that arrives on a
 // version is sent back, and that thread's next lookup gets the draft. Callers outside the mount's
 // PID namespace can't be told apart. Each of their lookups then gets a twin of the version's inode,
-// which nobody else has, and which can therefore become the draft's when it is opened. Two who can
-// map the file need one inode, so from the second's opening on all such lookups get the draft's.
+// which nobody else has, and which can therefore become the draft's when it is opened.
 #pragma once
 
 #include <array>
@@ -39,6 +38,7 @@ struct Facts {
   bool may_be_paged = false;     // It has had the name of a Parquet file.
   bool is_paged = false;         // It is open as one. The kernel must then ask before each read.
   bool has_been_locked = false;  // Then the kernel must ask for its size each time.
+  std::shared_ptr<KnownEnds> known_ends;  // Of a draft.
 };
 
 struct Child {
@@ -70,7 +70,7 @@ class Tree {
   Facts::Kind kind_of(InodeNumber number) { return find(number).facts.kind; }
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);
-  void resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller);
+  void resize(InodeNumber number, std::uint64_t size_bytes);
   // Empty: now. Folders keep none.
   void set_time(InodeNumber number, std::optional<Nanos> modified_at);
   OpenFolder open_folder(InodeNumber folder);
@@ -104,6 +104,7 @@ class Tree {
 
   std::optional<std::uint64_t> lend_cache(std::uint64_t bytes) { return store_.lend_cache(bytes); }
 
+  void await_releases_of(const std::shared_ptr<Draft>& draft);
   Releases& releases() { return releases_; }
 
  private:
@@ -117,7 +118,8 @@ class Tree {
     std::uint64_t unlinking = 0;  // Which one has taken its name, if any.
     Version::weak_type version;
     std::weak_ptr<Draft> draft;
-    std::string inhabitant;  // Of a folder. Opening that costs less than listing.
+    std::weak_ptr<const Mapping> mapping;  // Of a draft.
+    std::string inhabitant;                // Of a folder. Opening that costs less than listing.
     std::weak_ptr<const InodeNumber> openings;  // Of a folder, or a file's that are paged.
   };
   // A folder is known by its path, a version by its id, and a draft by its address.
@@ -128,14 +130,13 @@ class Tree {
   // No folder above them is renamed while the result lasts.
   MovingFolders::Hold use_paths_of(std::initializer_list<InodeNumber> numbers);
   Facts look_up_path(const std::string& path, pid_t caller);
-  Facts refer(const Identity& identity, const std::string& path, Facts facts,
+  Facts refer(const Identity& identity, const std::string& path, const Facts& facts,
               const Content& content, bool may_be_twin = false);
   Facts refer_to_folder(const std::string& path);
   Facts refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft);
   Facts refer_to_version(const std::string& path, const Found& found, bool may_be_twin);
-  // Whether this caller's lookups lead to the draft, though it may only want to read.
-  bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest,
-                   pid_t caller);
+  // Whether lookups lead to the draft, though their caller may only want to read.
+  static bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest);
   bool is_folder(const std::string& path);
   // With paths that are relative to it.
   std::vector<Entry> list(const std::string& path);
@@ -147,11 +148,9 @@ class Tree {
   // Without a creator, the file must exist, except for an appender whose lookup has found it.
   std::shared_ptr<Draft> draft_for(const std::string& path, const OpenFile* creator = nullptr,
                                    bool is_exclusive = false, bool only_appends = false);
-  bool takes_twin(const Inode& inode, int flags, pid_t caller);
-  // For an unknown caller who can map the file. False if nobody else can.
-  bool note_crowd(Draft& draft);
   std::shared_ptr<Draft> draft_to_write(const Inode& inode, int flags, pid_t caller);
-  void share_pages(InodeNumber number, OpenFile& file);
+  // For an opening of a draft, before it changes anything.
+  void join_inode(InodeNumber number, int flags, OpenFile& file);
   // A region that is not sealed goes with its name, though a program has it open.
   // Returns the id of the latest version, or 0.
   std::uint64_t refuse_to_end_open_region(const std::string& path);
@@ -209,8 +208,6 @@ class Tree {
   std::map<std::string, FileIdentity::weak_type> identities_;
   std::map<std::uint64_t, FileIdentity::weak_type> unsealed_regions_;
   std::map<std::uint64_t, std::weak_ptr<const Lockable>> lockables_;  // By file id.
-  // The pages of drafts that several unknown callers have opened to read and write.
-  std::map<const Draft*, PagesHome::weak_type> crowded_homes_;
   std::map<std::string, Nanos> rewritten_;  // When unknown callers last began to write each path.
   FileAttributes stamps_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.

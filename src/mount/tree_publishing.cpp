@@ -48,13 +48,13 @@ bool Tree::is_writer(pid_t caller, const std::shared_ptr<Draft>& draft) {
 bool Tree::publish_before_renaming(const std::string& path, const std::string& to, pid_t caller) {
   const auto draft = draft_of(path);
   if (!draft || !draft->has_changes()) return false;
-  releases_.await([&](const OpenFile* file) { return file->draft == draft; });
+  await_releases_of(draft);
   if (!draft->has_changes()) return false;
   bool goes_unpublished = false;
   const bool is_published = draft->publish_unless([&](Draft::Change change) {
     if (change == Draft::Change::kAddsToEnd || is_writer(caller, draft)) return false;
     if (change == Draft::Change::kOverwrites) return true;
-    goes_unpublished = is_followed(draft, store_.find(path), caller) && !store_.find(to);
+    goes_unpublished = is_followed(draft, store_.find(path)) && !store_.find(to);
     return goes_unpublished || caller != kUnknownCaller;  // An unknown one may be the writer.
   });
   if (is_published || goes_unpublished) return goes_unpublished;

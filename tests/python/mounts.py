@@ -11,6 +11,8 @@ from harness import FAIRFETCH, attempt, wait_for
 
 LINUX = list(map(int, os.uname().release.split(".")[:2]))
 needs_shared_mappings = pytest.mark.skipif(LINUX < [6, 6], reason="it needs Linux 6.6")
+needs_backing_files = pytest.mark.skipif(
+    os.getuid() != 0 or LINUX < [6, 12], reason="it needs root and Linux 6.12")
 
 
 def error_of(call, *arguments):

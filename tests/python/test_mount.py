@@ -15,7 +15,7 @@ import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
-from mounts import contents, error_of, mounted, needs_shared_mappings
+from mounts import contents, error_of, mounted
 
 
 @pytest.mark.parametrize("size", [0, 1, 4096, 5_000_001])
@@ -218,14 +218,6 @@ def test_advice_changes_no_read_and_no_mapping(here):
         with view:
             view.madvise(mmap.MADV_WILLNEED)
             assert view[:] == content
-
-
-@needs_shared_mappings
-def test_shared_mappings(here, there):
-    array = np.lib.format.open_memmap(here / "array.npy", "w+", np.int64, (1_000_000,))
-    array[:] = np.arange(1_000_000)
-    array.flush()
-    assert np.array_equal(np.load(there / "array.npy", mmap_mode="r"), np.arange(1_000_000))
 
 
 def test_close_reports_a_failure_and_the_old_version_stays():

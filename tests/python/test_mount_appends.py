@@ -2,12 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import ctypes
 import errno
 import os
+import struct
 
 import fairfetch
 import pytest
-from mounts import error_of
+from mounts import LINUX, error_of
 
 
 @pytest.mark.parametrize("syncs", [False, True])
@@ -146,3 +148,32 @@ def test_fsync_asks_for_no_repeat_of_an_append_that_is_in_the_file(here, there):
         assert error_of(editor.close) == errno.ESTALE
         assert error_of(os.fsync, appender) == errno.EIO
     assert (there / "log").read_bytes() == b"..1"
+
+
+@pytest.mark.skipif(LINUX < [6, 9], reason="it needs Linux 6.9")
+def test_a_write_that_asks_not_to_be_appended_is_refused(here, there):
+    no_append = 0x20
+    with open(here / "log", "ab", 0) as file:
+        file.write(b"count=0;")
+        assert error_of(os.pwritev, file.fileno(), [b"2"], 6, no_append) == errno.EOPNOTSUPP
+        (there / "log").write_bytes(b"a longer version;")
+        os.fsync(file)
+        file.write(b"last")
+    assert (there / "log").read_bytes() == b"a longer version;count=0;last"
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="it has that machine's system calls")
+def test_an_asynchronous_append_keeps_its_order(here):
+    io_setup, io_destroy, io_getevents, io_submit = range(206, 210)
+    call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    if call(io_setup, 1, ctypes.byref(context)) != 0:
+        pytest.skip("this kernel has no AIO")
+    content = b"".join(bytes([number]) * (1 << 20) for number in range(16))
+    address = ctypes.cast(content, ctypes.c_void_p).value
+    for name in "abcd":
+        with open(here / name, "ab", 0) as file:
+            write = struct.pack("16xH2xIQQ24x", 1, file.fileno(), address, len(content))
+            assert call(io_submit, context, 1, ctypes.byref(ctypes.c_char_p(write))) == 1
+            assert call(io_getevents, context, 1, 1, ctypes.create_string_buffer(32), None) == 1
+        assert (here / name).read_bytes()[::1 << 20] == bytes(range(16))
+    call(io_destroy, context)

@@ -293,3 +293,13 @@ def test_other_users_can_only_read(folder, here):
 
 def test_it_has_free_space(here):
     assert shutil.disk_usage(here).free > 0
+
+
+def test_a_time_that_is_meant_for_new_bytes_is_not_given_to_the_old(here, there):
+    (here / "file").write_bytes(b"old")
+    before = (there / "file").stat().st_mtime_ns
+    with open(here / "file", "wb", 0) as file:
+        file.write(b"new")
+        os.utime(here / "file", ns=(7, 7))
+        assert (there / "file").stat().st_mtime_ns == before
+    assert (there / "file").stat().st_mtime_ns == 7

@@ -2,13 +2,11 @@
 
 import concurrent.futures
 import errno
-import mmap
 import os
-import sys
+import subprocess
 
 import pytest
-from harness import attempt
-from mounts import error_of, mounted, needs_shared_mappings
+from mounts import error_of, mounted
 
 
 def patch(path, offset, data):
@@ -109,37 +107,6 @@ def test_a_change_in_place_brings_back_no_file_that_was_removed(here, there):
     assert os.listdir(there) == []
 
 
-@needs_shared_mappings
-@pytest.mark.parametrize("appends_between", [False, True])
-def test_a_mapped_page_erases_no_other_nodes_change(here, there, appends_between):
-    (here / "file").write_bytes(b"....")
-    file = open(here / "file", "r+b", 0)
-    with mmap.mmap(file.fileno(), 0) as view, open(here / "file", "ab", 0) as appender:
-        if appends_between:
-            appender.write(b"+")
-        assert view[:] == b"...."
-        patch(there / "file", 3, b"B")
-        appender.close()
-        view[:1] = b"A"
-        assert error_of(view.flush) == errno.ESTALE
-    assert error_of(file.close) == errno.ESTALE
-    assert (there / "file").read_bytes() == b"...B" + b"+" * appends_between
-
-
-@needs_shared_mappings
-def test_a_mapping_outlasts_a_conflict_and_its_later_writes_are_set_aside(there, tmp_path):
-    (there / "file").write_bytes(b"....")
-    with mounted(TMPDIR=str(tmp_path)) as (root, _):
-        file = open(root / there.name / "file", "r+b", 0)
-        file.write(b"A")
-        patch(there / "file", 3, b"B")
-        assert error_of(os.fsync, file) == errno.ESTALE
-        program = "import mmap; view = mmap.mmap(0, 0); view[1:2] = b'C'; view.flush()"
-        assert "Stale" in attempt(sys.executable, "-c", program, stdin=file).stderr
-        assert error_of(file.close) == errno.ESTALE
-    assert [path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")] == [b"AC.."]
-
-
 def test_increments_that_are_repeated_after_estale_all_count(here, there):
     def increment(folder):
         while True:
@@ -154,3 +121,14 @@ def test_increments_that_are_repeated_after_estale_all_count(here, there):
     with concurrent.futures.ThreadPoolExecutor() as threads:
         list(threads.map(lambda folder: [increment(folder) for _ in range(40)], [here, there]))
     assert (here / "count").read_bytes()[0] == 80
+
+
+def test_a_parents_close_reports_the_loss_of_what_its_child_has_written(here, there):
+    (here / "file").write_bytes(b"....")
+    file = open(here / "file", "r+b", 0)
+    pipes = {"stdin": subprocess.PIPE, "stdout": file, "stderr": subprocess.PIPE}
+    with subprocess.Popen(["sh", "-c", "printf A; sh -c 'echo >&2'; cat"], **pipes) as child:
+        child.stderr.readline()
+        patch(there / "file", 3, b"B")
+    assert error_of(file.close) == errno.ESTALE
+    assert (there / "file").read_bytes() == b"...B"

@@ -3,7 +3,6 @@
 import concurrent.futures
 import contextlib
 import errno
-import mmap
 import os
 import resource
 import shutil
@@ -14,7 +13,7 @@ from pathlib import Path
 import fairfetch
 import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
-from mounts import error_of, mounted, needs_shared_mappings, unshared
+from mounts import error_of, mounted, unshared
 
 pytestmark = pytest.mark.timed
 MIB = 1 << 20
@@ -120,18 +119,6 @@ def test_a_refused_rewrite_like_polars_does_no_worse_than_a_local_disk(cramped, 
 
     assert outcome(cramped) == outcome(cramped_locally / "file") == (errno.ENOSPC, b"")
     assert cramped.read_bytes() == b""  # It has no part of the new version either.
-
-
-@needs_shared_mappings
-def test_a_file_that_has_lost_a_mapped_page_is_not_published():
-    with mounted() as (folder, process):
-        file = open(folder / "mapped", "w+b", 0)
-        file.truncate(MIB)
-        resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (MIB // 2, MIB // 2))
-        with mmap.mmap(file.fileno(), 0) as view:
-            view[-1] = 7
-        assert error_of(file.close) == errno.EFBIG
-        assert not (folder / "mapped").exists()
 
 
 @contextlib.contextmanager
@@ -253,17 +240,11 @@ def test_one_of_them_that_opens_to_read_and_write_disturbs_no_other(contained):
         look_beside_openings(contained, 3, b"whole")
 
 
-def test_one_of_them_that_can_map_a_file_shows_no_unpublished_bytes(contained):
-    with open(contained, "a+b", 0) as file:
-        file.write(b" and more")
-        assert contained.read_bytes() == b"whole"
-
-
-def test_readers_follow_several_of_them_that_can_map_a_file_and_get_no_error(contained):
+def test_several_of_them_that_read_and_write_show_readers_no_unpublished_bytes(contained):
     with open(contained, "a+b", 0) as file:
         file.write(b" and more")
         open(contained, "r+b").close()
-        look_beside_openings(contained, 60, b"whole and more")
+        look_beside_openings(contained, 60, b"whole")
     with open(contained, "wb", 0) as file:
         file.write(b"half")
         assert contained.read_bytes() == b"whole and more"
@@ -274,15 +255,6 @@ def test_none_of_them_renames_a_file_that_is_being_rewritten(contained):
         file.write(b"half")
         assert "busy" in attempt("mv", contained, contained.with_name("moved")).stderr
         assert contained.read_bytes() == b"whole"
-
-
-@needs_shared_mappings
-def test_two_of_them_share_their_mapped_pages(contained):
-    with open(contained, "r+b") as first, open(contained, "r+b") as second:
-        with mmap.mmap(first.fileno(), 0) as one, mmap.mmap(second.fileno(), 0) as other:
-            one[:1], other[-1:] = b"W", b"E"
-            assert one[:] == other[:] == b"WholE"
-    assert contained.read_bytes() == b"WholE"
 
 
 def test_a_file_keeps_its_room_through_its_close(cramped, tmp_path):

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import mmap
 import os
 import subprocess
 import sys
@@ -10,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import attempt, output
-from mounts import contents, error_of, mounted, needs_shared_mappings
+from mounts import contents, error_of, mounted
 
 
 def test_a_readers_fsync_saves_a_writers_bytes(here, there):
@@ -26,7 +25,7 @@ def test_a_bystanders_fsync_publishes_no_part_of_a_rewrite(here, there, reader_i
     with contextlib.ExitStack() as stack:
         with open(here / "file", "wb", 0) as first:
             first.write(b"whole")
-            early = stack.enter_context(open(here / "file", "rb"))  # It follows the writers.
+            early = stack.enter_context(open(here / "file", "rb"))  # It follows that writer.
         reader = early if reader_is_early else stack.enter_context(open(here / "file", "rb"))
         with open(here / "file", "wb", 0) as writer:
             writer.write(b"half")
@@ -165,15 +164,13 @@ def test_unmounting_keeps_an_unfinished_file_apart_and_fails(there, tmp_path, mo
     assert f"'{there.name}/file'" in log.read_text() and str(kept) in log.read_text()
 
 
-@needs_shared_mappings
-@pytest.mark.parametrize("changes", [False, True])
-def test_unmounting_fails_if_a_mapping_has_changes(there, changes):
-    (there / "file").write_bytes(b"old")
-    with mounted() as (folder, process):
-        with open(folder / there.name / "file", "r+b") as file:
-            mapping = mmap.mmap(file.fileno(), 0)
-        assert mapping[:] == b"old"
-        if changes:
-            mapping[:] = b"new"
-    mapping.close()
-    assert (process.returncode, (there / "file").read_bytes()) == (int(changes), b"old")
+@pytest.mark.parametrize("mode", ["wb", "r+b", "ab"])
+def test_the_reader_of_a_new_file_keeps_what_its_writer_has_left(here, mode):
+    with open(here / "file", "wb", 0) as writer:
+        writer.write(b"1111")
+        reader = open(here / "file", "rb", 0)
+    with reader:
+        with open(here / "file", mode) as next_writer:
+            next_writer.write(b"2222")
+        assert reader.read() == b"1111"
+    assert (here / "file").read_bytes().endswith(b"2222")

@@ -3,11 +3,10 @@
 import contextlib
 import errno
 import fcntl
-import mmap
 import os
 
 import pytest
-from mounts import error_of, needs_shared_mappings
+from mounts import error_of
 
 
 @contextlib.contextmanager
@@ -57,23 +56,6 @@ def test_fsync_asks_only_the_writer_whose_change_is_lost_to_repeat_it(here, ther
         change_last_byte(there)
         assert error_of(os.fsync, writer) == errno.EIO
         assert error_of(other.close) == errno.ESTALE
-    assert (there / "file").read_bytes() == b"1..B"
-
-
-@needs_shared_mappings
-@pytest.mark.parametrize("maps_first", [False, True])
-def test_a_conflict_after_another_has_published_a_mapped_change_gives_eio(here, there, maps_first):
-    with two_writers(here) as files:
-        writer, other = files if maps_first else reversed(files)
-        views = {file: mmap.mmap(file.fileno(), 0) for file in files}
-        views[writer][0] = ord("1")
-        views[other].flush()
-        views[writer][1] = ord("2")
-        change_last_byte(there)
-        assert error_of(views[writer].flush) == errno.EIO
-        for each in *views.values(), *files:
-            with contextlib.suppress(OSError):
-                each.close()
     assert (there / "file").read_bytes() == b"1..B"
 
 

@@ -9,12 +9,10 @@ import concurrent.futures
 import contextlib
 import errno
 import fcntl
-import mmap
 import os
 import random
 
 import pytest
-from mounts import needs_shared_mappings
 
 SEEDS = range(int(os.environ.get("FAIRFETCH_MOUNT_SEEDS", 4)))
 PROCESSES, CHANGES = 4, 15
@@ -45,19 +43,13 @@ def write_and_sync(path, slot):
             file.close()
 
 
-def write_mapped(path, slot):
-    with open(path, "r+b", 0) as file, mmap.mmap(file.fileno(), SLOTS) as view:
-        view[slot] = ord("x")
-        view.flush()
-
-
 def until_set(change, path, slot, *flags):
-    """One write and its close have no parts, unless the descriptor could have a mapping too."""
+    """One write and its close have no parts to be in doubt of."""
     while True:
         try:
             return until_done(change, path, slot, *flags)
         except OSError as error:
-            if error.errno != errno.EIO or change is write and not flags[0] & os.O_RDWR:
+            if error.errno != errno.EIO or change is write:
                 raise
             if until_done(path.read_bytes)[slot] == ord("x"):
                 return
@@ -68,7 +60,7 @@ def set_bytes(path, seed, slots):
     for slot in slots:
         change, *rest = rng.choice([
             (write, os.O_WRONLY), (write, os.O_RDWR), (write, os.O_WRONLY | os.O_CREAT),
-            (write, os.O_RDWR | os.O_SYNC), (write_and_sync,), (write_mapped,),
+            (write, os.O_RDWR | os.O_SYNC), (write_and_sync,),
         ])
         until_set(change, path, slot, *rest)
         if rng.random() < 0.3:
@@ -133,7 +125,6 @@ def run_all(calls):
 
 
 @pytest.mark.timed  # It syncs a hundred times, and on a patient cluster each takes seconds.
-@needs_shared_mappings
 @pytest.mark.parametrize("seed", SEEDS)
 def test_changes_on_two_mounts_add_up_as_on_a_local_disk(here, there, tmp_path, seed):
     def outcome(*folders):

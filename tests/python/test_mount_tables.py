@@ -13,7 +13,7 @@ import fairfetch
 import numpy as np
 import pytest
 from harness import FAIRFETCH, attempt, output
-from mounts import LINUX, contents, error_of, mounted, needs_shared_mappings, unshared
+from mounts import contents, error_of, mounted, needs_backing_files, needs_shared_mappings, unshared
 
 
 @pytest.fixture
@@ -38,7 +38,7 @@ def test_sendfile_gives_no_old_bytes_of_one(here, job, tmp_path):
         assert file.read() == b"n" * 4096
 
 
-@pytest.mark.skipif(os.getuid() != 0 or LINUX < [6, 12], reason="it needs root and Linux 6.12")
+@needs_backing_files
 @pytest.mark.parametrize("mode", ["r", "c"])
 def test_a_mapping_of_one_is_refused(here, job, mode):
     table = job.store(f"{here.name}/table", np.arange(3), writable=True)

@@ -2,16 +2,14 @@
 
 import concurrent.futures
 import contextlib
-import ctypes
 import errno
-import mmap
 import os
 import subprocess
 import sys
 
 import pytest
 from harness import output
-from mounts import error_of, needs_shared_mappings
+from mounts import error_of
 
 
 @pytest.mark.parametrize("buffering", [0, 100])
@@ -46,45 +44,6 @@ def test_a_shells_redirection_shows_no_empty_file_first(here, there):
 def test_a_file_that_is_meant_to_be_empty_is_so_at_once(here, there, command):
     (here / "file").write_bytes(b"old")
     assert output(*command, here / "file", there / "file") == ""
-
-
-@needs_shared_mappings
-def test_a_mapping_that_outlives_its_descriptor_is_read_once_it_ends(here):
-    libc, size = ctypes.CDLL(None), ctypes.c_size_t(100_000)
-    libc.mmap.restype = ctypes.c_void_p
-    for byte in range(1, 6):
-        with open(here / "file", "w+b") as file:
-            file.truncate(size.value)
-            address = libc.mmap(None, size, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
-        ctypes.memset(address, byte, size.value)
-        libc.munmap(ctypes.c_void_p(address), size)
-        assert set((here / "file").read_bytes()) == {byte}
-
-
-@needs_shared_mappings
-def test_a_mappings_close_publishes_while_a_later_mapping_lasts(here, there):
-    (here / "file").write_bytes(b"old")
-    with open(here / "file", "r+b") as first, open(here / "file", "r+b") as second:
-        with mmap.mmap(first.fileno(), 0) as view, mmap.mmap(second.fileno(), 0):
-            view[:] = b"new"
-            first.close()
-            assert (there / "file").read_bytes() == b"new"
-
-
-@needs_shared_mappings
-def test_a_mapping_erases_no_write_to_other_bytes_of_its_page(here):
-    (here / "file").write_bytes(bytes(4096))
-    program = "import mmap\nview = mmap.mmap(0, 0)\nprint(flush=True)\nwhile True: view[0] = 1"
-    with open(here / "file", "r+b", 0) as file:
-        command = [sys.executable, "-c", program]
-        with subprocess.Popen(command, stdin=file, stdout=subprocess.PIPE) as mapper:
-            try:
-                mapper.stdout.readline()
-                for offset in range(1, 4095):
-                    os.pwrite(file.fileno(), b"x", offset)
-            finally:
-                mapper.kill()
-    assert (here / "file").read_bytes().count(b"x") == 4094
 
 
 @pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_WRONLY | os.O_APPEND, os.O_RDWR])
@@ -136,18 +95,6 @@ def test_an_append_follows_a_truncation_by_name(here):
         os.truncate(here / "file", 1)
         file.write(b"new")
     assert (here / "file").read_bytes() == b"onew"
-
-
-@needs_shared_mappings
-def test_a_mapping_follows_a_truncation_by_name(here, there):
-    (here / "file").write_bytes(b"a" * 8192)
-    with open(here / "file", "r+b") as file, mmap.mmap(file.fileno(), 0) as view:
-        view[4096] = view[0]
-        for size in 1, 8192:
-            os.truncate(here / "file", size)
-            assert (there / "file").stat().st_size == size
-        assert view[:].count(b"a") == 1
-    assert (there / "file").read_bytes() == b"a" + bytes(8191)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draft has an inode of its own")
