@@ -89,6 +89,8 @@ That holds even if the copy wrote nothing, as in the test, since only the copy's
 
 ## Calls on a mapping that Linux reports to nobody
 
+This is no longer an assumption. [Three of its four cases are fixed](bugs/unfiltered-calls-on-a-mapping.md), and the last is a known issue.
+
 `test_a_call_that_no_filter_sees_is_followed_on_a_mapping`. The pager decides what to put into a page at a fault.
 
 - G: the page was evicted, and the program has done nothing since. It needs its bytes.

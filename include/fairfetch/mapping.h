@@ -4,11 +4,10 @@
  * If a page can't be fetched or stored, the process prints why and ends with SIGBUS. A forked child
  * doesn't inherit a mapping, and gets SIGSEGV there. A system call that meets an evicted or
  * untouched page fails with EFAULT, unless the user has the privilege of docs/guide/paging.md.
- * Don't move a mapping with mremap, or replace a sealed one's pages: where the process may have a
- * seccomp filter, its first mapping installs one that refuses those calls, and vmsplice. That takes
- * CAP_SYS_ADMIN or no_new_privs, which the library doesn't set, since it would take sudo from the
- * program. A process that moves a mapping all the same ends with SIGBUS. `fairfetch run --help`
- * lists the other calls to avoid. Don't advise a mapping through io_uring either.
+ * Don't move a mapping with mremap, or replace a sealed one's pages: a process's first mapping
+ * installs a seccomp filter that refuses those calls, vmsplice, and the others that `fairfetch run
+ * --help` lists. Without CAP_SYS_ADMIN that sets no_new_privs, so sudo gains no rights in the
+ * program's later children. Don't advise a mapping through io_uring, which no filter sees.
  *
  * The loss of one server, or the agent's restart, only delays a fault. If the process lacks the
  * addresses or about ten descriptors to follow a new agent, it waits for the job's timeout.

@@ -1,6 +1,8 @@
 # Calls that no filter sees give a mapping other bytes
 
-**Found by.** Review of the [fence](../fence.md#what-stays-outside). It is **not fixed**.
+**Found by.** Review of the [fence](../fence.md#what-stays-outside).
+
+**Outcome.** The first three are fixed, in the third way below: a mapping always has the filter, and sets `no_new_privs` if Linux requires that, as `run` does. Refusing such a mapping instead would have stopped every unprivileged program that follows the guide, where this stops only those that later start `sudo` or `fusermount3`. Where no filter can be had, a mapping is refused. `test_a_mapping_refuses_what_the_pager_cannot_follow` now runs without the privilege, and failed before. The guard through io_uring stays a known issue, with its expected failure. The rest of this page describes the bug as it was.
 
 **How it shows.** Each of these went wrong in 3 runs of 3, on a private mapping of 8 MiB with 2 MiB local, on Linux 7.3.
 

@@ -75,10 +75,14 @@ Evictor::Evictor(FileDescriptor link, std::span<std::byte> memory, const Options
   extractor_.emplace(Extractor::Parts{memory, options.writable, userfault_, exchange(), lifeline_});
 
   FileDescriptor far_end = options.transparent ? lifeline_.connect() : FileDescriptor();
+  const FileDescriptor process(
+      options.transparent
+          ? check_system(static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0)), "pidfd")
+          : -1);
   const std::array descriptors{userfault_.descriptor(), shared.get(), brake_.descriptor(),
-                               far_end.get()};
+                               far_end.get(), process.get()};
   const Note hello{.kind = Note::Kind::kHello,
-                   .descriptors = options.transparent ? 4U : 2U,
+                   .descriptors = options.transparent ? 5U : 2U,
                    .base = userfault_.address(0),
                    .staging = extractor_->staging(),
                    .count = static_cast<std::uint32_t>(memory.size() / kBlockBytes - 1)};

@@ -31,7 +31,7 @@ struct Note {
     kForkReady,
     kForked,
     // Gives `base` and `count` pages. It carries the userfaultfd, the Exchange and, from another
-    // process, the userfaultfd that holds forks back and a Lifeline's far end.
+    // process, the userfaultfd that holds forks back, a Lifeline's far end and a pidfd.
     kHello,
     kWelcome,  // Gives the pager's number for the process, as `space`.
     kEvict,    // Copy the `count` `pages` into Exchange::batches[batch], and drop them.

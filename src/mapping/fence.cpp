@@ -4,6 +4,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 
@@ -209,17 +210,21 @@ Rules rules_for(const Zone& zone) {
 
 }  // namespace
 
-bool fence(const Zone& zone) {
+void fence(const Zone& zone) {
   // Without the last, older kernels would turn speculation off for the process.
   constexpr int kFlags =
       SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_TSYNC_ESRCH | SECCOMP_FILTER_FLAG_SPEC_ALLOW;
-  if (is_fenced(zone)) return true;
+  if (is_fenced(zone)) return;
   Rules rules = rules_for(zone);
   const sock_fprog program = rules.program();
-  if (own_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program) == 0) return true;
+  const auto install = [&] {
+    return own_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program) == 0;
+  };
+  if (install()) return;
+  if (errno == EACCES && ::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && install()) return;
   if (errno == ESRCH) fail(FF_DENIED, "far memory can't be guarded: a thread has its own filter");
   if (errno == ENOMEM) fail(FF_LIMIT, "far memory can't be guarded: no room for a seccomp filter");
-  return false;
+  check_system(-1, "far memory needs a seccomp filter, which is refused", FF_DENIED);
 }
 
 // Advice for no pages does nothing.

@@ -18,9 +18,9 @@
 
 namespace ff::paging {
 
-// For every thread, and for all that they start. It is never taken down. Returns false, with errno
-// set, if this process may not have a filter: that takes CAP_SYS_ADMIN or no_new_privs.
-[[nodiscard]] bool fence(const Zone& zone);
+// For every thread, and for all that they start. It is never taken down. Without CAP_SYS_ADMIN
+// this sets no_new_privs, which Linux then requires. Throws if there can be no filter.
+void fence(const Zone& zone);
 [[nodiscard]] bool is_fenced(const Zone& zone);
 
 // As `syscall`, but past the fence, and past any replacement in the preloaded library. That

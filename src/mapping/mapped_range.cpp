@@ -85,9 +85,8 @@ __attribute__((constructor)) void watch_forks() { OpenRanges::all(); }
 
 }  // namespace
 
-// A library call must not take `sudo` from its program, so no_new_privs is not set for the fence.
 MappedRange::MappedRange(const Zone& zone, std::size_t bytes) {
-  std::ignore = fence(zone);
+  fence(zone);
   bytes_ = reserve_in(zone, bytes);
 }
 

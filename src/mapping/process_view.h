@@ -4,14 +4,16 @@
 #include "mapping/exchange.h"
 #include "mapping/page_table.h"
 #include "mapping/pointers.h"
+#include "mapping/process_folder.h"
 
 namespace ff::paging {
 
 // Where Linux doesn't let the pager read the process, it shows no page.
 class ProcessView final : public ProgramView {
  public:
-  ProcessView(const Note& hello, const Exchange& exchange, const PageTable& table)
-      : ProgramView(hello.base, hello.count), exchange_(exchange), table_(table) {}
+  ProcessView(const Note& hello, const Exchange& exchange, const ProcessFolder& folder,
+              const PageTable& table)
+      : ProgramView(hello.base, hello.count), exchange_(exchange), folder_(folder), table_(table) {}
 
   void read(std::span<const PageIndex> pages, const Visitor& visit) const override;
   [[nodiscard]] std::vector<PageIndex> pointer_pages() const override {
@@ -27,6 +29,7 @@ class ProcessView final : public ProgramView {
 
  private:
   const Exchange& exchange_;
+  const ProcessFolder& folder_;
   const PageTable& table_;
 };
 

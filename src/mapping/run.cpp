@@ -86,9 +86,7 @@ void serve(Pager& pager, const FileDescriptor& listener, FileDescriptor awaited,
   ::setenv(kPagerVariable, name.c_str(), 1);
   add_preload(library.data());
   ::setenv("TCMALLOC_SKIP_SBRK", "true", 0);  // It then maps its heap, which can go far.
-  if (!fence(kArenaZone) && (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 || !fence(kArenaZone))) {
-    check_system(-1, "far memory needs a seccomp filter, which is refused", FF_DENIED);
-  }
+  fence(kArenaZone);
   become(command);
 }
 

@@ -18,10 +18,11 @@ Space::Space(Paging& paging, PageTable table, const Note& hello,
       brake_(descriptors.size() > 2 ? std::move(descriptors[2]) : FileDescriptor(), hello.base),
       exchange_(map_exchange(size_exchange(descriptors.at(1)))),
       lifeline_(descriptors.size() > 3 ? std::move(descriptors[3]) : FileDescriptor()),
+      folder_(descriptors.size() > 4 ? ProcessFolder(descriptors[4]) : ProcessFolder()),
       table_(std::move(table)),
       write_back_(paging, table_, exchange()),
       arrivals_(paging, table_, blank_fill()),
-      view_(hello, exchange(), table_),
+      view_(hello, exchange(), folder_, table_),
       fresh_runs_(paging.budget.mapped_pages) {
   exchange().spare_bytes =
       std::min(paging.budget.mapped_pages / kSparePart * kBlockBytes, kMostSpareBytes);

@@ -124,6 +124,7 @@ class Space final : private Residency {
   Waker waker_{userfault_};
   MemoryMap exchange_;
   FileDescriptor lifeline_;
+  ProcessFolder folder_;
   std::atomic<std::uint32_t> fill_cancellations_ = 0;
   PageTable table_;
   RawForks raw_forks_{paging_, brake_};

@@ -1,6 +1,5 @@
 // The part of Space that tells which pages a child inherits.
 #include <fcntl.h>
-#include <sys/stat.h>
 
 #include <cstring>
 
@@ -30,25 +29,18 @@ bool shows_no_fault(const FileDescriptor& counts) {
          std::strstr(text.data(), "\npending:\t0\n") != nullptr;
 }
 
-// Of the process that has this thread. Its folder of tasks has a link for each, and two more.
-std::size_t count_threads(std::uint32_t thread) {
-  struct stat tasks {};
-  const std::string path = fmt::format("/proc/{}/task", thread);
-  return ::stat(path.c_str(), &tasks) == 0 ? tasks.st_nlink - 2 : 0;
-}
-
 // Linux says only whether anything waits, and how many faults do. A fault may come and be withdrawn
 // between two such questions, so there is no answer if anything has come meanwhile.
 //
 // A fault whose page has just been filled comes and goes unannounced. No page is filled while the
 // gate is closed, so each thread has one such at most, and one answer more than that is true.
-std::optional<bool> is_change_next(const Userfault& userfault, std::uint32_t thread) {
+std::optional<bool> is_change_next(const Userfault& userfault, const ProcessFolder& folder) {
   static ArrivalWatch tripwire;
   bool is_next = false;
   const auto ask = [&] {
     const FileDescriptor counts = open_fault_counts(userfault);
     is_next = shows_no_fault(counts);
-    for (std::size_t left = is_next ? count_threads(thread) + 1 : 0; is_next && left > 0; --left) {
+    for (std::size_t left = is_next ? folder.count_threads() + 1 : 0; is_next && left > 0; --left) {
       is_next = has_report(userfault) && shows_no_fault(counts);
     }
   };
@@ -75,7 +67,7 @@ void Space::read_in_order() {
   while (has_report(userfault_)) {
     const bool is_changing = userfault_.is_changing();
     const std::optional<bool> expects_change =
-        is_changing ? is_change_next(userfault_, exchange().evictor_thread) : false;
+        is_changing ? is_change_next(userfault_, folder_) : false;
     if (!expects_change.has_value()) continue;
     std::optional<Place> stamp;
     if (is_changing && brake_.is_changing() && userfault_.is_changing()) {
@@ -151,7 +143,7 @@ void Space::provide_for(FileDescriptor child, PageTable& table, std::size_t inhe
     owed.add_all(change.lost);
   }
   list_absent(table, 0, pages_, owed);
-  const std::string thread = std::to_string(exchange().evictor_thread);
+  const std::string& thread = folder_.thread(exchange().evictor_thread);
   for (const Area& area : read_areas(/*with_flags=*/true, thread)) {
     if (area.is_wiped) owed.forget(userfault_.place(area.start), userfault_.place(area.end));
   }

@@ -140,7 +140,7 @@ bool Userfault::read_some(std::size_t count, std::vector<Fault>& faults,
       changes.push_back({.kind = Change::Kind::kForked,
                          .child = FileDescriptor(static_cast<int>(message.arg.fork.ufd))});
     } else if (message.event == UFFD_EVENT_REMAP) {
-      fail(FF_INVALID, "{}", kMovedUnseen);  // No fence has kept the program from it.
+      fail(FF_INVALID, "{}", kMovedUnseen);  // The program has got past the fence.
     } else {
       const bool is_drop = message.event == UFFD_EVENT_REMOVE;
       changes.push_back({is_drop ? Change::Kind::kDropped : Change::Kind::kUnmapped,

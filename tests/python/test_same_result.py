@@ -2,7 +2,6 @@
 
 import os
 import re
-import signal
 from pathlib import Path
 from subprocess import CompletedProcess
 
@@ -23,10 +22,7 @@ UNSEEN_BESIDE_FORKS = [
     "direct_forks_beside_dropping",
 ]
 SMALL_RUN = [FAIRFETCH, "run", "--local", "2M", "--"]
-# A process may have a seccomp filter with the first, and may not with the second.
-FENCED = ["setpriv", "--no-new-privs"]
-UNFENCED = ["setpriv", "--bounding-set", "-sys_admin"] if os.geteuid() == 0 else []
-IS_FENCED = "NoNewPrivs:\t1" in Path("/proc/self/status").read_text()
+UNPRIVILEGED = ["setpriv", "--bounding-set", "-sys_admin"] if os.geteuid() == 0 else []
 IS_SANITIZED = bool(re.search("__[at]san_init", output("nm", "-D", BIN / "mapping_program")))
 needs_plain_build = pytest.mark.skipif(IS_SANITIZED, reason="a sanitizer doesn't allow it")
 needs_device = pytest.mark.skipif(not os.access("/dev/userfaultfd", os.W_OK), reason="no device")
@@ -99,38 +95,31 @@ def test_what_the_pager_cannot_follow_is_refused() -> None:
 
 @needs_plain_build
 @pytest.mark.parametrize("case", ["refusals", "sealed_refusals", "bare_child_after_advice"])
-@pytest.mark.parametrize("prefix", [FENCED, SMALL_RUN], ids=["alone", "under_run"])
+@pytest.mark.parametrize("prefix", [UNPRIVILEGED, SMALL_RUN], ids=["alone", "under_run"])
 def test_a_mapping_refuses_what_the_pager_cannot_follow(prefix: list[object], case: str) -> None:
     output(*prefix, BIN / "mapping_program", case)
 
 
-@pytest.mark.timed
-@pytest.mark.parametrize("case", ["unfenced_move", "unfenced_locked_growth"])
-def test_without_a_filter_a_move_of_a_mapping_ends_the_program(case: str) -> None:
-    if IS_FENCED:
-        pytest.skip("every process here may have a filter")
-    if case == "unfenced_locked_growth" and IS_SANITIZED:
-        pytest.skip("a sanitizer locks nothing")
-    result = attempt(*UNFENCED, BIN / "mapping_program", case)
-    assert result.returncode == -signal.SIGBUS and "mremap" in result.stderr
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Linux tells nobody of the call")
 @needs_plain_build
-@pytest.mark.parametrize(
-    "case", ["guards", "guard_by_ring", "spliced_page", "bare_child_after_advice"]
-)
-def test_a_call_that_no_filter_sees_is_followed_on_a_mapping(case: str) -> None:
-    if IS_FENCED:
-        pytest.skip("every process here may have a filter")
-    result = attempt(*UNFENCED, BIN / "mapping_program", case)
+def test_a_call_that_no_filter_sees_is_followed_on_a_mapping() -> None:
+    result = attempt(*UNPRIVILEGED, BIN / "mapping_program", "guard_by_ring")
     if result.returncode == 77:
         pytest.skip("this kernel lacks it")
     assert result.returncode == 0, result.stderr
 
 
-def test_a_forked_child_inherits_no_mapping_where_there_is_no_filter() -> None:
-    output(*UNFENCED, BIN / "mapping_program", "forked_children")
+@needs_root
+@needs_ptrace
+@pytest.mark.parametrize("options", [[], ["--mount-proc"]])
+def test_a_direct_fork_is_followed_in_another_pid_namespace(options, tmp_path: Path) -> None:
+    if attempt(*(apart := ["unshare", "--pid", "--fork", *options]), "true").returncode != 0:
+        pytest.skip("it may have no namespace")
+    expect_the_same("unseen_copies", "4M", tmp_path, *apart)
+
+
+def test_a_forked_child_inherits_no_mapping_without_privileges() -> None:
+    output(*UNPRIVILEGED, BIN / "mapping_program", "forked_children")
 
 
 @pytest.mark.parametrize(

@@ -111,16 +111,6 @@ void sealed_refusals() {
       }));
 }
 
-// Also where it is locked, and Linux touches the new pages before it reports the move.
-template <bool kIsLocked>
-void unfenced_move() {
-  const Words memory = fill(words_of(new_mapping()), 1);
-  expect(::prctl(PR_GET_NO_NEW_PRIVS, 0, 0, 0, 0) == 0);
-  if (kIsLocked) return grow_locked(memory);
-  expect(holds(grow_elsewhere(memory).first(memory.size() / 2), 1));
-  ::pause();  // Its pages may all have been present.
-}
-
 void sealed_only() {
   ff_mapping* mapping = nullptr;
   expect(ff_map_private(&kOptions, kBytes, &mapping) == FF_LIMIT);
@@ -141,30 +131,11 @@ void bare_child_after_advice() {
 }
 
 // This and the next two end with 77 if the kernel lacks the call, or a filter refuses it.
-void guards() {
-  const Words memory = fill(words_of(new_mapping()), 1);
-  if (::madvise(memory.data(), kBytes, kInstallGuard) != 0) ::_exit(77);
-  Library::advise(memory, kRemoveGuard);
-  expect(is_zero(memory));
-}
-
 void guard_by_ring() {
   io_uring_params layout{};
   const long ring = ::syscall(SYS_io_uring_setup, 1, &layout);
   if (ring < 0 || ::syscall(SYS_madvise, 0, 0, kInstallGuard) != 0) ::_exit(77);
   expect_guard_by_ring(ring, layout, fill(words_of(new_mapping()), 1));
-}
-
-void spliced_page() {
-  const Words memory = words_of(new_mapping());
-  const Words page = fill(memory.first(kWordsInPage), 1);
-  const iovec range{page.data(), kPage};
-  std::array<int, 2> ends{};
-  if (::pipe(ends.data()) != 0 || ::vmsplice(ends[1], &range, 1, 0) != kPage) ::_exit(77);
-  while (resident_pages(page) != 0) fill(memory.subspan(kWordsInPage), 3);
-  fill(page, 2);
-  std::array<std::uint64_t, kWordsInPage> got{};
-  expect(::read(ends[0], got.data(), kPage) == kPage && holds(got, 2));
 }
 
 // The exit handler runs on the last thread, and the mapping still works there.
@@ -254,14 +225,10 @@ int main(int argc, char** argv) {
                            {"executable_pages", executable_pages},
                            {"unprivileged_call", unprivileged_call},
                            {"rewrites", rewrites},
-                           {"guards", guards},
                            {"guard_by_ring", guard_by_ring},
-                           {"spliced_page", spliced_page},
                            {"refusals", refusals},
                            {"sealed_refusals", sealed_refusals},
                            {"sealed_only", sealed_only},
-                           {"unfenced_move", unfenced_move<false>},
-                           {"unfenced_locked_growth", unfenced_move<true>},
                            {"direct_reads", [] { read_directly(words_of(new_mapping())); }},
                            {"bare_child_after_advice", bare_child_after_advice},
                            {"counts_without_agent", counts_without_agent},
