@@ -263,7 +263,7 @@ void Pager::keep_to_budget(Nanos now) {
 }
 
 // The oldest ends first, so that no parent outlives its children and ends as if all were well. One
-// that is stopped holds the others up only for a while.
+// that doesn't end in time, as when it is stopped, is killed before the next is told.
 void Pager::give_up() {
   constexpr Nanos kPatienceNs = 2 * kSecond;
   has_given_up_ = true;
@@ -271,8 +271,10 @@ void Pager::give_up() {
   for (const auto& [id, link] : links_) {
     send_note(link.socket, {.kind = Note::Kind::kFatal});
     pollfd hang_up{.fd = link.socket.get()};
-    ::poll(&hang_up, 1,
-           static_cast<int>(std::max<Nanos>(deadline - clock_now(), 0) / kMillisecond));
+    const Nanos left_ns = std::max<Nanos>(deadline - clock_now(), 0);
+    const bool has_ended = ::poll(&hang_up, 1, static_cast<int>(left_ns / kMillisecond)) > 0;
+    const bool may_be_parent = link.socket.get() >= 0 && id != links_.rbegin()->first;
+    if (!has_ended && may_be_parent && link.space) link.space->folder().kill();
   }
   halt_workers();
   links_.clear();

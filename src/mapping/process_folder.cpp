@@ -1,8 +1,12 @@
 #include "mapping/process_folder.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 
@@ -45,6 +49,11 @@ const std::string& ProcessFolder::thread(std::uint32_t own_id) const {
   found_id_ = is_found ? own_id : 0;
   if (!is_found) found_ = process_;
   return found_;
+}
+
+void ProcessFolder::kill() const {
+  const FileDescriptor folder(::open(("/proc/" + process_).c_str(), O_RDONLY | O_CLOEXEC));
+  ::syscall(SYS_pidfd_send_signal, folder.get(), SIGKILL, nullptr, 0);
 }
 
 }  // namespace ff::paging

@@ -26,6 +26,7 @@ class Space final : private Residency {
         std::vector<FileDescriptor> descriptors);
 
   [[nodiscard]] Exchange& exchange() const;
+  [[nodiscard]] const ProcessFolder& folder() const { return folder_; }
   // -1 while it is known to be readable.
   [[nodiscard]] int fault_descriptor() const { return has_news_ ? -1 : userfault_.descriptor(); }
   RawForks& heirs() { return raw_forks_; }

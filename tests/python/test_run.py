@@ -199,6 +199,17 @@ def test_a_full_cluster_ends_every_process() -> None:
     assert result.stderr.startswith("fairfetch: far memory is out of reach: ")
 
 
+@pytest.mark.timed
+def test_a_stopped_parent_does_not_outlive_its_ended_workers() -> None:
+    script = '"$0" greedy_workers & kill -STOP $$; wait'
+    with local_cluster("--capacity", "256M"):
+        with subprocess.Popen([*map(str, RUN), "--", "sh", "-c", script, FAR_PROGRAM]) as parent:
+            try:
+                assert parent.wait(120) == -signal.SIGKILL
+            finally:
+                parent.kill()
+
+
 def test_the_output_ends_when_the_program_closes_it() -> None:
     command = [*map(str, RUN), "--", "sh", "-c", "echo early; exec >&-; read line"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
