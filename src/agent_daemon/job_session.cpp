@@ -144,6 +144,8 @@ class JobSession {
         node_.catalog.set_time(tenant_.id, handle(call.handle).full_id,
                                static_cast<Nanos>(call.size_bytes), deadline_of(call));
         return {};
+      case JobVerb::kSwapRestoreMarks:
+        return swap_restore_marks(call);
       case JobVerb::kCountReceipts:
         return {.receipts = node_.catalog.count_receipts()};
       case JobVerb::kSnapshot:
@@ -627,6 +629,19 @@ class JobSession {
       targets.push_back(handle(id).region);
     }
     return {.snapshot = snapshots_.answer(call, sources, targets, deadline)};
+  }
+
+  JobReply swap_restore_marks(const JobCall& call) {
+    if (call.parts.size() > kMaxParts) fail(FF_INVALID, "a call has {} parts at most", kMaxParts);
+    std::vector<MarkSwap> swaps;
+    for (const JobCall& part : call.parts) {
+      swaps.push_back({handle(part.handle).full_id, part.predecessor,
+                       static_cast<RestoreMark>(part.size_bytes)});
+    }
+    JobReply reply;
+    for (const auto& each : node_.catalog.swap_restore_marks(tenant_.id, swaps, deadline_of(call)))
+      reply.parts.push_back({each.status, each.refusal.substr(0, 2 * kMaxTextBytes)});
+    return reply;
   }
 
   JobReply declare_index(const JobCall& call) {

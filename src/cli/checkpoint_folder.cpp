@@ -12,12 +12,6 @@
 namespace ff {
 namespace {
 
-constexpr const char* kBegunMark = ".begun";
-
-bool is_mark(std::string_view name) {
-  return name == kBegunMark || number_after(kWholeMarkPrefix, name);
-}
-
 std::string without_outer_slashes(std::string name) {
   name.erase(0, name.find_first_not_of('/'));
   name.erase(name.find_last_not_of('/') + 1);
@@ -91,7 +85,7 @@ std::map<std::string, CheckpointFolder::Checkpoint> CheckpointFolder::subfolders
     const std::string path = folder_ + std::string(name.substr(0, slash + 1));
     Checkpoint& checkpoint = found.try_emplace(path, Checkpoint{*number, path}).first->second;
     const std::string rest(name.substr(slash + 1));
-    (is_mark(rest) ? checkpoint.marks : checkpoint.tables).push_back(rest);
+    (is_checkpoints_mark(rest) ? checkpoint.marks : checkpoint.tables).push_back(rest);
     if (const auto count = number_after(kWholeMarkPrefix, rest)) checkpoint.count = count;
   });
   return found;
@@ -110,7 +104,7 @@ std::vector<std::string> CheckpointFolder::tables_in(const std::vector<std::stri
   std::set<std::string> tables;
   for (const std::string& given : names) {
     const std::string name = without_outer_slashes(given);
-    if (is_mark(name)) fail(FF_INVALID, "rename '{}' first", name);
+    if (is_checkpoints_mark(name)) fail(FF_INVALID, "rename '{}' first", name);
     std::vector<std::string> below;
     job_.list(name + '/', false, [&](const ff_entry& entry) {
       if (entry.kind == FF_REGION_SHARED) below.emplace_back(entry.name);
@@ -141,7 +135,7 @@ void CheckpointFolder::add_mark(const std::string& name) const {
 CheckpointFolder::Checkpoint CheckpointFolder::take(const std::vector<std::string>& names) const {
   Checkpoint made = next_checkpoint();
   made.tables = tables_in(names);
-  made.marks = {kBegunMark};
+  made.marks = {std::string(kBegunMark)};
   try {
     take_snapshot(made);
   } catch (const Error& error) {
@@ -155,7 +149,7 @@ CheckpointFolder::Checkpoint CheckpointFolder::take(const std::vector<std::strin
   made.count = made.tables.size();
   made.marks.push_back(fmt::format("{}{}", kWholeMarkPrefix, made.tables.size()));
   add_mark(made.path + made.marks.back());
-  remove(made.path, {kBegunMark});
+  remove(made.path, {std::string(kBegunMark)});
   return made;
 }
 
@@ -175,7 +169,7 @@ void CheckpointFolder::take_snapshot(const Checkpoint& checkpoint) const {
     fail(FF_INVALID, "'{}' is sealed, so it needs no checkpoint", table->handle->name);
   }
   const std::vector<RestoreMark> restores = last_restores(*job_.get(), joined({}, tables));
-  add_mark(checkpoint.path + kBegunMark);
+  add_mark(checkpoint.path + std::string(kBegunMark));
   OwnedRegions copies;
   try {
     copies = snapshot_as(joined({}, tables), own_names(checkpoint.path, checkpoint.tables), {});

@@ -19,8 +19,7 @@ ff_status create_in_place_of(const ff_region& old, const char* name,
 // nothing. A repeat succeeds if any earlier try did, whatever the name means by then.
 ff_status seal_after(ff_region* region, std::optional<std::uint64_t> predecessor);
 
-// Gives a sealed version the time that every mount shows for it from then on. For a shared region,
-// see restore_marks.h.
+// Gives a sealed version the time that every mount shows for it from then on.
 ff_status set_time(const ff_region& region, std::int64_t modified_at);
 
 // As ff_gather of one range, for a caller that caches it and reads ahead by itself. Prefetched

@@ -1,13 +1,18 @@
 #include "client/restore_marks.h"
 
 #include "base/clock.h"
-#include "client/c_api_versions.h"
 
 namespace ff {
 namespace {
 
 void set_mark(const ff_region& table, Nanos time) {
-  if (table.handle->kind == RegionKind::kShared) require_ok(set_time(table, time));
+  if (table.handle->kind != RegionKind::kShared) return;
+  const JobCall part{.handle = table.handle->number,
+                     .size_bytes = static_cast<std::uint64_t>(time)};
+  const JobCall call{.verb = JobVerb::kSwapRestoreMarks, .parts = {part}};
+  ClientJob& job = table.job->client;
+  const JobReply reply = job.link().call(call, job.call_deadline()).parts.at(0);
+  if (reply.status != FF_OK) fail(static_cast<Status>(reply.status), "{}", reply.message);
 }
 
 }  // namespace

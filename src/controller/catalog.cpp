@@ -162,23 +162,6 @@ void Catalog::unindex(const RegionRecord& region) {
   if (held.regions.empty()) holdings_.erase(region.tenant);
 }
 
-// Its tables got their names together, before the wait for the disks.
-std::map<std::string, Nanos> Catalog::checkpoint_times(TenantId owner) const {
-  std::map<std::string, Nanos> times;
-  for (auto each = whole_marks_.lower_bound({owner, 0});
-       each != whole_marks_.end() && each->first == owner; ++each) {
-    const std::string_view name = regions_.at(each->second).spec.name;
-    const auto folder = folder_of_whole_mark(name);
-    if (!folder) continue;
-    const std::string_view path = name.substr(0, name.rfind('/') + 1);
-    const RegionRecord* table = first_within(owner, path, name);
-    if (table == nullptr) table = first_within(owner, path);
-    Nanos& latest = times[std::string(*folder)];
-    if (table != nullptr) latest = std::max(latest, table->info.published_at);
-  }
-  return times;
-}
-
 std::vector<RegionId> Catalog::optimizer_states(RegionId table) const {
   std::vector<RegionId> states;
   for (auto each = optimizer_states_.lower_bound({table, 0});

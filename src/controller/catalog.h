@@ -20,6 +20,7 @@
 #include "controller/sites.h"
 #include "controller/tenant_counts.h"
 #include "protocol/listing.h"
+#include "protocol/restore_mark.h"
 
 namespace ff {
 
@@ -370,7 +371,8 @@ class Catalog {
   }
   [[nodiscard]] std::vector<RegionId> replaced_versions() const;
   // When the latest whole checkpoint in each folder was taken: see protocol/checkpoint_names.h.
-  [[nodiscard]] std::map<std::string, Nanos> checkpoint_times(TenantId owner) const;
+  [[nodiscard]] std::map<std::string, Nanos> checkpoint_times(
+      TenantId owner, const std::function<bool(const RegionInfo&)>& has_lost_blocks) const;
   // Every region that there has ever been has a lower id.
   [[nodiscard]] RegionId next_region() const { return counters_.next_region; }
   // What the regions take of the servers' room, which is what their tenants' quotas count.
@@ -411,6 +413,8 @@ class Catalog {
                   const ClusterMap& map, Edit& edit) const;
   // Does nothing to a version that has lost its name.
   void set_time(TenantId tenant, FullRegionId id, Nanos modified_at, Edit& edit) const;
+  // Gives FF_EXISTS if the table has another mark than the expected one, or the next.
+  void swap_restore_mark(TenantId tenant, const MarkSwap& swap, Edit& edit) const;
   HiddenRegion prolong(const JobRef& job, RegionId id, Lifetime lifetime, Edit& edit) const;
   // Does nothing to a region whose lifetime is longer than the one that has `ended`.
   void discard(const JobRef& job, RegionId id, Edit& edit,
@@ -532,6 +536,7 @@ class Catalog {
   void put_holds(HoldRecord record, Edit& edit) const;
   // For a tenant that may read the region.
   [[nodiscard]] RegionInfo as_seen_by(TenantId tenant, const RegionRecord& region) const;
+  [[nodiscard]] bool has_others_states(TenantId tenant, const RegionRecord& table) const;
   // `folder` ends with '/'.
   [[nodiscard]] bool has_folder(TenantId owner, std::string_view folder,
                                 RegionId besides = 0) const;

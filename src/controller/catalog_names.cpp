@@ -91,7 +91,10 @@ RegionInfo Catalog::open(TenantId tenant_id, const std::string& name) const {
 ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes) const {
   constexpr std::size_t kBytesBesideName = 25;
   std::ignore = tenant(owner);
-  const std::string prefix = without_root(query.prefix);
+  const Path path =
+      query.resolves ? locate(owner, query.prefix) : Path{owner, without_root(query.prefix)};
+  if (path.owner != owner) return {};
+  const std::string& prefix = path.name;
   const auto folder_of = [&](const std::string& name) {
     const bool may_have_one = query.by_folder && name.starts_with(prefix);
     return name.substr(0, may_have_one ? name.find('/', prefix.size()) + 1 : 0);
@@ -103,6 +106,10 @@ ListPage Catalog::list(TenantId owner, const ListQuery& query, std::size_t bytes
   };
   const bool has_any_states = first_within(owner, std::string(kStateFolder)) != nullptr;
   ListPage page;
+  if (query.resolves) {
+    page.own_prefix = prefix;
+    bytes -= std::min(bytes, prefix.size());
+  }
   auto entry =
       query.after < prefix ? region_names_.lower_bound({owner, prefix}) : next_after(query.after);
   while (entry != region_names_.end() && entry->first.first == owner &&

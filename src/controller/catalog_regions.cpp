@@ -275,13 +275,8 @@ void Catalog::set_time(TenantId tenant_id, FullRegionId id, Nanos modified_at, E
   const auto found = regions_.find(static_cast<RegionId>(id));
   if (found == regions_.end() || found->second.info.full_id() != id) return;
   RegionRecord region = found->second;
-  if (region.info.kind == RegionKind::kShared) {
-    if (permission(tenant_id, region.tenant, region.spec.name) != Permission::kWrite)
-      fail(FF_DENIED, "tenant '{}' has no grant to write the region", tenant(tenant_id).name);
-  } else {
-    if (region.tenant != tenant_id) fail(FF_DENIED, "only its owner can set a region's time");
-    if (region.info.sealed_epoch == 0) fail(FF_INVALID, "only a sealed region keeps a time");
-  }
+  if (region.tenant != tenant_id) fail(FF_DENIED, "only its owner can set a region's time");
+  if (region.info.sealed_epoch == 0) fail(FF_INVALID, "only a sealed region keeps a time");
   if (!region.published || region.replaced || region.info.modified_at == modified_at) return;
   region.info.modified_at = modified_at;
   edit[region_key(region.info.id)] = pack(region);

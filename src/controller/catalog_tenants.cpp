@@ -179,6 +179,7 @@ TenantLosses Catalog::losses(TenantId tenant_id) const {
 
 RegionInfo Catalog::as_seen_by(TenantId tenant_id, const RegionRecord& region) const {
   RegionInfo info = region.info;
+  info.has_others_states = has_others_states(tenant_id, region);
   if (tenant_id == region.tenant) return info;
   const bool may_write =
       permission(tenant_id, region.tenant, region.spec.name) == Permission::kWrite;

@@ -223,6 +223,12 @@ Json set_time(const Json& request, const State& state, Edit& edit) {
   return {};
 }
 
+// A mark is read only from a controller, so no node is told.
+Json swap_restore_mark(const Json& request, const State& state, Edit& edit) {
+  state.catalog.swap_restore_mark(request.at("tenant"), packed<MarkSwap>(request, "swap"), edit);
+  return pack(RegionInfo{});
+}
+
 // After a loss, the servers must first learn where the region ended. Null until they have.
 Json grow_region(const Json& request, const State& state, Edit& edit) {
   Edit growth;
@@ -582,10 +588,10 @@ Json decide_once(Call call, const Json& request, std::size_t part, const State& 
 
 // The other changes concern only an agent's own records, and it settles those.
 bool does_harm_if_late(Call call) {
-  constexpr std::array kChanges{add_tenant,    set_tenant,     remove_tenant, grant,
-                                drain,         publish_region, publish_all,   remove_region,
-                                rename_region, rename_folder,  grow_region,   remove_doubted,
-                                set_time};
+  constexpr std::array kChanges{add_tenant,    set_tenant,       remove_tenant, grant,
+                                drain,         publish_region,   publish_all,   remove_region,
+                                rename_region, rename_folder,    grow_region,   remove_doubted,
+                                set_time,      swap_restore_mark};
   return std::ranges::count(kChanges, call) != 0;
 }
 
@@ -621,6 +627,7 @@ constexpr auto kCalls = std::to_array<std::pair<const char*, Call>>({
     {"/region/reopen", reopen_regions},
     {"/region/resolve", resolve_region},
     {"/region/set_time", set_time},
+    {"/region/swap_mark", swap_restore_mark},
     {"/server/drain", drain},
     {"/settle", settle},
     {"/sync", sync_state},

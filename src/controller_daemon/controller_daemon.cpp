@@ -11,9 +11,11 @@
 #include "admin/wait_until.h"
 #include "base/clock.h"
 #include "base/error.h"
+#include "controller/footprint.h"
 #include "controller/forgetting.h"
 #include "controller_daemon/catalog_service.h"
 #include "controller_daemon/cluster_status.h"
+#include "controller_daemon/disk_status.h"
 #include "controller_daemon/forget_call.h"
 #include "controller_daemon/map_keeper.h"
 #include "controller_daemon/reaper.h"
@@ -345,9 +347,13 @@ class ControllerDaemon {
       for (const char* key : {"id", "address", "host"}) server.erase(key);
     }
     ledger_.peek([&](const Ledger::State& state) {
+      const std::vector<RegionId> missing = state.feed->disks.missing(clock_now());
+      const auto is_lost = [&](const RegionInfo& region) {
+        return !comes_back_from_disk(region, missing) && lost_blocks(region, *state.map) != 0;
+      };
       for (const auto& [id, tenant] : state.catalog.tenants()) {
         Json checkpoints = Json::array();
-        for (const auto& [folder, taken_at] : state.catalog.checkpoint_times(id)) {
+        for (const auto& [folder, taken_at] : state.catalog.checkpoint_times(id, is_lost)) {
           const double age = static_cast<double>(read_clock(CLOCK_REALTIME) - taken_at) / kSecond;
           checkpoints.push_back({{"folder", folder}, {"age_seconds", age}});
         }

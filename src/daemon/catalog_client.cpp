@@ -187,6 +187,12 @@ class RemoteCatalog final : public CatalogClient {
     change("/region/set_time", {{"tenant", tenant}, {"id", region}, {"time", time}}, deadline);
   }
 
+  RegionAnswers swap_restore_marks(TenantId tenant, const std::vector<MarkSwap>& swaps,
+                                   Nanos deadline) override {
+    const Json calls = each_with("swap", swaps, [](const MarkSwap& swap) { return pack(swap); });
+    return answers_in(change("/region/swap_mark", {{"tenant", tenant}, {"each", calls}}, deadline));
+  }
+
   std::uint64_t count_receipts() override { return call("/receipts", Json::object()); }
 
   RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region, std::uint64_t size_bytes,

@@ -124,6 +124,9 @@ class CatalogClient {
                       const ChangeId& change, Nanos deadline) = 0;
   virtual void rename_folder(FolderMove move, const ChangeId& change, Nanos deadline) = 0;
   virtual void set_time(TenantId tenant, FullRegionId region, Nanos time, Nanos deadline) = 0;
+  // The answers have no region.
+  virtual RegionAnswers swap_restore_marks(TenantId tenant, const std::vector<MarkSwap>& swaps,
+                                           Nanos deadline) = 0;
   // As Receipts::count.
   virtual std::uint64_t count_receipts() = 0;
   virtual RegionInfo grow(TenantId tenant, const JobRef& job, FullRegionId region,

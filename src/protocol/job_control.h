@@ -15,7 +15,7 @@
 namespace ff {
 
 // Covers these messages and the layout of all shared memory.
-inline constexpr std::uint32_t kJobProtocolVersion = 9;
+inline constexpr std::uint32_t kJobProtocolVersion = 10;
 inline constexpr std::size_t kMaxTextBytes = 1024;  // Of a name or a credential.
 inline constexpr std::uint32_t kDefaultTimeoutMs = 10'000;
 inline constexpr std::uint32_t kMaxTimeoutMs = 600'000;
@@ -94,7 +94,9 @@ enum class JobVerb : std::uint8_t {
   kPublishAll,
   kRenameFolder,
   kCountReceipts,
-  kSetTime  // `size_bytes` is the RegionInfo::modified_at of a handle.
+  kSetTime,  // `size_bytes` is the RegionInfo::modified_at of a handle.
+  // Each part is a MarkSwap for its handle, from `predecessor` to `size_bytes`, with its own reply.
+  kSwapRestoreMarks
 };
 
 // Names one opening of a region, with the rights that it was given then. The program chooses it.

@@ -9,8 +9,10 @@ struct ListQuery {
   std::string prefix;
   std::string after;       // The last name of the page before.
   bool by_folder = false;  // Names with a '/' beyond the prefix are listed once, as their folder.
+  // The prefix means what it would in a region's name, so it may begin with a tenant's.
+  bool resolves = false;
 
-  FF_FIELDS(prefix, after, by_folder)
+  FF_FIELDS(prefix, after, by_folder, resolves)
 };
 
 // A published region, or a folder.
@@ -27,8 +29,10 @@ struct ListedName {
 struct ListPage {
   std::vector<ListedName> names;
   bool has_more = false;
+  // If the query `resolves`: its prefix as the names spell it. Empty if it is another tenant's.
+  std::optional<std::string> own_prefix;
 
-  FF_FIELDS(names, has_more)
+  FF_FIELDS(names, has_more, own_prefix)
 };
 
 }  // namespace ff

@@ -68,7 +68,9 @@ struct RegionInfo {
   FullRegionId first_version = 0;
   Nanos published_at = 0;  // By a controller's wall clock. 0 if an earlier release published it.
   InlineStates inline_states;
-  std::optional<Nanos> modified_at;  // What a program has set since. Shared: see restore_marks.h.
+  std::optional<Nanos> modified_at;  // What a program has set since. Shared: see restore_mark.h.
+  // Another tenant that may write it has an optimizer's state for it. Never set in a record.
+  bool has_others_states = false;
 
   [[nodiscard]] ByteLayout layout() const { return {block_bytes, first_block_bytes}; }
   [[nodiscard]] FullRegionId full_id() const { return FullRegionId{key} << 32 | id; }
@@ -110,7 +112,7 @@ struct RegionInfo {
   }
   FF_FIELDS(id, size_bytes, kind, writable, sealed_epoch, shards, key, block_bytes,
             first_block_bytes, grant, stretches, hashed_shards, min_servers, hashed_as, state_of,
-            extents, first_version, published_at, inline_states, modified_at)
+            extents, first_version, published_at, inline_states, modified_at, has_others_states)
 };
 
 // What a hidden region is once it has got its name, under a map of that epoch.

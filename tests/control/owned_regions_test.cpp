@@ -62,6 +62,8 @@ class MockCatalog : public CatalogClient {
               (override));
   MOCK_METHOD(void, rename_folder, (FolderMove, const ChangeId&, Nanos), (override));
   MOCK_METHOD(void, set_time, (TenantId, FullRegionId, Nanos, Nanos), (override));
+  MOCK_METHOD(RegionAnswers, swap_restore_marks, (TenantId, const std::vector<MarkSwap>&, Nanos),
+              (override));
   MOCK_METHOD(std::uint64_t, count_receipts, (), (override));
   MOCK_METHOD(RegionInfo, grow, (TenantId, const JobRef&, FullRegionId, std::uint64_t, Nanos),
               (override));

@@ -889,12 +889,27 @@ TEST_F(CatalogTest, AGrantOnAllGivesNoMoreOfAStateThanOfItsTable) {
 TEST_F(CatalogTest, OnlyATablesWritersSetItsRestoreMarkAndNoNodeIsTold) {
   const FullRegionId table = catalog.regions().at(publish(stage({"table", 1}))).info.full_id();
   grant("table", Permission::kRead);
-  EXPECT_THAT([&] { catalog.set_time(kBob, table, 0, edit); }, Fails(FF_DENIED, ""));
+  EXPECT_THAT(
+      [&] {
+        catalog.swap_restore_mark(kBob, {table, {}, -5}, edit);
+      },
+      Fails(FF_DENIED, ""));
   grant("table", Permission::kWrite);
-  catalog.set_time(kBob, table, 0, edit);
+  catalog.swap_restore_mark(kBob, {table, {}, -5}, edit);
   EXPECT_TRUE(catalog.changes_in(edit).empty());
   commit();
-  EXPECT_EQ(catalog.reopen(kAnn, kJob, table).modified_at, 0);
+  EXPECT_EQ(catalog.reopen(kAnn, kJob, table).modified_at, -5);
+}
+
+TEST_F(CatalogTest, OfTwoRestoresThatHaveSeenOneMarkOnlyOneChangesIt) {
+  const RegionInfo table = catalog.regions().at(publish(stage({"table", 1}))).info;
+  const MarkSwap first{table.full_id(), restore_mark_of(table), -5};
+  const MarkSwap second{table.full_id(), restore_mark_of(table), -6};
+  catalog.swap_restore_mark(kAnn, first, edit);
+  commit();
+  EXPECT_THAT([&] { catalog.swap_restore_mark(kAnn, second, edit); }, Fails(FF_EXISTS, ""));
+  catalog.swap_restore_mark(kAnn, first, edit);  // As after a lost answer.
+  EXPECT_TRUE(edit.empty());
 }
 
 TEST_F(CatalogTest, AStoredRegionWithAFoldersNameAndBytesCanBeReplaced) {
