@@ -15,9 +15,9 @@ until the next mount there or `fusermount3 -u`.
 
 Reading:
   An open file keeps its version, even after an unlink. If the region is deleted by ff_delete or
-  `fairfetch region delete`, reads give ESTALE. Lost data gives EIO. A shared mapping, as from
-  numpy.load with mmap_mode, needs Linux 6.6. Mapped pages get an eighth of --local, and Parquet
-  files up to 15/16 of it, whatever --prefetch says.
+  `fairfetch region delete`, reads give ESTALE, and mapped pages go within a second. Lost data
+  gives EIO. A shared mapping, as from numpy.load with mmap_mode, needs Linux 6.6. Mapped pages get
+  an eighth of --local, and Parquet files up to 15/16 of it, whatever --prefetch says.
 
   A region that is not sealed, and a file that is open to read and write, can only be read with
   `read`. sendfile, splice and copy_file_range give EINVAL, after which programs fall back. With
@@ -50,6 +50,8 @@ Writing:
 Names and attributes:
   A folder's renaming takes along its tables, optimizer states and revocations, and this mount's
   open files. What another node is creating or appending there is published under the old name.
+  A working directory or an open folder gives ENOENT or ESTALE once another node has moved it. So
+  does one that no mkdir has made, once others have removed both its first and its last file.
   A sealed file keeps the time that a program gives it, and otherwise has that of its publication.
   An unsealed region's time changes at each lookup, and a folder's after each listing, so that no
   program takes them for unchanged. Times of access are not kept. The free space is $TMPDIR's.
@@ -58,7 +60,10 @@ Names and attributes:
   The mount's programs together can have 4,096 versions open, and then get ENFILE.
 
 Locks:
-  They hold on one mount, and follow a file that other nodes replace or rename. If a file has
+  They hold on all mounts, and follow a file that is replaced or renamed. Between mounts a lock
+  counts for the whole file, whatever its range, and no deadlock is detected. Each mount keeps its
+  locks as empty regions in .fairfetch-locks. One that has been dead, stopped or cut off for 15 s
+  loses those that others ask for, and its writers of those files then get EIO. If a file has
   changed between its opening and the lock, reads under the lock give ESTALE. So open it to read
   and write, or open it again once you have the lock. The fcntl locks of a Parquet file that was
   opened to read while nobody had locked it end only with its last close.
@@ -67,9 +72,9 @@ Optimizer states:
   A table's states are the file .fairfetch-states/NAME beside it. Keep nothing else in that folder.
   They follow the table's renaming, and go when it is replaced by other bytes or when that file is
   unlinked or replaced. After the table's unlinking, it keeps its room until that file goes too.
-  Once both files have been copied in, in either order, the table has its states again, and a
-  writable snapshot of it trains on. They are not read at one moment, so copy a snapshot of a table
-  that is being trained.
+  Those of a writable table can't be replaced. Once both files have been copied in, in either
+  order, the table has its states again, on disk, and a writable snapshot of it trains on. They are
+  not read at one moment, so copy a snapshot of a table that is being trained.
 
 Outages:
   Lookups, listings, writes, closes and renamings wait for the cluster. Ctrl-C, a signal that kills

@@ -16,6 +16,7 @@
 #include "base/printable.h"
 #include "client/c_api_regions.h"
 #include "client/c_api_rows.h"
+#include "client/c_api_sync.h"
 #include "client/c_api_versions.h"
 #include "client/inline_states.h"
 #include "client/state_names.h"
@@ -212,6 +213,16 @@ void publish_together(std::span<const fairfetch::Region> regions) {
   publish_all(handles);
 }
 
+// The file that they come from may have been synced, and its caller deletes that next.
+void publish_once_on_disk(const fairfetch::Region& table,
+                          std::span<const fairfetch::Region> states) {
+  std::vector<ff_region*> handles;
+  for (const fairfetch::Region& state : states) handles.push_back(state.get());
+  sync_successors(handles);
+  sync_successors(std::array{table.get()});  // It may be of another job.
+  publish_together(states);
+}
+
 }  // namespace
 
 std::span<const Entry> states_of(std::uint64_t table, std::span<const Entry> all) {
@@ -279,14 +290,14 @@ bool adopt_states(const fairfetch::Job& job, const std::string& name,
     fail(FF_INVALID, "only a new table can take states that lie in its blocks: use put");
   if (!has_inline && footer->table.block_bytes == table.block_bytes() &&
       footer->table.first_block_bytes == table.first_block_bytes()) {
-    publish_together(load_states(job, table, *footer, file));
+    publish_once_on_disk(table, load_states(job, table, *footer, file));
     return true;
   }
   if (table.info().kind != FF_REGION_SEALED) return false;
   const fairfetch::Region padded = create_hidden(job, name, FF_REGION_SEALED, footer->table, {});
   load_region(padded, bytes_of(table));
   // Nobody finds them before their table has its name, and they go with it if it never does.
-  publish_together(load_states(job, padded, *footer, file));
+  publish_once_on_disk(padded, load_states(job, padded, *footer, file));
   const ff_status status = seal_after(padded.get(), table.id());
   if (status != FF_EXISTS) fairfetch::check(status);
   return status == FF_OK;

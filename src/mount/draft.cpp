@@ -284,6 +284,28 @@ bool Draft::set_time_of_changes(std::uint64_t version_id, Nanos modified_at) {
   return true;
 }
 
+std::uint64_t Draft::claim_file_id() {
+  if (file_id_ != 0) return file_id_;
+  const std::scoped_lock lock(mutex_);
+  while (!version_ && !path_.empty()) {
+    if (const Version latest = store_.open(path_)) return latest->file_id();
+    if (!makes_file()) break;
+    const Version claimed = store_.claim(path_);
+    if (!claimed) continue;
+    claim_id_ = claimed->id();
+    const bool was_emptied = is_emptied_;
+    take_version(claimed);
+    is_emptied_ = was_emptied;
+    outcomes_.on_published(path_, file_id_);
+  }
+  return file_id_;
+}
+
+void Draft::give_up(std::exception_ptr cause) {
+  const std::scoped_lock lock(mutex_);
+  end(std::move(cause));
+}
+
 void Draft::create(const Author& author) {
   const std::scoped_lock lock(mutex_);
   if (!version_) reserve(author, 0);  // That checks the name too.
@@ -364,7 +386,7 @@ void Draft::append_to(Version latest) {
 
 Sealing Draft::seal_room(const Predecessor& predecessor) {
   is_in_doubt_ = true;
-  const Sealing outcome = store_.seal(room_.region, predecessor);
+  const Sealing outcome = store_.seal(room_.region, predecessor, modified_at());
   // It may have been published and replaced, while this node was long away.
   const bool is_gone = outcome == Sealing::kDeleted && id_of(store_.open(path_)) != version_id_;
   if (is_gone) std::rethrow_exception(loss_of_name(path_));
@@ -445,13 +467,13 @@ void Draft::publish_locked(bool is_awaited) {
     if (state_ == State::kCreated) {
       if (!version_) take_version(store_.claim(path_, std::move(room_)));
       note_publication();
+      if (const auto time = modified_at()) mount::set_time(version_, *time);
     } else if (has_only_appends_) {
       publish_appends();
     } else if (!replace(predecessor)) {
       std::rethrow_exception(loss_of_name(path_));
     }
   });
-  if (const auto time = modified_at()) mount::set_time(version_, *time);
 }
 
 void Draft::abandon() {

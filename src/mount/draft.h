@@ -104,6 +104,12 @@ class Draft {
     return state_ == State::kEnded || (!is_emptied_ && version_id != version_id_);
   }
 
+  // The file id by which other mounts know it, or 0 if they can't have it open. A new file takes
+  // its name for that, with no bytes.
+  std::uint64_t claim_file_id();
+  // Sets its changes aside, and fails all later calls.
+  void give_up(std::exception_ptr cause);
+
   // Makes it a new, empty file, which replaces nothing unless it is changed.
   void create(const Author& author);
   std::size_t read(std::uint64_t offset, std::span<std::byte> out);

@@ -40,6 +40,8 @@ class FileAttributes {
   // folder spares tar, which fails if the time changes between its opening and its listing.
   void note_lookup_in(const std::string& folder);
   void note_change(const std::string& folder);
+  // For when another has taken its place.
+  void forget_folder(const std::string& folder) { record_of(folder) = {new_stamp()}; }
   // For when it is renamed, since its inode and those below it take their numbers along.
   void forget_within(const std::string& folder);
 

@@ -49,35 +49,40 @@ void Locks::apply(const Lock& change) {
 }
 
 // A lock that is admitted may weaken one that its owner had, and so admit an earlier request.
-void Locks::admit_waiting() {
+void Locks::admit_waiting(std::unique_lock<std::mutex> guard) {
+  std::vector<std::function<void(int)>> answers;
   for (auto each = waiting_.begin(); each != waiting_.end();) {
     if (find_obstacle(each->lock) != nullptr) {
       ++each;
       continue;
     }
     apply(each->lock);
-    each->answer(0);
+    answers.push_back(std::move(each->answer));
     waiting_.erase(each);
     each = waiting_.begin();
   }
+  guard.unlock();
+  for (const auto& answer : answers) answer(0);
 }
 
 void Locks::set(Request request) {
-  const std::scoped_lock guard(mutex_);
+  std::unique_lock guard(mutex_);
   const Lock wanted = request.lock;
   // flock(2) gives up the old lock first, so that two who both upgrade don't wait for each other.
   if (wanted.is_flock) apply({.file = wanted.file, .owner = wanted.owner, .is_flock = true});
+  int error = 0;
   if (find_obstacle(wanted) == nullptr) {
     apply(wanted);
-    request.answer(0);
-  } else if (const int error = request.reason_not_to_wait()) {
-    request.answer(error);
-  } else if (would_deadlock(wanted)) {
-    request.answer(EDEADLK);
   } else {
-    waiting_.push_back(std::move(request));
+    error = request.reason_not_to_wait();
+    if (error == 0 && would_deadlock(wanted)) error = EDEADLK;
+    if (error == 0) {
+      waiting_.push_back(std::move(request));
+      return admit_waiting(std::move(guard));
+    }
   }
-  admit_waiting();
+  admit_waiting(std::move(guard));
+  request.answer(error);
 }
 
 void Locks::interrupt(const void* id) {
@@ -125,12 +130,24 @@ const void* Locks::unread_file(std::uint64_t inode, pid_t process) {
   return nullptr;
 }
 
-void Locks::drop(const void* file, const std::function<bool(const Lock&)>& has_ended) {
+std::vector<std::shared_ptr<const Claim>> Locks::claims_on(const void* file) {
+  std::vector<std::shared_ptr<const Claim>> claims;
   const std::scoped_lock guard(mutex_);
   const auto found = held_.find(file);
-  if (found == held_.end() || std::erase_if(found->second, has_ended) == 0) return;
+  if (found == held_.end()) return claims;
+  for (const Lock& held : found->second) {
+    if (held.claim && std::ranges::count(claims, held.claim) == 0) claims.push_back(held.claim);
+  }
+  return claims;
+}
+
+bool Locks::drop(const void* file, const std::function<bool(const Lock&)>& has_ended) {
+  std::unique_lock guard(mutex_);
+  const auto found = held_.find(file);
+  if (found == held_.end() || std::erase_if(found->second, has_ended) == 0) return false;
   if (found->second.empty()) held_.erase(found);
-  admit_waiting();
+  admit_waiting(std::move(guard));
+  return true;
 }
 
 }  // namespace ff::mount

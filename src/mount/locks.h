@@ -14,6 +14,8 @@
 #include <optional>
 #include <vector>
 
+#include "mount/cluster_locks.h"
+
 namespace ff::mount {
 
 struct Lock {
@@ -27,9 +29,10 @@ struct Lock {
   off_t first = 0;
   off_t last = kNoEnd;
   pid_t process = 0;
-  std::uint64_t grant = 0;         // Later ones have higher numbers.
-  std::uint64_t unread_inode = 0;  // That of its handle's version, until it has been read.
-  pid_t asker = 0;                 // A process.
+  std::uint64_t grant = 0;             // Later ones have higher numbers.
+  std::uint64_t unread_inode = 0;      // That of its handle's version, until it has been read.
+  pid_t asker = 0;                     // A process.
+  std::shared_ptr<const Claim> claim;  // Null if no other mount can have the file open.
 };
 
 // Thread-safe. A request that waits takes no thread.
@@ -39,7 +42,7 @@ class Locks {
     Lock lock;
     const void* id = nullptr;
     std::function<int()> reason_not_to_wait;  // An errno, or 0.
-    std::function<void(int)> answer;          // Called once, with an errno or 0.
+    std::function<void(int)> answer;          // Called once, with an errno or 0. It may wait.
   };
 
   // Locks or unlocks.
@@ -52,13 +55,16 @@ class Locks {
   void note_read(const void* file, const void* handle);
   // The file on which the process holds a lock that has this unread inode, or null.
   const void* unread_file(std::uint64_t inode, pid_t process);
-  void drop(const void* file, const std::function<bool(const Lock&)>& has_ended);
+  std::vector<std::shared_ptr<const Claim>> claims_on(const void* file);
+  // False if it has ended none.
+  bool drop(const void* file, const std::function<bool(const Lock&)>& has_ended);
 
  private:
   [[nodiscard]] const Lock* find_obstacle(const Lock& wanted) const;
   [[nodiscard]] bool would_deadlock(const Lock& wanted) const;
   void apply(const Lock& change);
-  void admit_waiting();
+  // It releases the mutex before it answers them.
+  void admit_waiting(std::unique_lock<std::mutex> guard);
 
   std::mutex mutex_;
   std::map<const void*, std::vector<Lock>> held_;  // By file.

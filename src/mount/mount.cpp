@@ -201,6 +201,8 @@ void serve(const Options& options) {
       options.local_bytes, std::bind_front(&MappedPages::spare_bytes, &pages),
       std::bind_front(&Tree::lend_cache, &tree),
       {std::bind_front(push_pages, session), std::bind_front(drop_pages, session)});
+  PageWatch watch(std::bind_front(&ParquetPages::drop_all, &parquet));
+  served.watch = &watch;
   served.parquet = &parquet;
   served.pages = &pages;
   served.session = session;

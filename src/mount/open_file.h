@@ -47,6 +47,7 @@ struct OpenFile : Content {
   SharedMode mode;               // If it has a draft.
   std::shared_ptr<const Mapping> mapping;  // If it has a draft.
   std::shared_ptr<KnownEnds> known_ends;   // Likewise.
+  std::shared_ptr<const Version> watched;  // If that is sealed: see page_watch.h.
   bool can_refuse_mappings = false;        // See unmappable.h.
   pid_t opener = 0;                        // The thread, which may end while the file is open.
   pid_t process = 0;                       // If it has a draft.

@@ -105,6 +105,7 @@ void ParquetPages::read(OpenFile& file, ChunkCache::Range asked, Answer answer) 
   Bytes bytes = fill->copy.empty() ? tail.find(fill->range) : fill->copy;
   {
     const absl::Cleanup end = [&] { chunks_.end_fill(*fill, bytes); };
+    if (!fill->copy.empty()) check_readable(version);
     if (bytes.empty()) bytes = fetch(version, fill->range, asked_bytes);
     file.run_end = asked.begin + bytes.size();
     file.run_bytes = run_bytes + bytes.size();

@@ -32,6 +32,10 @@ class ParquetPages {
   // Of any read that goes through the job's cache, which shares its room by these.
   void note_other_read(std::size_t bytes) { loan_.note_lenders_use(bytes); }
   void forget(std::uint64_t inode) { chunks_.remove_file(inode); }
+  // Of any file. It waits for the pages that the kernel is asking for.
+  void drop_all(std::uint64_t inode) {
+    unless_stopped([&] { kernel_.drop({inode}); });
+  }
   // While reads are still answered. Nothing waits for a page afterwards.
   void stop();
 

@@ -94,10 +94,28 @@ void guarded(fuse_req_t request, Arguments... arguments) {
   }
 }
 
+// Another mount may have had the lock since, so what its holder has written must not be published.
+void end_if_lock_is_lost(fuse_req_t request, const OpenFile& file) {
+  for (const auto& claim : served(request).locks.claims_on(file.lockable.get())) {
+    if (!served(request).cluster_locks.is_lost(*claim)) continue;
+    const auto cause = std::make_exception_ptr(std::system_error(
+        EIO, std::system_category(),
+        "a file's lock has gone to another mount, while this one was stopped or cut off"));
+    file.draft->give_up(cause);
+    std::rethrow_exception(cause);
+  }
+}
+
+void drop_locks(Served& all, const OpenFile& file,
+                const std::function<bool(const Lock&)>& has_ended) {
+  if (all.locks.drop(file.lockable.get(), has_ended)) all.cluster_locks.give_back();
+}
+
 // All that changes or publishes a draft for a descriptor goes through here. ESTALE asks the program
 // to repeat its changes, so it must mean that none of the unconfirmed ones is in the file. But a
 // publication for any writer takes along those of all.
-void for_writer(const OpenFile& file, absl::FunctionRef<void()> step) try {
+void for_writer(fuse_req_t request, const OpenFile& file, absl::FunctionRef<void()> step) try {
+  end_if_lock_is_lost(request, file);
   step();
 } catch (const std::system_error& error) {
   if (error.code().value() != ESTALE || !file.draft->may_keep_changes_of(&file)) throw;
@@ -109,8 +127,8 @@ void for_writer(const OpenFile& file, absl::FunctionRef<void()> step) try {
 }
 
 // For a step whose success tells the program that its changes so far are published.
-void flush_for_writer(const OpenFile& file, absl::FunctionRef<void()> step) {
-  for_writer(file, step);
+void flush_for_writer(fuse_req_t request, const OpenFile& file, absl::FunctionRef<void()> step) {
+  for_writer(request, file, step);
   file.draft->confirm(&file);
 }
 
@@ -182,7 +200,10 @@ void on_lookup(fuse_req_t request, fuse_ino_t parent, const char* name) {
 }
 
 void on_forget(fuse_req_t request, fuse_ino_t inode, std::uint64_t references) {
-  if (tree(request).forget(inode, references)) served(request).parquet->forget(inode);
+  if (tree(request).forget(inode, references)) {
+    served(request).parquet->forget(inode);
+    served(request).watch->forget(inode);
+  }
   fuse_reply_none(request);
 }
 
@@ -230,7 +251,7 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
   if (info == nullptr) refuse_unless_owner(request);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     const auto resize = [&] { file_of(info).draft->resize({&file_of(info)}, wanted->st_size); };
-    info != nullptr ? for_writer(file_of(info), resize)
+    info != nullptr ? for_writer(request, file_of(info), resize)
                     : tree(request).resize(inode, wanted->st_size);
   } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
     const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
@@ -289,6 +310,8 @@ void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   auto file = new_file(request);
   tree(request).open(inode, info->flags, *file);
   if (file->is_paged()) drop_attributes(request, inode);
+  if (is_sealed(file->version))
+    file->watched = served(request).watch->note_opening(inode, file->version);
   if (file->unsealed_region && file->can_refuse_mappings && (info->flags & O_DIRECT) != 0)
     refuse_direct_opening();
   attach(request, std::move(file), info);
@@ -346,6 +369,7 @@ void on_read(fuse_req_t request, fuse_ino_t inode, std::size_t size, off_t offse
     check_after_lock(request, file,
                      [&](const Lock& held) { return held.owner == info->lock_owner; });
   };
+  if (is_for_cache) served(request).watch->note_pages(inode);
   if (is_for_cache && file.is_paged()) {
     check_locks();
     const auto begin = static_cast<std::uint64_t>(offset);
@@ -381,12 +405,12 @@ void on_write(fuse_req_t request, fuse_ino_t /*inode*/, const char* bytes, std::
                             "RWF_NOAPPEND is not supported: open the file without O_APPEND");
   }
   std::size_t written = 0;
-  for_writer(file, [&] {
+  for_writer(request, file, [&] {
     if (!place) tree(request).publish_earlier_appends(file);
     written = file.draft->write({&file, info->lock_owner}, place, all);
   });
   if ((info->flags & O_DSYNC) != 0)
-    flush_for_writer(file, [&] { file.draft->sync_changes_of(&file); });
+    flush_for_writer(request, file, [&] { file.draft->sync_changes_of(&file); });
   file.known_ends->note_write(offset + written);
   fuse_reply_write(request, written);
 }
@@ -418,7 +442,8 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
 void publish_for_close(fuse_req_t request, const fuse_file_info* info) {
   const auto publish = [&] {
     const OpenFile& file = file_of(info);
-    flush_for_writer(file, [&] { file.draft->publish_if([&] { return may_have_changed(info); }); });
+    flush_for_writer(request, file,
+                     [&] { file.draft->publish_if([&] { return may_have_changed(info); }); });
   };
   if (caller(request) != kUnknownCaller) return publish();
   const Nanos began_at = clock_now();
@@ -437,15 +462,15 @@ void publish_for_close(fuse_req_t request, const fuse_file_info* info) {
 void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   absl::Cleanup unlock = [&] {
-    served(request).locks.drop(file.lockable.get(),
-                               [&](const Lock& lock) { return lock.owner == info->lock_owner; });
+    drop_locks(served(request), file,
+               [&](const Lock& lock) { return lock.owner == info->lock_owner; });
   };
   if (file.draft && ends_changes(request, inode, info)) {
     served(request).exits.has_let_go(caller(request)) ? file.draft->put_off()
                                                       : publish_for_close(request, info);
   } else if (file.draft) {  // The process that wrote may have exited, and so have ignored its
                             // error.
-    for_writer(file, [&] { file.draft->refuse_if_lost(&file); });
+    for_writer(request, file, [&] { file.draft->refuse_if_lost(&file); });
   }
   std::move(unlock).Invoke();
   fuse_reply_err(request, 0);
@@ -455,7 +480,7 @@ void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_
   const OpenFile& file = file_of(info);
   const bool writes = file.draft && (opens_to_write(*file.mode) ||
                                      file.draft->share_of({&file}) != Draft::Share::kNothing);
-  writes ? flush_for_writer(file, [&] { file.draft->sync(); })
+  writes ? flush_for_writer(request, file, [&] { file.draft->sync(); })
          : tree(request).sync_for_reader(file, caller(request));
   fuse_reply_err(request, 0);
 }
@@ -465,8 +490,7 @@ void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_
 void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const std::unique_ptr<OpenFile> file(&file_of(info));
   absl::Cleanup finish = [&] {
-    served(request).locks.drop(file->lockable.get(),
-                               [&](const Lock& lock) { return lock.handle == file.get(); });
+    drop_locks(served(request), *file, [&](const Lock& lock) { return lock.handle == file.get(); });
     file->mode.reset();
     file->mapping.reset();
     file->paged_openings.reset();
@@ -475,6 +499,7 @@ void on_release(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) 
   const auto& draft = file->draft;
   if (draft && draft->has_changes() && draft->share_of({file.get()}) != Draft::Share::kNothing) {
     const Patience patience = patience_of_kernel(request);
+    end_if_lock_is_lost(request, *file);
     draft->publish_remains(file.get());
   }
   std::move(finish).Invoke();
@@ -497,12 +522,44 @@ Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock&
 
 // As on NFS, an unlocking publishes what its handle has written, so that the next holder finds it.
 void unlock(fuse_req_t request, const OpenFile& file, const Lock& range) {
-  const absl::Cleanup in_any_case = [&] { served(request).locks.set({range, {}, {}, [](int) {}}); };
+  const absl::Cleanup in_any_case = [&] {
+    served(request).locks.set({range, {}, {}, [](int) {}});
+    served(request).cluster_locks.give_back();
+  };
   const auto has_changes = [&] { return file.draft->share_of({&file}) != Draft::Share::kNothing; };
   if (!file.draft) return;
-  flush_for_writer(file, [&] {
+  flush_for_writer(request, file, [&] {
     if (has_changes()) file.draft->publish_if(has_changes);
   });
+}
+
+ClusterLocks::Check check_of_interruption(fuse_req_t request) {
+  return [request] {
+    if (fuse_req_interrupted(request) != 0) refuse(EINTR);
+    if (served(request).is_ending) refuse(ENOLCK);
+  };
+}
+
+// No mount is told when another's claim goes, so one that waits keeps asking.
+std::shared_ptr<const Claim> claim_for(fuse_req_t request, const OpenFile& file, const Lock& lock,
+                                       bool waits) {
+  using std::chrono::milliseconds;
+  constexpr milliseconds kLongestPause{200};
+  const std::uint64_t file_id = file.draft ? file.draft->claim_file_id() : file.version->file_id();
+  if (file_id == 0) return nullptr;
+  const ClusterLocks::Check check = check_of_interruption(request);
+  const Claim::Key key{file_id, lock.is_flock, lock.type == F_WRLCK};
+  for (milliseconds pause{5};; pause = std::min(2 * pause, kLongestPause)) {
+    if (auto claim = served(request).cluster_locks.try_take(key, check)) return claim;
+    // flock(2) gives up the old lock first, so that two who both upgrade don't wait for each other.
+    drop_locks(served(request), file, [&](const Lock& held) {
+      return lock.is_flock && held.is_flock && held.owner == lock.owner;
+    });
+    if (!waits) refuse(EAGAIN);
+    check();
+    Patience::next_check();
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock lock, bool waits) {
@@ -513,21 +570,39 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
   }
   if (is_sealed(file.version)) lock.unread_inode = inode;
   lock.asker = process_of(caller(request));
-  for (const InodeNumber each : tree(request).note_lock_on(inode, file))
-    drop_attributes(request, each);
-  Locks& locks = served(request).locks;
-  const auto interrupt = [](fuse_req_t id, void* all) { static_cast<Locks*>(all)->interrupt(id); };
-  if (waits) fuse_req_interrupt_func(request, interrupt, &locks);
+  lock.claim = claim_for(request, file, lock, waits);
+  const std::set<InodeNumber> inodes = tree(request).note_lock_on(inode, file);
+  for (const InodeNumber each : inodes) drop_attributes(request, each);
+  Served& all = served(request);  // A reply frees its request.
+  // The holder's mappings and splices must come here, where an old version is refused.
+  const auto answer = [request, inodes, &all](int error) {
+    if (error == 0) {
+      for (const InodeNumber each : inodes) all.parquet->drop_all(each);
+    }
+    fuse_reply_err(request, error);
+  };
+  const auto interrupt = [](fuse_req_t id, void* locks) {
+    static_cast<Locks*>(locks)->interrupt(id);
+  };
+  if (waits) fuse_req_interrupt_func(request, interrupt, &all.locks);
   const auto reason_not_to_wait = [=] {
     if (!waits) return EAGAIN;
     return fuse_req_interrupted(request) != 0 ? EINTR : 0;
   };
-  locks.set({lock, request, reason_not_to_wait, std::bind_front(fuse_reply_err, request)});
+  all.locks.set({std::move(lock), request, reason_not_to_wait, answer});
+  all.cluster_locks.give_back();  // The lock may have been refused, or have weakened another.
 }
 
 void on_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, struct flock* range) {
-  const Lock found =
-      served(request).locks.obstacle_to(lock_of(request, info, *range)).value_or(Lock{});
+  const OpenFile& file = file_of(info);
+  Lock found = served(request).locks.obstacle_to(lock_of(request, info, *range)).value_or(Lock{});
+  if (found.type == F_UNLCK) {
+    const Claim::Key key{.file_id = file.draft ? file.draft->file_id() : file.version->file_id(),
+                         .is_exclusive = range->l_type == F_WRLCK};
+    const auto is_exclusive =
+        served(request).cluster_locks.find_obstacle(key, check_of_interruption(request));
+    if (is_exclusive) found.type = *is_exclusive ? F_WRLCK : F_RDLCK;
+  }
   range->l_type = static_cast<decltype(range->l_type)>(found.type);
   range->l_start = found.first;
   range->l_len = found.last == Lock::kNoEnd ? 0 : found.last - found.first + 1;

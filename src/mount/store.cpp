@@ -39,14 +39,6 @@ bool succeeds(std::initializer_list<ff_status> failures, const std::function<voi
   }
 }
 
-// For a call that may replace a synced version. Failing disks are no outage to be waited out.
-void check_replacement(ff_status status) {
-  if (has_met_disk_failure() && status != FF_OK) {
-    throw std::system_error(EIO, std::system_category(), ff_last_error());
-  }
-  fairfetch::check(status);
-}
-
 Found found_in(const Version& version) {
   return {version->id(), version->info().size_bytes, is_sealed(version), version};
 }
@@ -89,8 +81,7 @@ Nanos OpenVersion::published_at() const {
 }
 
 std::optional<Nanos> OpenVersion::modified_at() const {
-  if (states_) return std::nullopt;
-  const RegionInfo& info = region_->get()->handle->info();
+  const RegionInfo& info = timed().region().get()->handle->info();
   return info.kind == RegionKind::kSealed ? info.modified_at : std::nullopt;
 }
 
@@ -123,6 +114,13 @@ void check_readable(const OpenVersion& version) {
   fairfetch::check(status);
 }
 
+void check_replacement(ff_status status) {
+  if (has_met_disk_failure() && status != FF_OK) {
+    throw std::system_error(EIO, std::system_category(), ff_last_error());
+  }
+  fairfetch::check(status);
+}
+
 void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t bytes) {
   const std::uint64_t size = version.info().size_bytes;
   if (offset < size && !version.states())
@@ -136,14 +134,12 @@ void sync_version(const Version& version) {
 }
 
 void set_time(const Version& version, Nanos modified_at) {
-  if (!is_sealed(version) || version->states()) return;
-  patiently([&] { fairfetch::check(ff::set_time(*version->region().get(), modified_at)); });
+  if (!is_sealed(version)) return;
+  patiently([&] { fairfetch::check(ff::set_time(*version->timed().region().get(), modified_at)); });
 }
 
 Store::Store(const ff_job_options& options)
-    : reads_(options),
-      changes_(fairfetch::Job::join(reads_.token(), options.credential)),
-      loans_(fairfetch::Job::join(reads_.token(), options.credential)) {
+    : credential_(options.credential), reads_(options), changes_(join_job()), loans_(join_job()) {
   ff_reservation* loan = nullptr;
   fairfetch::check(ff_reservation_new(loans_.get(), &loan));
   loan_.reset(loan);
@@ -189,9 +185,12 @@ std::optional<Found> Store::find_listed(const std::string& path) const {
   return Found{entry.id, entry.size_bytes, entry.kind == FF_REGION_SEALED};
 }
 
-std::string Store::any_within(const std::string& folder) const {
-  const auto first = list(folder, Listed::kFirstPage);
-  return first.empty() ? "" : first.front().path;
+std::vector<Entry> Store::first_within(const std::string& folder) const {
+  const NamesPage page = patiently([&] { return list_page(reads_, folder, nullptr, false); });
+  std::vector<Entry> entries;
+  for (const ff_entry& entry : std::span(page->entries, page->count))
+    entries.push_back({entry.name, entry.size_bytes, entry.id});
+  return entries;
 }
 
 std::vector<Entry> Store::list_regions(const std::string& prefix, Listed listed) const {
@@ -269,16 +268,20 @@ void Store::load(Room& room, const std::string& path, std::uint64_t size_bytes,
   while (!patiently(try_once)) Patience::pause_for_outage();
 }
 
-Sealing Store::seal(const Version& loaded, const Predecessor& predecessor) {
+Sealing Store::seal(const Version& loaded, const Predecessor& predecessor,
+                    std::optional<Nanos> modified_at) {
   const std::string path = without_root(loaded->region().get()->handle->name);
   const Version earlier = open_states_of(path);
   // The catalog doesn't know a file of states, but only the region, if any, that has its name.
   const Version states = open_states(path);
+  prepare_to_replace_states(path, loaded);
   const Sealing outcome = seal_region(loaded, [&] {
     const auto id = predecessor();
     return states && id == states->id() ? find_region(path).value_or(Found{}).id : id;
   });
-  if (outcome == Sealing::kDone) join_states(path, earlier);
+  if (outcome != Sealing::kDone) return outcome;
+  if (modified_at) mount::set_time(loaded, *modified_at);
+  join_states(path, earlier);
   return outcome;
 }
 
@@ -322,6 +325,8 @@ void Store::change_once(const std::function<void(const ChangeId&)>& try_once) {
 void Store::rename(const std::string& from, const std::string& to, bool replaces) {
   save_states(from);
   const Version earlier = replaces ? open_states_of(to) : nullptr;
+  if (replaces && is_states_folder(folder_above(to)))
+    prepare_to_replace_states(to, open_region(from));
   rename_region(from, to, replaces);
   join_states(to, earlier);
 }

@@ -22,8 +22,11 @@ class OpenVersion {
  public:
   explicit OpenVersion(fairfetch::Region region)
       : region_(std::make_shared<fairfetch::Region>(std::move(region))) {}
-  OpenVersion(const OpenVersion& table, const fairfetch::Job& job, std::span<const Entry> states)
-      : region_(table.region_), states_(std::in_place, job, region_, states) {}
+  OpenVersion(const OpenVersion& table, const fairfetch::Job& job, std::span<const Entry> states,
+              std::shared_ptr<const OpenVersion> first_state)
+      : region_(table.region_),
+        states_(std::in_place, job, region_, states),
+        first_state_(std::move(first_state)) {}
 
   [[nodiscard]] std::uint64_t id() const { return states_ ? states_->id() : region_->id(); }
   // The same for all versions of one file, through any node's renamings.
@@ -41,10 +44,13 @@ class OpenVersion {
   }
   [[nodiscard]] const fairfetch::Region& region() const { return *region_; }
   [[nodiscard]] const std::optional<StatesFile>& states() const { return states_; }
+  // The version whose region keeps its time.
+  [[nodiscard]] const OpenVersion& timed() const { return first_state_ ? *first_state_ : *this; }
 
  private:
   std::shared_ptr<const fairfetch::Region> region_;
   std::optional<StatesFile> states_;
+  std::shared_ptr<const OpenVersion> first_state_;
 };
 using Version = std::shared_ptr<const OpenVersion>;
 
@@ -71,6 +77,9 @@ void hint_version(const OpenVersion& version, std::uint64_t offset, std::size_t 
 
 // Returns once it is on the servers' disks, unless it is null, writable or deleted.
 void sync_version(const Version& version);
+
+// For a call that may replace a synced version. Failing disks are no outage to be waited out.
+void check_replacement(ff_status status);
 
 // Only a sealed region keeps a time. It does nothing to any other version, or to null.
 void set_time(const Version& version, Nanos modified_at);
@@ -113,8 +122,8 @@ class Store {
   // The latest version. Null if there is none.
   [[nodiscard]] Version open(const std::string& path) const;
   [[nodiscard]] std::optional<Found> find(const std::string& path) const;
-  // The path of anything that keeps the folder in being. Empty if nothing does.
-  [[nodiscard]] std::string any_within(const std::string& folder) const;
+  // The first page of the regions in the folder or below it.
+  [[nodiscard]] std::vector<Entry> first_within(const std::string& folder) const;
   // What lies in the folder, and the folder itself if it has a name of its own.
   [[nodiscard]] std::vector<Entry> list(const std::string& folder,
                                         Listed listed = Listed::kByFolder) const;
@@ -128,7 +137,8 @@ class Store {
   void load(Room& room, const std::string& path, std::uint64_t size_bytes,
             const ByteSource& source);
   // Gives a loaded version its name. After an interruption, a repeat says what has become of it.
-  Sealing seal(const Version& loaded, const Predecessor& predecessor);
+  Sealing seal(const Version& loaded, const Predecessor& predecessor,
+               std::optional<Nanos> modified_at);
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
   void rename(const std::string& from, const std::string& to, bool replaces);
@@ -139,6 +149,11 @@ class Store {
   // Has the job's cache leave so many of its bytes free, and returns how many it does. Empty in an
   // outage. One thread at a time.
   std::optional<std::uint64_t> lend_cache(std::uint64_t bytes);
+
+  // Another way into the job, whose calls wait for none of these.
+  [[nodiscard]] fairfetch::Job join_job() const {
+    return fairfetch::Job::join(reads_.token(), credential_);
+  }
 
  private:
   // These know only of regions, and nothing of the files of states.
@@ -171,11 +186,16 @@ class Store {
   [[nodiscard]] std::vector<Entry> list_states(const std::string& folder) const;
   // Makes a region of the file of states at this path, if there is one.
   void save_states(const std::string& path);
+  // Comes before `file` takes this path, from the states that it may mean.
+  void prepare_to_replace_states(const std::string& path, const Version& file) const;
   void delete_states(const std::string& table);
   // For a region that has just got this path. `earlier` has the states of the table that it has
   // replaced, if any. It never throws.
   void join_states(const std::string& path, const Version& earlier);
+  // False if they are not this table's. Both files keep their times.
+  bool adopt(const std::string& table_path, const Version& table, const Version& file);
 
+  const char* const credential_;
   // Three ways into one job. Each makes one call at a time, and no lookup should wait for a commit.
   fairfetch::Job reads_;
   fairfetch::Job changes_;

@@ -4,6 +4,7 @@
 // must be a file to go along. While the table has them, that file is made from them as it is read.
 // A table that is unlinked is renamed to that file's path, so that the states stay with no copy.
 // A file of states gives them to the table beside it, if that has the bytes it was copied with.
+#include "client/c_api_sync.h"
 #include "client/state_names.h"
 #include "controller/catalog.h"
 #include "mount/store.h"
@@ -41,7 +42,8 @@ Version Store::open_states(const std::string& path) const {
     const Version table = states.empty() ? nullptr : open_region(table_path);
     if (!table || states_of(table->id(), states).empty()) return nullptr;
     try {
-      return std::make_shared<OpenVersion>(*table, reads_, states);
+      return std::make_shared<OpenVersion>(*table, reads_, states,
+                                           open_region(states.front().path));
     } catch (const fairfetch::Error& error) {
       if (error.status() != FF_NOT_FOUND) throw;
       return nullptr;  // They have been deleted meanwhile.
@@ -87,6 +89,33 @@ void Store::save_states(const std::string& path) {
   do {
     load(room, path, states->info().size_bytes, bytes_of(states));
   } while (seal_region(room.region, [] { return std::nullopt; }) != Sealing::kDone);
+  if (const auto time = states->modified_at()) mount::set_time(room.region, *time);
+}
+
+// The catalog doesn't know that the file replaces the states, which may have been synced.
+void Store::prepare_to_replace_states(const std::string& path, const Version& file) const {
+  const std::string table = table_of(path);
+  if (!file || !has_states(table)) return;
+  if (!find_region(table).value_or(Found{.is_sealed = true}).is_sealed) {
+    throw std::system_error(EACCES, std::system_category(),
+                            fmt::format("'{}' is writable, so its states can't be replaced: "
+                                        "remove or replace the table first",
+                                        table));
+  }
+  if (file->info().kind != FF_REGION_SEALED) return;
+  patiently([&] {
+    ff_region* region = file->region().get();
+    check_replacement(guarded([&] { sync_successors({&region, 1}); }));
+  });
+}
+
+bool Store::adopt(const std::string& table_path, const Version& table, const Version& file) {
+  if (!file || !adopt_states(changes_, '/' + table_path, table->region(), bytes_of(file),
+                             file->info().size_bytes))
+    return false;
+  if (const auto time = table->modified_at()) mount::set_time(open_region(table_path), *time);
+  if (const auto time = file->modified_at()) mount::set_time(open_states_of(table_path), *time);
+  return true;
 }
 
 void Store::delete_states(const std::string& table) {
@@ -117,11 +146,8 @@ void Store::join_states(const std::string& path, const Version& earlier) try {
     if (!table) return false;
     if (has_states(table_path))
       return region && (has_states(file_path) || is_file_of_states(region->region()));
-    const auto adopts = [&](const Version& file) {
-      return file && adopt_states(changes_, '/' + table_path, table->region(), bytes_of(file),
-                                  file->info().size_bytes);
-    };
-    return (region && adopts(open(file_path))) || (adopts(earlier) && !region);
+    return (region && adopt(table_path, table, open(file_path))) ||
+           (adopt(table_path, table, earlier) && !region);
   });
   if (is_spent && region) unlink(file_path);
 } catch (const std::exception& error) {

@@ -8,6 +8,7 @@
 
 #include "client/state_names.h"
 #include "controller/catalog.h"
+#include "mount/cluster_locks.h"
 #include "mount/unmappable.h"
 
 namespace ff::mount {
@@ -88,8 +89,6 @@ Facts Tree::refer(const Identity& identity, const std::string& path, const Facts
   return inode.facts;
 }
 
-Facts Tree::refer_to_folder(const std::string& path) { return refer(path, path, {}, {}); }
-
 Facts Tree::refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft) {
   return refer(draft.get(), path, {.kind = Facts::kDraft, .size_bytes = draft->size_bytes()},
                {.draft = draft});
@@ -139,25 +138,9 @@ bool Tree::is_followed(const std::shared_ptr<Draft>& draft, const std::optional<
   return draft && (latest ? draft->is_claimed_by(latest->id) : draft->makes_file());
 }
 
-bool Tree::is_folder(const std::string& path) {
-  if (path.empty() || !drafts_within(path).empty()) return true;
-  const auto exchange_inhabitant = [&](const std::string* next) {
-    const std::scoped_lock lock(mutex_);
-    const auto known = numbers_.find(path);
-    if (known == numbers_.end()) return std::string();
-    std::string& inhabitant = inodes_.at(known->second).second.inhabitant;
-    return next == nullptr ? inhabitant : std::exchange(inhabitant, *next);
-  };
-  const std::string last = exchange_inhabitant(nullptr);
-  if (!last.empty() && store_.find(last)) return true;
-  const std::string found = store_.any_within(path);
-  exchange_inhabitant(&found);
-  return !found.empty();
-}
-
 Facts Tree::look_up(InodeNumber parent, const std::string& name, pid_t caller) {
   const auto in_use = use_paths_of({parent});
-  const std::string path = find(parent).path + name;
+  const std::string path = path_of_folder(parent) + name;
   if (path.size() > kMaxPathBytes) refuse(ENAMETOOLONG);
   absl::Cleanup on_failure = [&] { coming_writers_.doubt(caller, path); };
   const std::uint64_t earlier_unlinkings = unlinkings_;
@@ -181,7 +164,7 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
 
   const Chance of_writing = coming_writers_.chance_of(caller, path);
   if (of_writing == Chance::kSure) return refer_to_draft(path, draft_for(path));
-  if (was_folder && is_folder(folder)) return refer_to_folder(folder);
+  if (auto facts = was_folder ? look_up_folder(folder) : std::nullopt) return *facts;
   const auto draft = draft_of(path);
   const bool had_changes = draft && draft->has_changes();
   if (had_changes) await_releases_of(draft);
@@ -200,8 +183,8 @@ Facts Tree::look_up_path(const std::string& path, pid_t caller) {
     return refer_to_version(path, *latest, /*may_be_twin=*/true);
   }
   if (latest) return refer_to_version(path, *latest, caller == kUnknownCaller);
-  if (was_folder || !is_folder(folder)) refuse(ENOENT);
-  return refer_to_folder(folder);
+  if (auto facts = was_folder ? std::nullopt : look_up_folder(folder)) return *facts;
+  refuse(ENOENT);
 }
 
 Facts Tree::facts(InodeNumber number) {
@@ -412,7 +395,7 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
 
 Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenFile& file) {
   const auto in_use = use_paths_of({parent});
-  const std::string path = find(parent).path + name;
+  const std::string path = path_of_folder(parent) + name;
   file.draft = draft_for(path, &file, (flags & O_EXCL) != 0);
   touch(parent);
   Facts made = refer_to_draft(path, file.draft);
@@ -474,6 +457,7 @@ std::vector<Entry> Tree::list(const std::string& path) {
   // away, by a copy if need be.
   const auto is_state = [](const Entry& each) { return is_state_name(each.path); };
   for (const Entry& entry : store_.list(path)) {
+    if (entry.path == kLocksFolder) continue;
     const bool holds_states = path.empty() && entry.path == kStateFolder;
     if (!holds_states || !std::ranges::all_of(store_.list(entry.path), is_state))
       add(entry.path, entry.id);
@@ -487,42 +471,7 @@ std::vector<Entry> Tree::list(const std::string& path) {
 void Tree::sync_folder(InodeNumber folder) {
   const auto in_use = use_paths_of({folder});
   releases_.await([](const OpenFile* file) { return file->draft != nullptr; });
-  store_.sync(find(folder).path);
-}
-
-Facts Tree::make_folder(InodeNumber parent, const std::string& name) {
-  const auto in_use = use_paths_of({parent});
-  const std::string path = find(parent).path + name + '/';
-  if (!store_.claim(path)) refuse(EEXIST);
-  touch(parent);
-  return refer_to_folder(path);
-}
-
-void Tree::keep_folder(const std::string& path) {
-  try {
-    if (!path.empty() && !store_.find(path)) store_.claim(path);
-  } catch (const fairfetch::Error& error) {  // A tenant with no room left must be able to delete.
-    if (error.status() != FF_FULL && error.status() != FF_LIMIT) throw;
-  }
-}
-
-void Tree::refuse_unless_empty(const std::string& folder) {
-  const auto is_other = [&](const Entry& entry) { return entry.path != folder; };
-  if (!drafts_within(folder).empty() || std::ranges::any_of(store_.list(folder), is_other)) {
-    refuse(ENOTEMPTY);
-  }
-}
-
-void Tree::remove_folder(InodeNumber parent, const std::string& name) {
-  const auto in_use = use_paths_of({parent});
-  const std::string folder = find(parent).path;
-  const std::string path = folder + name + '/';
-  refuse_unless_empty(path);
-  keep_folder(folder);
-  store_.remove(path);
-  touch(parent);
-  const std::scoped_lock lock(mutex_);
-  numbers_.erase(path);  // The kernel holds that inode for dead, so a new folder needs another.
+  store_.sync(path_of_folder(folder));
 }
 
 std::uint64_t Tree::refuse_to_end_open_region(const std::string& path) {
@@ -539,10 +488,11 @@ std::uint64_t Tree::refuse_to_end_open_region(const std::string& path) {
 
 std::set<InodeNumber> Tree::unlink(InodeNumber parent, const std::string& name) {
   const auto in_use = use_paths_of({parent});
-  const std::string folder = find(parent).path;
+  const std::string folder = path_of_folder(parent);
   const std::string path = folder + name;
   const std::uint64_t latest_id = refuse_to_end_open_region(path);
   keep_folder(folder);
+  const auto excuse = excuse_witnesses(path);
   const std::scoped_lock naming(naming_);
   const auto draft = draft_of(path);
   std::vector<Draft::Move> moves;

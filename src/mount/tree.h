@@ -104,10 +104,22 @@ class Tree {
 
   std::optional<std::uint64_t> lend_cache(std::uint64_t bytes) { return store_.lend_cache(bytes); }
 
+  [[nodiscard]] fairfetch::Job join_job() const { return store_.join_job(); }
+
   void await_releases_of(const std::shared_ptr<Draft>& draft);
   Releases& releases() { return releases_; }
 
  private:
+  // See tree_folders.cpp.
+  struct Witness {
+    std::string name;      // Within its folder.
+    std::uint64_t id = 0;  // Of its version, or once that has been opened, of its file.
+
+    bool operator==(const Witness&) const = default;
+  };
+  // A folder is unnamed if no region's name begins with it, and none did before.
+  enum class Presence : std::uint8_t { kNamed, kUnnamed, kLost };
+
   struct Inode {
     Facts facts;
     std::string path;                   // Of its last lookup.
@@ -119,7 +131,8 @@ class Tree {
     Version::weak_type version;
     std::weak_ptr<Draft> draft;
     std::weak_ptr<const Mapping> mapping;  // Of a draft.
-    std::string inhabitant;                // Of a folder. Opening that costs less than listing.
+    std::vector<Witness> witnesses;        // Of a folder.
+    bool has_lost_folder = false;
     std::weak_ptr<const InodeNumber> openings;  // Of a folder, or a file's that are paged.
   };
   // A folder is known by its path, a version by its id, and a draft by its address.
@@ -132,12 +145,21 @@ class Tree {
   Facts look_up_path(const std::string& path, pid_t caller);
   Facts refer(const Identity& identity, const std::string& path, const Facts& facts,
               const Content& content, bool may_be_twin = false);
-  Facts refer_to_folder(const std::string& path);
+  // The witnesses are for a new inode.
+  Facts refer_to_folder(const std::string& path, std::vector<Witness> witnesses = {});
   Facts refer_to_draft(const std::string& path, const std::shared_ptr<Draft>& draft);
   Facts refer_to_version(const std::string& path, const Found& found, bool may_be_twin);
   // Whether lookups lead to the draft, though their caller may only want to read.
   static bool is_followed(const std::shared_ptr<Draft>& draft, const std::optional<Found>& latest);
-  bool is_folder(const std::string& path);
+  // Gives the kernel a reference, if there is such a folder.
+  std::optional<Facts> look_up_folder(const std::string& path);
+  // Fails if the inode has lost its folder.
+  std::string path_of_folder(InodeNumber number);
+  Presence look_for_folder(InodeNumber number);
+  std::vector<Witness> list_witnesses(const std::string& folder);
+  bool is_in_place(const std::string& folder, Witness& witness);
+  // While the result lasts, this mount may take away the file or the folder.
+  [[nodiscard]] std::shared_ptr<const void> excuse_witnesses(const std::string& path);
   // With paths that are relative to it.
   std::vector<Entry> list(const std::string& path);
   timespec time_of_folder(const std::string& path, bool is_open);
@@ -172,7 +194,9 @@ class Tree {
   void note_publication(const std::string& path, std::uint64_t file_id);
   // What has the names under which this file of the table of locks is open.
   std::vector<Found> latest_versions_of(const void* lockable);
-  // The caller of these three holds the mutex.
+  // The caller of these four holds the mutex.
+  [[nodiscard]] bool is_any_excused(const std::string& folder,
+                                    const std::vector<Witness>& witnesses) const;
   InodeNumber shown_number_of(const std::string& folder);
   void find_lockable(OpenFile& file);
   std::set<InodeNumber> end_identity(const std::string& path, std::uint64_t latest_id);
@@ -209,6 +233,7 @@ class Tree {
   std::map<std::uint64_t, FileIdentity::weak_type> unsealed_regions_;
   std::map<std::uint64_t, std::weak_ptr<const Lockable>> lockables_;  // By file id.
   std::map<std::string, Nanos> rewritten_;  // When unknown callers last began to write each path.
+  std::multiset<std::string> excused_paths_;
   FileAttributes stamps_;
   std::array<Kept, 2> kept_;  // Since the last let_go, and before it.
 };

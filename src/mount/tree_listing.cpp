@@ -33,7 +33,7 @@ OpenFolder Tree::open_folder(InodeNumber folder) {
 
 std::vector<Child> Tree::read_folder(InodeNumber folder) {
   const auto in_use = use_paths_of({folder});
-  const std::string path = find(folder).path;
+  const std::string path = path_of_folder(folder);
   const std::vector<Entry> entries = list(path);
   std::map<std::string, std::shared_ptr<Draft>> followed;
   for (const Entry& entry : entries) {

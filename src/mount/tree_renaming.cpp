@@ -75,7 +75,6 @@ void Tree::move_inodes(const std::string& from, const std::string& to) {
     if (!inode.path.starts_with(from)) continue;
     inode.path = moved_path(inode.path, from, to);
     if (inode.facts.kind != Facts::kFolder) continue;
-    inode.inhabitant.clear();
     const auto listed = numbers_.find(identity);
     if (listed == numbers_.end() || listed->second != number) continue;  // It has been removed.
     numbers_.erase(listed);
@@ -116,14 +115,15 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
                                    InodeNumber new_parent, const std::string& new_name,
                                    bool replaces, pid_t caller) {
   const auto in_use = use_paths_of({parent, new_parent});
-  const std::string folder = find(parent).path;
+  const std::string folder = path_of_folder(parent);
   const std::string from = folder + name;
-  const std::string to = find(new_parent).path + new_name;
+  const std::string to = path_of_folder(new_parent) + new_name;
   if (from == to) return {};  // The kernel misses that if its two lookups meet two versions.
   const bool is_unpublished = publish_before_renaming(from, to, caller);
   const bool is_file = store_.find(from).has_value();
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
   if (parent != new_parent) keep_folder(folder);
+  const std::array excuses{excuse_witnesses(from), excuse_witnesses(to)};
   std::set<InodeNumber> unlinked;
   if (is_unpublished) {
     Room trial;

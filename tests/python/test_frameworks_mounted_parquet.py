@@ -143,6 +143,51 @@ def test_a_locks_holder_gets_no_old_page_through_another_descriptor(here):
                 assert error_of(last.read, 1) == errno.ESTALE
 
 
+def splice(file):
+    """The first bytes, or the errno."""
+    out, into = os.pipe()
+    try:
+        return os.read(out, os.sendfile(into, file.fileno(), 0, 3))
+    except OSError as error:
+        return error.errno
+    finally:
+        os.close(out)
+        os.close(into)
+
+
+@pytest.mark.parametrize("name", ["a.parquet", "a"])
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_locks_holder_splices_and_maps_no_page_of_an_old_version(here, name, waits):
+    (here / name).write_bytes(b"old")
+    with open(here / name, "rb", 0) as first, open(here / name, "rb", 0) as second:
+        with concurrent.futures.ThreadPoolExecutor() as threads:
+            fcntl.flock(first, fcntl.LOCK_EX)
+            locking = waits and threads.submit(fcntl.flock, second, fcntl.LOCK_EX)
+            assert splice(first) == b"old"
+            (here / name).write_bytes(b"new")
+            fcntl.flock(first, fcntl.LOCK_UN)
+            locking.result() if waits else fcntl.flock(second, fcntl.LOCK_EX)
+        assert splice(second) != b"old"
+        program = "import mmap; mmap.mmap(0, 0, prot=mmap.PROT_READ)[0]"
+        assert attempt(sys.executable, "-c", program, stdin=second).returncode == -signal.SIGBUS
+
+
+@pytest.mark.timed
+@pytest.mark.parametrize("name", ["a.parquet", "a"])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_the_kernel_loses_the_pages_of_a_file_that_may_not_be_read(tmp_path, name, is_deleted):
+    credential = output(FAIRFETCH, "tenant", "add", tmp_path.name).split()[-1]
+    with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
+        (folder / name).write_bytes(b"old")
+        with open(folder / name, "rb", 0) as file, fairfetch.Job(credential=credential) as job:
+            assert splice(file) == b"old"
+            if is_deleted:
+                job.delete(name)
+            else:
+                output(FAIRFETCH, "tenant", "set", tmp_path.name, "--new-credential")
+            wait_for(lambda: splice(file) != b"old")
+
+
 def test_a_deleted_file_gives_no_cached_page(here, there):
     (there / "a.parquet").write_bytes(parquet(60_000, 20_000))
     with open(here / "a.parquet", "rb", 0) as file, fairfetch.Job() as job:

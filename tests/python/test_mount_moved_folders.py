@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import random
+import shutil
 import signal
 import subprocess
 import threading
@@ -305,3 +306,47 @@ def test_a_revocation_follows_its_file():
         job.open("mover/new/news")
         with pytest.raises(fairfetch.Error):
             job.open("mover/new/pay")
+
+
+@contextlib.contextmanager
+def opened(folder):
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@pytest.mark.parametrize("is_implied", [False, True])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_program_in_a_folder_never_works_in_its_successor(here, there, is_implied, is_removed):
+    for name in "data", "next":
+        if not is_implied:
+            (there / name).mkdir()
+        fill(there / name, ["a", "inner/b", "z"])
+    with opened(here / "data") as data, opened(here / "data/inner") as inner:
+        os.rename(there / "data", there / "old")
+        os.rename(there / "next", there / "data")
+        if is_removed:
+            shutil.rmtree(there / "old")
+        before = contents(there)
+        for call in (
+                lambda: os.unlink("a", dir_fd=data), lambda: os.unlink("b", dir_fd=inner),
+                lambda: os.listdir(data), lambda: os.mkdir("new", dir_fd=data),
+                lambda: os.open("a", os.O_RDONLY, dir_fd=data),
+                lambda: os.rename(here / "data/z", "a", dst_dir_fd=data)):
+            assert error_of(call) == errno.ESTALE
+        assert contents(here) == before
+        assert not os.path.samestat(os.fstat(data), (here / "data").stat())
+
+
+def test_an_implied_folder_stays_while_its_files_come_and_go(here, there):
+    fill(here / "data", ["a", "m", "z"])
+    with opened(here / "data") as data, fairfetch.Job(node=1) as job:
+        job.delete(f"{here.name}/data/a")
+        assert sorted(os.listdir(data)) == ["m", "z"]
+        for name in "mz":
+            (there / "data" / name).write_bytes(b"another version")
+        for name in "mz":
+            os.rename(name, name + "2", src_dir_fd=data, dst_dir_fd=data)
+        assert sorted(os.listdir(data)) == ["m2", "z2"]

@@ -7,7 +7,7 @@ import shutil
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, output
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
 from mounts import contents, error_of, mounted
 from test_torch_folder_copies import KINDS, ROWS, WIDTH, job, states, train
 
@@ -157,3 +157,36 @@ def test_a_copy_whose_states_lack_room_gets_them_or_fails(job, root, tmp_path):
     quota = used_bytes(tmp_path.name) + files
     output(FAIRFETCH, "tenant", "set", tmp_path.name, "--quota", quota)
     assert attempt("cp", "-r", tmp_path, root / "copy").returncode or states(job) == 2 * len(KINDS)
+
+
+def test_no_file_replaces_the_states_of_a_writable_table(job, root, tmp_path):
+    output(FAIRFETCH, "get", "model", tmp_path)
+    shutil.copyfile(tmp_path / STATES / "items", root / "stale")
+    train(job.table("model/items"))
+    before = contents(root)
+    assert error_of(os.rename, root / "stale", root / "model" / STATES / "items") == errno.EACCES
+    assert contents(root) == before
+
+
+def test_a_copied_table_and_its_states_keep_their_times(root, tmp_path):
+    output(FAIRFETCH, "get", "model", tmp_path / "saved")
+    times = {"items": 7, f"{STATES}/items": 8}
+    for name, time in times.items():
+        os.utime(tmp_path / "saved" / name, (time, time))
+    output("cp", "-a", tmp_path / "saved", root / "copy")
+    assert {name: (root / "copy" / name).stat().st_mtime for name in times} == times
+
+
+@pytest.mark.timed
+def test_a_file_of_states_goes_only_once_its_states_are_on_disk(job, tmp_path, monkeypatch):
+    output(FAIRFETCH, "get", "model", tmp_path)
+    monkeypatch.delenv("FAIRFETCH_CREDENTIAL")
+    name = f"{STATES}/items"
+    with local_cluster(), mounted() as (root, _):
+        shutil.copytree(tmp_path, root / "copy")
+        output(FAIRFETCH, "sync")
+        for _ in range(3):
+            shutil.copyfile(tmp_path / name, root / "copy" / name)
+            kill_all("server")
+            wait_for(lambda: attempt(FAIRFETCH, "cluster", "up").returncode == 0)
+            assert contents(root / "copy") == contents(tmp_path)

@@ -1,0 +1,15 @@
+# Two mounts granted one lock, and a lock's holder mapped old pages
+
+**Found by.** Independent testing of the public interfaces, and of the mount.
+
+**How it showed.** Two nodes opened one DuckDB database, and a committed row was lost with no error. On one mount, Polars read an old Parquet file under `flock`, and an increment was lost. `sendfile` and new mappings also went on giving the bytes of a deleted file, or after a change of credential.
+
+**Cause.** Each mount knew only its own locks. And the kernel maps and splices the pages that it has without asking the mount.
+
+**Fix.** A mount with locks on a file keeps [a claim in the catalog](../locks-between-mounts.md). Before it grants a lock, it has the kernel drop the file's pages. Twice a second it checks the open versions that have pages, and has those dropped that may no longer be read.
+
+**Test.** tests/python/test_mount_cluster_locks.py, and in tests/python/test_frameworks_mounted_parquet.py `test_a_locks_holder_splices_and_maps_no_page_of_an_old_version` and `test_the_kernel_loses_the_pages_of_a_file_that_may_not_be_read`.
+
+**Cost.** Locks need a controller, and take commits. Locking a new file publishes it empty. A locked file's mapped pages are fetched again.
+
+**Left.** A reader without the lock that has the same old version open can bring its pages back for the holder's mapping. A deleted file's pages stay for up to half a second, and for as long as the mount has no agent.

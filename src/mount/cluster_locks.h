@@ -1,0 +1,80 @@
+// Makes locks hold between mounts. A mount that has locks on a file keeps a *claim* in the catalog:
+// an empty region whose name says which file, which mount, and whether the claim is exclusive. It
+// makes its claim first and lists the file's claims afterwards, so of two that conflict, at least
+// one sees the other and withdraws. Claims are on whole files, whatever the locks' ranges.
+//
+// A mount that has claims keeps changing the time of one more region, its *pulse*. Another that has
+// watched it stand still for long enough removes the claim that is in its way. spec/mount_locks.pml
+// has a model, and journal/locks-between-mounts.md the other designs.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <thread>
+#include <vector>
+
+#include "base/types.h"
+#include "files/listing.h"
+#include "mount/patience.h"
+
+namespace ff::mount {
+
+inline constexpr std::string_view kLocksFolder = ".fairfetch-locks/";
+
+struct Claim {
+  struct Key {
+    std::uint64_t file_id = 0;
+    bool is_flock = false;  // The two kinds ignore each other.
+    bool is_exclusive = false;
+
+    auto operator<=>(const Key&) const = default;
+  };
+
+  PatientMutex taking;
+  std::string name;  // It may be in the catalog. It stays the same once the claim is held.
+  std::atomic<bool> is_held = false;
+};
+
+// Thread-safe. Calls wait out an outage.
+class ClusterLocks {
+ public:
+  // Throws if its caller no longer wants to wait.
+  using Check = std::function<void()>;
+
+  explicit ClusterLocks(fairfetch::Job job);
+  ~ClusterLocks();
+
+  // Null if another mount is in the way. It lasts until a `give_back` finds it unused.
+  std::shared_ptr<const Claim> try_take(Claim::Key key, const Check& check);
+  // Whether another mount is in the way, and if so, whether its claim is exclusive.
+  std::optional<bool> find_obstacle(Claim::Key key, const Check& check);
+  // Whether another mount has taken this one for dead.
+  bool is_lost(const Claim& claim);
+  // Removes the claims that nobody uses. In an outage it leaves them for later, and never throws.
+  void give_back();
+
+ private:
+  std::vector<std::string> list_obstacles(Claim::Key key);
+  // It takes as long as that mount's pulse stands still.
+  bool is_alive(const std::string& claim, const Check& check);
+  // The time that it was given, or else that of its making. Empty if it is not there.
+  std::optional<Nanos> time_of(const std::string& name);
+  fairfetch::Region make(const std::string& name);
+  void remove(const std::string& name);
+  void withdraw(Claim& claim);
+  void keep_pulse();
+
+  const fairfetch::Job job_;
+  const std::string mount_;  // Random.
+  std::atomic<std::uint64_t> serials_ = 0;
+  PatientMutex giving_back_;
+  std::optional<fairfetch::Region> pulse_;  // The keeper's.
+
+  std::mutex mutex_;
+  std::map<Claim::Key, std::shared_ptr<Claim>> claims_;
+  std::vector<std::string> leftovers_;  // Names that are to be removed.
+  std::jthread keeper_;
+};
+
+}  // namespace ff::mount
