@@ -212,7 +212,7 @@ class CatalogCommands {
     remove
         .add_option("--kept-for", arguments_->kept_for,
                     "The replaced versions that stay only because these nodes may have them open")
-        ->type_name("NODE")
+        ->option_text("NODE ...")
         ->excludes(name, id);
     with_grant(add(group, "grant", "Let another tenant open a region", grant))
         .footer(kGrantHelp)

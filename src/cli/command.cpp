@@ -23,6 +23,7 @@ std::string find_mistake(const CLI::App& app, const CLI::ParseError& error,
 }
 
 // By itself the parser reads "010" as 8, and "", as from an unset variable, as 0.
+// Numbers are known by their types' names, so label one with `option_text`, and not `type_name`.
 void make_numbers_decimal(CLI::App& app) {
   const CLI::Validator decimal(
       [](std::string& word) {

@@ -119,10 +119,6 @@ std::uint32_t Attachment::take_channel() {
       channels_.cover(number + 1);
     }
     if (MemberId none = 0; !shared.owners[number].compare_exchange_strong(none, member_)) continue;
-    if (std::ranges::any_of(channel(number).tickets, is_pending)) {
-      shared.owners[number] = 0;
-      continue;
-    }
     std::uint32_t used = shared.channels_used;
     while (used <= number && !shared.channels_used.compare_exchange_weak(used, number + 1)) {
     }

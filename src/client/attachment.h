@@ -63,7 +63,7 @@ class Attachment {
   [[nodiscard]] Channel& channel(std::uint32_t number) const { return channels_[number]; }
   // One that no other thread of the job has, with no ticket pending.
   std::uint32_t take_channel();
-  // The agent still finishes what is in it.
+  // No ticket of it may be pending.
   void give_back_channel(std::uint32_t number, std::uint32_t requests_sent) const;
   // Waits until the agent has counted the job's accesses so far, or has gone.
   void await_events(Nanos deadline) const;

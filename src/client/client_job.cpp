@@ -37,6 +37,7 @@ struct ClientJob::Local {
     const std::scoped_lock lock(mutex);
     start_trace();
     const ForkGuard guard;
+    settle_orphans();
     return *(by_thread[thread] =
                  &cursors.emplace_back(*link, prefetcher, indexes, std::move(agent), trace.get()));
   }
@@ -76,7 +77,7 @@ struct ClientJob::Local {
 
   // A ForkGuard guards these.
   std::list<Cursor> cursors;
-  std::list<Cursor> orphans;  // Of threads that ended with writes pending that a seal must know of.
+  std::list<Cursor> orphans;  // Of threads that ended with writes pending.
   Cursor::Counts ended;       // What the threads that have ended had counted.
 
   const ThreadEndWatch watch{[this](std::uint32_t thread) { end_thread(thread); }};

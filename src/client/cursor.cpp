@@ -35,26 +35,30 @@ Cursor::Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes,
   move_to(std::move(agent));
 }
 
+// The agent knows a request's process only as its channel's owner. So a channel that isn't quiet
+// stays this process's, and the agent frees it once that has left the job.
 Cursor::~Cursor() {
-  if (!limbo_) agent_->give_back_channel(number_, requests_sent_);
+  if (!limbo_ && is_quiet()) agent_->give_back_channel(number_, requests_sent_);
+}
+
+bool Cursor::is_quiet() const {
+  return !call_.is_open() && std::ranges::none_of(channel_->tickets, is_pending);
 }
 
 bool Cursor::wind_up() {
-  while (call_.is_open()) end_call(CallEnd::kFailed);
-  bool is_done = true;
+  const bool is_lost = agent_->is_lost();
   for (ff_ticket ticket = 0; ticket < kTickets; ++ticket) {
     if (!tickets_[ticket].region) continue;
-    const bool may_yet_end = tickets_[ticket].is_loading() && !agent_->is_lost();
+    const bool may_yet_end = tickets_[ticket].is_loading() && !is_lost;
     const std::uint32_t state = channel_->tickets[ticket].load(std::memory_order_acquire);
-    if (may_yet_end && is_pending(state)) {
-      is_done = false;
-    } else if (state == FF_OK) {
+    if (state == FF_OK) {
       release(ticket);
-    } else {
+    } else if (!may_yet_end || !is_pending(state)) {
       abandon(ticket);
     }
   }
-  return is_done;
+  while (call_.is_open() && has_free_ticket()) end_call(CallEnd::kFailed);
+  return (is_quiet() && std::ranges::none_of(tickets_, &Ticket::is_submitted)) || is_lost;
 }
 
 std::optional<Nanos> Cursor::look_up(BlockKey key, std::size_t offset, std::span<std::byte> out) {

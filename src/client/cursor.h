@@ -43,8 +43,8 @@ class Cursor {
   Cursor& operator=(const Cursor&) = delete;
   ~Cursor();
 
-  // Once its thread has ended: gives up its tickets, without waiting. False while it keeps some,
-  // because a seal must know how they end.
+  // Once its thread has ended: gives up its tickets, without waiting. False while the agent still
+  // has requests of it. Until then it keeps the tickets that a seal must know the end of.
   bool wind_up();
 
   // Comes before a public call that starts something. One that awaits a ticket leaves it to `poll`,
@@ -199,6 +199,7 @@ class Cursor {
     [[nodiscard]] bool needs_slot() const { return kind == RequestKind::kPatch; }
   };
 
+  [[nodiscard]] bool is_quiet() const;
   ff_ticket take_ticket(Ticket details);
   // The first of so many in a row, or kSlots.
   [[nodiscard]] std::uint32_t free_slots(std::uint32_t count) const;

@@ -9,6 +9,7 @@
 #include "client/cluster_fixture.h"
 #include "client/patience.h"
 #include "fairfetch/bags.h"
+#include "fairfetch/snapshots.h"
 
 namespace ff {
 namespace {
@@ -127,6 +128,58 @@ TIMED_TEST_F(ThreadEndTest, TicketsEndWithTheirThread) {
   std::jthread([&] { EXPECT_EQ(ff_poll(job.get(), 0), FF_INVALID); }).join();
   EXPECT_TRUE(wait_until(kPatience, [&] { return read(region, 2 * kTickets - 1) == 7; }));
   EXPECT_EQ(job.stats().writes, 256 + 2 * kTickets);
+}
+
+TIMED_TEST_F(ThreadEndTest, AnEndedThreadsWriteReplacesNoneThatFollowsItsProcesssEnd) {
+  const auto fresh = create(job, "fresh", kTickets);
+  const auto other = attach(1);
+  const auto same = other.open("fresh");
+  std::jthread([&] {  // So that this process maps the channels that the worker will have.
+    write(region, 0, 1);
+    std::jthread([&] { write(region, 0, 1); }).join();
+  })
+      .join();
+  const Signpost has_joined;
+  const Signpost is_paused;
+  Child worker([&] {
+    job.inherit();
+    write(region, 255, 1);
+    has_joined.reach();
+    is_paused.await();
+    std::jthread([&] {
+      for (std::uint32_t block = 0; block < kTickets; ++block) start_write(fresh, block);
+    }).join();
+  });
+  has_joined.await();
+  signal_agent(SIGSTOP);
+  is_paused.reach();
+  EXPECT_TRUE(worker.passes());
+  for (std::uint32_t block = 0; block < kTickets; ++block) write(same, block, 2);
+  signal_agent(SIGCONT);
+  const auto& rings = attachment_of(job).rings();
+  ASSERT_TRUE(wait_until(kPatience, [&] {
+    for (std::uint32_t number = 0; number < rings.channels_used; ++number) {
+      if (std::ranges::any_of(attachment_of(job).channel(number).tickets, is_pending)) return false;
+    }
+    return true;
+  }));
+  for (std::uint32_t block = 0; block < kTickets; ++block) EXPECT_EQ(read(same, block), 2);
+}
+
+TEST_F(ThreadEndTest, AWorkerThatDetachesWithinAStepHoldsUpNoSnapshot) {
+  EXPECT_TRUE(Child([&] {
+                job.inherit();
+                ASSERT_EQ(ff_begin_step(job.get()), FF_OK);
+                write(region, 1, 1);
+                ff_detach(job.get());
+              }).passes());
+  const auto other = attach(1);
+  const auto same = other.open("data");
+  ff_region* const source = same.get();
+  const char* const name = "saved";
+  ff_region* copy = nullptr;
+  EXPECT_EQ(ff_snapshot(&source, &name, 1, nullptr, &copy), FF_OK) << ff_last_error();
+  ff_close(copy);
 }
 
 TIMED_TEST_F(ThreadEndTest, ASealWaitsForTheWriteOfAnEndedThread) {

@@ -23,7 +23,9 @@ def test_a_padded_number_is_decimal():
     assert before - regions() == {10}
 
 
-@pytest.mark.parametrize("words", [["drain", "--cancel"], ["cluster", "start", "server"]])
+@pytest.mark.parametrize("words", [
+    ["drain", "--cancel"], ["cluster", "start", "server"], ["region", "delete", "--kept-for"]
+])
 def test_an_empty_word_is_no_number(words):
     result = attempt(FAIRFETCH, *words, "")
     assert result.returncode == 2 and "a number is needed" in result.stderr
