@@ -614,6 +614,10 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if others or not found:
             with contextlib.suppress(FileNotFoundError) if found else contextlib.nullcontext():
                 found.update(super().expand_path(others, recursive, maxdepth, **options))
+        for name in others:
+            if name not in found and not has_magic(name):
+                with contextlib.suppress(FileNotFoundError):
+                    self._handle(name)  # One that is denied must not be left out as missing.
         return sorted(found)
 
     def rm(self, path: Any, recursive: bool = False, maxdepth: Optional[int] = None) -> None:
@@ -676,6 +680,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
     def cp_file(self, path1: str, path2: str, **options: object) -> None:
         if self.isdir(path1):
             return self.makedirs(path2, exist_ok=True)
+        if self._are_one_region(*self._strip_protocol([path1, path2])):
+            raise shutil.SameFileError(f"'{path1}' and '{path2}' are the same file")
         with self.open(path1, by_url=False) as source:
             if not self._intrans and not self._outer_transaction:
                 return self._new_version(self._strip_protocol(path2)).publish(source)

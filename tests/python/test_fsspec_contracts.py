@@ -1,7 +1,10 @@
 """The modes, keywords and mappers that fsspec defines for every filesystem."""
 
+import shutil
+
 import fsspec
 import pytest
+from harness import FAIRFETCH, output
 from test_fsspec_closing import files
 
 import fairfetch
@@ -41,6 +44,22 @@ def test_a_creation_replaces_no_file_that_came_after_its_look(files, method, tmp
     with pytest.raises(FileExistsError):
         getattr(Overtaken(files.job), method)(*arguments, mode="create")
     assert files.cat("claim") == b"first"
+
+
+@pytest.mark.parametrize("target", ["model/", "/model/items", "{}/model/items"])
+def test_a_table_is_not_copied_onto_itself(files, target, tmp_path):
+    files.job.empty("model/items", (10, 4), "f4")
+    with pytest.raises(shutil.SameFileError):
+        files.copy("model/items", target.format(tmp_path.name))
+    assert files.job.open("model/items").kind == "shared"
+
+
+def test_a_file_that_is_denied_is_not_left_out_of_a_copy(files, tmp_path):
+    credential = output(FAIRFETCH, "tenant", "add", "stranger").split()[-1]
+    (stranger := FileSystem(credential=credential)).pipe("own", b"")
+    with pytest.raises(PermissionError):
+        stranger.copy(["own", f"{tmp_path.name}/file"], "copies/", recursive=True)
+    assert stranger.find("") == ["own"]
 
 
 def test_the_keywords_of_every_filesystem_are_taken(files):
