@@ -38,6 +38,7 @@ FIXED += ["lock_free_reads", "disks", "appends", "file_appends", "announcements"
 FIXED += ["intents", "folder_moves", "receipts", "doubts", "mount_locks"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots"]
 FIXED += ["late_writes", "owed_states", "absences", "bag_gradients", "map_deltas"]
+FIXED += ["checkpoints", "restore_marks"]
 FIXED += ["searches", "synced_names", "prepared_writes", "table_restores", "shared_frames"]
 # Each set of bounds, with the rules whose absence it exposes.
 RECONFIGURATION = {

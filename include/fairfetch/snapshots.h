@@ -21,8 +21,7 @@ typedef struct ff_snapshot_options {
  *
  * Writers wait for 0.1 s at most. FF_TIMEOUT says that there was no such moment, or no progress,
  * for 1.25 times the job's timeout. A failure leaves no copy, but FF_UNAVAILABLE may, as in
- * ff_seal.
- */
+ * ff_seal. That is also the status while a region's restore has stopped half-way. */
 FF_API ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_t count,
                              const ff_snapshot_options* options, ff_region** copies);
 
@@ -39,13 +38,15 @@ typedef struct ff_restore_part {
 
 /* Gives each region the bytes of its saved one, and those optimizers' states. Any others of its
  * states start afresh. Handles go on working, and once it has returned no node reads older bytes.
- * Lost blocks come back. A region never shrinks, nor does a .npy table's length: what the saved one
- * lacks becomes zeros. The servers do the work if `saved` is sealed and lies like the region, as
- * its snapshot does. Otherwise the rows pass through this node.
+ * Lost blocks come back. A region never shrinks, nor does a .npy table's length, which takes all
+ * the region's room if its header is lost. What the saved one lacks becomes zeros. The servers do
+ * the work if `saved` is sealed and lies like the region, as its snapshot does. Otherwise the rows
+ * pass through this node. It refuses a region for which another tenant has optimizers' states.
  *
  * A row and its state change together, but rows do so one by one: stop other writers first. To a
- * snapshot it is one call. A failure that may have changed some rows says so in its message, and
- * gives FF_WRITE_UNKNOWN in place of FF_TIMEOUT or FF_UNAVAILABLE. Any restore can be repeated. */
+ * snapshot it is one call, and another restore waits for it. A failure that may have changed some
+ * rows says so in its message, and gives FF_WRITE_UNKNOWN in place of FF_TIMEOUT or FF_UNAVAILABLE.
+ * Any restore can be repeated. */
 FF_API ff_status ff_restore(const ff_restore_part* parts, size_t count);
 
 /* To a snapshot, all that this thread writes between these two calls is one step. Steps may nest.

@@ -415,7 +415,9 @@ class Job:
         - A node died or was cut off while it wrote, or its agent was restarted during a long step.
           That lasts for the writer's timeout, or 5 s if that is more, and about one more second.
         - Several writers keep making calls of well over 0.1 s. Put such loads before or after it.
-        - A region grows during every try.
+        - A region grows, or is restored, during every try.
+
+        It gives UNAVAILABLE for a table whose restore has stopped half-way, until that is repeated.
 
         A private table's states are copied only by the process that made its optimizers, and only
         if it has one for each rule. A sealed table can be copied as writable only if its rows don't
@@ -436,9 +438,13 @@ class Job:
         outlasts the failure of a server or an agent, and if this program is killed, the servers
         stop within 0.5 s.
 
-        Lost and damaged blocks come back. If the table's header was among them, it takes the length
-        that this handle knows, or else the snapshot's. Another handle that knew it longer reads
-        zeros beyond that length, and raises IndexError for a write there.
+        Lost and damaged blocks come back. If the table's header was among them, it takes all its
+        spare room as rows of zeros, so that no id is given out twice. If it was also given by name,
+        and the snapshot is another table's, it is replaced, and programs must open it again.
+
+        All that can refuse it comes before the first row changes. It refuses a table that another
+        tenant trains, since it can't reach those states. It waits for an earlier restore of the
+        table to end or stop, for up to 1.25 times the job's timeout.
 
         The servers write only what has changed, and need no more room. The rows pass through this
         node instead if the snapshot is writable, lies on other servers or has another layout, or if

@@ -37,7 +37,6 @@ for _call, _result, _arguments in (
     (lib.ff_has_keys, c_int, [c_void_p, c_void_p, c_size_t, c_void_p]),
     (lib.ff_list_keys, c_int, [c_void_p, c_void_p, c_void_p]),
     (lib.ff_free_keys, None, [c_void_p]),
-    (lib.ff_is_beyond_restoring, c_int, [c_void_p, c_void_p, c_void_p]),
     (lib.ff_forget_other_keys, c_int, [c_void_p, c_void_p, c_size_t]),
     (lib.ff_clear_other_states, c_int, [c_void_p]),
 ):
@@ -95,8 +94,8 @@ class KeyedTable(Table):
       tensors that this table gave if that has changed since: to go back, load a copy.deepcopy.
     - A restore passes the rows through the node, and needs a snapshot with the same `dim`, `scale`
       and `seed`. Ids that came later have no row afterwards, but keep their room.
-    - After blocks were lost, `job.restore` gives DATA_LOST for the open table. Given its name, it
-      replaces the table, as `fairfetch restore` does, and programs must open it again.
+    - After blocks were lost, reads give DATA_LOST until the restore has ended, and new ids then
+      need new room. Another table's snapshot can only replace it, so give the table's name.
     - `fairfetch get` fails if it gains ids meanwhile, and the mount and fsspec give EBUSY, so copy
       a snapshot. The file is of use only to `fairfetch put`.
     """
@@ -205,13 +204,6 @@ class KeyedTable(Table):
 def require_numbered(rows: object, what: str) -> None:
     if isinstance(rows, KeyedTable):
         raise TypeError(f"{what} must have rows that are numbered from 0, and {rows!r} has keys")
-
-
-def is_beyond_restoring(region: Region, saved: Table) -> bool:
-    """Whether it is a keyed table that has lost blocks, which can only be replaced."""
-    is_so = c_int()
-    check(lib.ff_is_beyond_restoring(region._handle, saved.region._handle, ctypes.byref(is_so)))
-    return bool(is_so)
 
 
 def _open(job: Membership, name: str, options: _Options) -> Region:

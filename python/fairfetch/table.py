@@ -17,6 +17,7 @@ from fairfetch._core.values import is_comparable
 from fairfetch._tables.appends import Appends
 from fairfetch._tables.numpy_index import index_as_numpy, read_only, whole_rows
 from fairfetch._tables.numpy_take import take_as_numpy
+from fairfetch._tables.plain_header import PlainHeader
 from fairfetch._tables.spare_room import despite_lost_room, set_lost_end
 from fairfetch.region import Region, as_integers
 
@@ -91,7 +92,8 @@ class Table(Rows):
                 "the array with store, which lays it out by row"
             )
         grows = layout.grows and Appends.have_room(region, layout)
-        self._lay_out(region, layout._replace(torn_rows=torn_rows, grows=grows))
+        layout = layout._replace(grows=grows, may_be_lengthened=layout.grows and not grows)
+        self._lay_out(region, layout._replace(torn_rows=torn_rows))
 
     def __setstate__(self, state: tuple[Region, Layout]) -> None:
         region, layout = state
@@ -119,8 +121,12 @@ class Table(Rows):
         row_shape = tuple(self._row_shape)
         super().__init__(NUMPY_API, check, self.dtype, row_shape, *handle, *sizes)
         self._appends: Optional[Appends] = None
+        self._header: Union[Appends, PlainHeader, None] = None  # If that may give another length.
         if layout.grows and layout.row_bytes > 0 and Appends.have_room(region, layout):
-            self._appends = Appends(region, layout)
+            self._header = self._appends = Appends(region, layout)
+        elif layout.may_be_lengthened and layout.row_bytes > 0 and region.kind != "sealed":
+            self._header = PlainHeader(region, layout)
+        if self._header is not None:
             self._lengthen(self._rows)
 
     def _has_torn_rows(self, layout: Layout) -> bool:
@@ -145,9 +151,9 @@ class Table(Rows):
 
     def __len__(self) -> int:
         """Includes all appends that have returned, on any node, and brings `shape` up to date."""
-        if self._appends is None or self.region._open_handle is None:
+        if self._header is None or self.region._open_handle is None:
             return self._rows
-        known, rows = self._rows, self._appends.length()
+        known, rows = self._rows, self._header.length()
         if rows is None:
             return self._rows
         if rows < known:  # The cluster has been restored from a backup.

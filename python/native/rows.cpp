@@ -1,6 +1,7 @@
 // The module _rows, and the compiled base class of Table.
 #include "forks.h"
 #include "owner.h"
+#include "step.h"
 #include "table.h"
 
 namespace {
@@ -97,7 +98,10 @@ bool add_type(PyObject* module, const char* name, PyType_Spec& spec) {
 }
 
 int fill(PyObject* module) {
-  return add_type(module, "Rows", rows_type) && add_type(module, "Owner", owner_type) ? 0 : -1;
+  const bool is_filled = add_type(module, "Rows", rows_type) &&
+                         add_type(module, "Owner", owner_type) &&
+                         add_type(module, "Step", step_type);
+  return is_filled ? 0 : -1;
 }
 
 std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(fill)}}};

@@ -22,10 +22,11 @@ std::uint64_t values_in(std::string_view header) {
 }
 
 // Every write begins with it, since nothing but the header tells that a restore has shortened the
-// table. False, with an exception set, unless it has the rows below `end`. It calls no Python if it
-// does, since a finalizer may write after the package's modules have been emptied.
+// table, which takes appends that it undoes. False, with an exception set, unless it has the rows
+// below `end`. It calls no Python if it does, since a finalizer may write after the package's
+// modules have been emptied.
 bool has_rows_now(const Rows& table, std::uint64_t end) {
-  if (!table.may_grow || end == 0) return true;
+  if (!table.may_grow || end == 0 || table.offset != FF_BLOCK_SIZE) return true;
   std::array<char, FF_BLOCK_SIZE / 2> header;  // The range that Appends reads, and so has cached.
   bool is_lost = false;
   const auto read_header = [&] {

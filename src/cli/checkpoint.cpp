@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "base/clock.h"
@@ -41,33 +42,30 @@ void say(std::FILE* stream, const std::string& line) {
   std::fflush(stream);
 }
 
-// Gives the time until it was whole.
-Nanos take_checkpoint(const CheckpointFolder& folder, const CheckpointArguments& arguments) {
+void take_checkpoint(const CheckpointFolder& folder, const CheckpointArguments& arguments) {
   const Nanos began = clock_now();
-  const CheckpointFolder::Checkpoint made = folder.take(arguments.tables);
+  const std::string path = folder.take(arguments.tables, arguments.kept);
   const Nanos took_ns = clock_now() - began;
-  say(stdout, fmt::format("{} is on disks, after {:.2f} s", made.path, 1.0 * took_ns / kSecond));
+  say(stdout, fmt::format("{} is on disks, after {:.2f} s", path, 1.0 * took_ns / kSecond));
   folder.prune(arguments.kept);
-  return took_ns;
 }
 
-// The next is to be whole before the last is an interval old, so it begins that much earlier.
+// The next is to be whole before the last is an interval old, and any may take half of that.
 [[noreturn]] void keep_taking(const CheckpointFolder& folder,
                               const CheckpointArguments& arguments) {
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { _exit(0); });
   std::signal(SIGPIPE, SIG_IGN);
   const auto interval_ns = static_cast<Nanos>(arguments.every_seconds * kSecond);
   for (bool is_first = true;; is_first = false) {
-    Nanos next = clock_now();
+    Nanos next = clock_now() + interval_ns / 2;
     try {
-      const Nanos took_ns = take_checkpoint(folder, arguments);
-      next += std::max(interval_ns - took_ns * 3 / 2, interval_ns / 2);
+      take_checkpoint(folder, arguments);
     } catch (const Error& error) {
       const ff_status status = error.status();
       if (status == FF_DENIED || (is_first && (status == FF_NOT_FOUND || status == FF_INVALID)))
         throw;
       say(stderr, fmt::format("fairfetch: {} (it tries again)", error.what()));
-      next = clock_now() + std::min(interval_ns, kSecond);
+      next = clock_now() + std::min(interval_ns / 2, kSecond);
     }
     std::this_thread::sleep_for(std::chrono::nanoseconds(next - clock_now()));
   }
@@ -90,18 +88,18 @@ void restore_latest(const CheckpointArguments& arguments) {
     std::erase_if(all, [&](const auto& each) {
       return !(each.is_whole() || each.has_others()) || std::ranges::count(tried, each.path) != 0;
     });
-    if (!all.empty() && all.front().has_others()) {
-      fail(FF_INVALID, "'{}' has {} regions, but only {} are its tables: move the others out of it",
-           all.front().path, all.front().tables.size(), all.front().count.value_or(0));
-    }
     return all.empty() ? std::nullopt : std::optional(all.front());
   };
   auto latest = next();
   if (!latest) fail(FF_NOT_FOUND, "the folder '{}' has no whole checkpoint", arguments.folder);
+  std::set<std::string> passed_over;  // The tables of those.
   while (true) {
     try {
-      folder.restore(*latest);
-      return say(stdout, fmt::format("restored {}", latest->path));
+      const TableNames tables = folder.tables_of(*latest);
+      passed_over.insert(tables.begin(), tables.end());
+      folder.restore(*latest, tables);
+      for (const std::string& table : tables) passed_over.erase(table);
+      break;
     } catch (const Error& error) {
       const ff_status status = error.status();
       if (status != FF_DATA_LOST && status != FF_CORRUPT && status != FF_NOT_FOUND) throw;
@@ -113,22 +111,26 @@ void restore_latest(const CheckpointArguments& arguments) {
       say(stderr, fmt::format("fairfetch: {} is of no use: {}", tried.back(), error.what()));
     }
   }
+  say(stdout, fmt::format("restored {}", latest->path));
+  folder.require_restored({passed_over.begin(), passed_over.end()});
 }
 
 constexpr const char* kCheckpointHelp = R"(
 It takes a snapshot to FOLDER/checkpoint-NUMBER/. That counts only once it is on
-disks, which an empty region .whole-COUNT there says, and only then are older
-ones deleted. A folder in place of a table stands for all the writable regions
-below it. With --every, it goes on until SIGTERM, and reports failures and tries
-again.
+disks, and has the list of its tables in .whole-COUNT. Only then are older ones
+deleted. A folder in place of a table stands for all the writable tables below
+it. With --every, it begins two in each interval until SIGTERM, and reports
+failures and tries again.
+
+It refuses tables that `restore` could not bring back: bare rows that have
+optimizers' states, and tables that another tenant's optimizers train.
 
 None is taken of a table whose restore has begun and has not succeeded, whoever
 made it, since that may have rows of two moments. Repeat the restore, or give
 --force once to keep the tables as they are.
 
 It deletes only the subfolders that it has marked, so others may be called
-checkpoint-500. Put nothing into one of its own: that one is then kept for good,
-and `restore` refuses it.)";
+checkpoint-500. If you put anything into one of its own, that is kept for good.)";
 
 void add_checkpoints(CLI::App& app) {
   auto arguments = std::make_shared<CheckpointArguments>();

@@ -1,22 +1,14 @@
 #include "cli/checkpoint_folder.h"
 
-#include <set>
-
-#include "client/c_api_snapshots.h"
 #include "client/c_api_sync.h"
-#include "client/cut_calls.h"
-#include "client/keyed/restoring.h"
-#include "client/restore_marks.h"
+#include "client/restore.h"
 #include "protocol/checkpoint_names.h"
 
 namespace ff {
 namespace {
 
-std::string without_outer_slashes(std::string name) {
-  name.erase(0, name.find_first_not_of('/'));
-  name.erase(name.find_last_not_of('/') + 1);
-  return name;
-}
+// Release 0.7.0 kept this in the folder while a restore had not ended, and marked no table.
+constexpr const char* kFoldersRestoreMark = ".restoring";
 
 // With the slash, each is the tenant's own whatever other tenants are called.
 std::vector<std::string> own_names(const std::string& folder, std::vector<std::string> names) {
@@ -24,56 +16,48 @@ std::vector<std::string> own_names(const std::string& folder, std::vector<std::s
   return names;
 }
 
-std::vector<const char*> c_strings(const std::vector<std::string>& names) {
-  std::vector<const char*> strings(names.size());
-  std::ranges::transform(names, strings.begin(), &std::string::c_str);
-  return strings;
+std::vector<std::string> names_of_copies(TableNames tables) {
+  for (std::string& table : tables) table = name_of_copy(table);
+  return tables;
 }
 
-OwnedRegions owning(const Regions& regions) { return {regions.begin(), regions.end()}; }
+std::string whole_mark(std::size_t count) { return fmt::format("{}{}", kWholeMarkPrefix, count); }
 
-// One that is not found is null, if that is allowed.
-OwnedRegions open_named(ff_job* job, const std::vector<std::string>& names, bool needs_all) {
-  Regions regions(names.size());
-  std::vector<ff_status> statuses(names.size());
-  const ff_status first =
-      ff_open_many(job, c_strings(names).data(), names.size(), regions.data(), statuses.data());
-  OwnedRegions owned = owning(regions);
-  if (needs_all || first != FF_NOT_FOUND) require_ok(first);
+// Another tenant's folder can't be written, so such a name makes one of the same spelling.
+std::string folder_named(const fairfetch::Job& job, std::string name) {
+  name.erase(name.find_last_not_of('/') + 1);
+  std::string folder = own_folder(job, name + '/').value_or(name + '/');
+  if (folder.empty()) fail(FF_INVALID, "checkpoints need a folder of their own");
+  return folder;
+}
+
+OwnedRegions open_writable_tables(ff_job& job, const TableNames& names) {
+  OwnedRegions tables = open_named(job, names, /*needs_all=*/true);
   for (std::size_t at = 0; at < names.size(); ++at) {
-    if (statuses[at] == FF_OK || statuses[at] == FF_NOT_FOUND) continue;
-    fail(statuses[at], "can't open '{}'", names[at]);
+    const RegionInfo& table = tables[at]->handle->info();
+    if (table.kind != RegionKind::kShared)
+      fail(FF_INVALID, "'{}' is sealed, so it needs no checkpoint", name_of_copy(names[at]));
+    if (is_own_table(names[at]) == table.grant.has_value())
+      fail(FF_UNAVAILABLE, "'{}' has just come to mean another table", names[at]);
   }
-  return owned;
+  return tables;
 }
 
-OwnedRegions snapshot_as(const Regions& regions, const std::vector<std::string>& names,
-                         const ff_snapshot_options& options) {
-  Regions copies(regions.size());
-  require_ok(ff_snapshot(regions.data(), c_strings(names).data(), regions.size(), &options,
-                         copies.data()));
-  return owning(copies);
-}
-
-// Throws if a restore of one has not finished. Otherwise it gives what each restore changes.
-std::vector<RestoreMark> last_restores(ff_job& job, const Regions& tables) {
-  std::vector<RestoreMark> marks = read_restore_marks(job, tables);
-  for (std::size_t at = 0; at < marks.size(); ++at) {
-    if (marks[at] != kRestoreUnfinished) continue;
-    fail(FF_UNAVAILABLE,
-         "a restore has not ended, so '{}' may have rows of two moments: if it has stopped, repeat "
-         "it, or give `checkpoint` --force to keep the tables as they are",
-         tables[at]->handle->name);
-  }
-  return marks;
+void require_restorable(ff_job& job, const OwnedRegions& tables, const OwnedRegions& copies) try {
+  std::vector<ff_restore_part> parts;
+  parts.reserve(tables.size());
+  for (std::size_t at = 0; at < tables.size(); ++at)
+    parts.push_back({tables[at].get(), copies[at].get()});
+  const RestorePlan plan(job, parts, RestoreTime::kLater);
+} catch (const Error& error) {
+  if (error.status() != FF_INVALID) throw;
+  fail(FF_INVALID, "no checkpoint is kept, since its restore would fail: {}", error.what());
 }
 
 }  // namespace
 
-CheckpointFolder::CheckpointFolder(fairfetch::Job job, std::string folder)
-    : job_(std::move(job)), folder_(without_outer_slashes(std::move(folder)) + '/') {
-  if (folder_ == "/") fail(FF_INVALID, "checkpoints need a folder of their own");
-}
+CheckpointFolder::CheckpointFolder(fairfetch::Job job, const std::string& folder)
+    : job_(std::move(job)), folder_(folder_named(job_, folder)) {}
 
 std::map<std::string, CheckpointFolder::Checkpoint> CheckpointFolder::subfolders() const {
   std::map<std::string, Checkpoint> found;
@@ -81,12 +65,16 @@ std::map<std::string, CheckpointFolder::Checkpoint> CheckpointFolder::subfolders
     const std::string_view name = std::string_view(entry.name).substr(folder_.size());
     const std::size_t slash = name.find('/');
     const auto number = number_after(kCheckpointPrefix, name.substr(0, slash));
-    if (!number || slash == std::string_view::npos || slash + 1 == name.size()) return;
+    if (!number || slash == std::string_view::npos) return;
     const std::string path = folder_ + std::string(name.substr(0, slash + 1));
     Checkpoint& checkpoint = found.try_emplace(path, Checkpoint{*number, path}).first->second;
     const std::string rest(name.substr(slash + 1));
-    (is_checkpoints_mark(rest) ? checkpoint.marks : checkpoint.tables).push_back(rest);
-    if (const auto count = number_after(kWholeMarkPrefix, rest)) checkpoint.count = count;
+    auto& others = is_checkpoints_mark(rest) ? checkpoint.marks : checkpoint.folders;
+    (may_be_checkpoints_table(rest) ? checkpoint.copies : others).push_back(rest);
+    if (const auto count = number_after(kWholeMarkPrefix, rest)) {
+      checkpoint.count = count;
+      checkpoint.has_list = entry.size_bytes != 0;
+    }
   });
   return found;
 }
@@ -98,21 +86,6 @@ std::vector<CheckpointFolder::Checkpoint> CheckpointFolder::list() const {
   }
   std::ranges::sort(all, std::greater(), &Checkpoint::number);
   return all;
-}
-
-std::vector<std::string> CheckpointFolder::tables_in(const std::vector<std::string>& names) const {
-  std::set<std::string> tables;
-  for (const std::string& given : names) {
-    const std::string name = without_outer_slashes(given);
-    if (is_checkpoints_mark(name)) fail(FF_INVALID, "rename '{}' first", name);
-    std::vector<std::string> below;
-    job_.list(name + '/', false, [&](const ff_entry& entry) {
-      if (entry.kind == FF_REGION_SHARED) below.emplace_back(entry.name);
-    });
-    if (below.empty()) below = {name};
-    tables.insert(below.begin(), below.end());
-  }
-  return {tables.begin(), tables.end()};
 }
 
 CheckpointFolder::Checkpoint CheckpointFolder::next_checkpoint() const {
@@ -128,67 +101,70 @@ CheckpointFolder::Checkpoint CheckpointFolder::next_checkpoint() const {
   return next;
 }
 
-void CheckpointFolder::add_mark(const std::string& name) const {
-  job_.create('/' + name, {.kind = FF_REGION_SEALED, .replace = 1}).seal();
+bool CheckpointFolder::has_folders_mark() const {
+  const auto mark = open_named(*job_.get(), own_names(folder_, {kFoldersRestoreMark}), false);
+  return mark.front() != nullptr;
 }
 
-CheckpointFolder::Checkpoint CheckpointFolder::take(const std::vector<std::string>& names) const {
-  Checkpoint made = next_checkpoint();
-  made.tables = tables_in(names);
-  made.marks = {std::string(kBegunMark)};
+std::string CheckpointFolder::take(const std::vector<std::string>& names, std::size_t kept) const {
+  const TableNames tables = resolve_tables(job_, names);
+  if (has_folders_mark()) {
+    fail(FF_UNAVAILABLE,
+         "a restore has not ended, so the tables may have rows of two moments: repeat it, or give "
+         "--force to keep them as they are");
+  }
   try {
-    take_snapshot(made);
+    return take_once(tables);
   } catch (const Error& error) {
-    if (error.status() != FF_FULL) throw;
-    std::vector<Checkpoint> left_over = list();
-    std::erase_if(left_over, [](const Checkpoint& each) { return each.count.has_value(); });
-    if (left_over.empty()) throw;
-    for (const Checkpoint& each : left_over) remove(each);
-    take_snapshot(made);
+    if (error.status() != FF_FULL || !free_room(kept)) throw;
   }
-  made.count = made.tables.size();
-  made.marks.push_back(fmt::format("{}{}", kWholeMarkPrefix, made.tables.size()));
-  add_mark(made.path + made.marks.back());
-  remove(made.path, {std::string(kBegunMark)});
-  return made;
+  return take_once(tables);
 }
 
-void CheckpointFolder::accept_as_they_are(const std::vector<std::string>& names) const {
-  const OwnedRegions tables = open_named(job_.get(), tables_in(names), /*needs_all=*/true);
-  const std::vector<RestoreMark> marks = read_restore_marks(*job_.get(), joined({}, tables));
-  for (std::size_t at = 0; at < marks.size(); ++at) {
-    const bool is_shared = tables[at]->handle->kind == RegionKind::kShared;
-    if (is_shared && marks[at] == kRestoreUnfinished) mark_restore_finished(*tables[at]);
-  }
-}
+std::string CheckpointFolder::take_once(const TableNames& names) const {
+  ff_job& job = *job_.get();
+  Checkpoint made = next_checkpoint();
+  made.copies = names_of_copies(names);
+  made.marks = {std::string(kBegunMark)};
+  const OwnedRegions tables = open_writable_tables(job, names);
+  std::vector<TableSnapshot::Copy> wanted;
+  wanted.reserve(tables.size());
+  for (std::size_t at = 0; at < tables.size(); ++at)
+    wanted.push_back({tables[at].get(), '/' + made.path + made.copies[at]});
+  std::optional<TableSnapshot> snapshot(std::in_place, std::move(wanted), /*writable=*/false);
+  while (!snapshot->advance()) continue;
+  const OwnedRegions copies = snapshot->take_copies();
+  const auto list = write_list(job_, '/' + made.path + whole_mark(names.size()), names);
 
-void CheckpointFolder::take_snapshot(const Checkpoint& checkpoint) const {
-  const OwnedRegions tables = open_named(job_.get(), checkpoint.tables, /*needs_all=*/true);
-  for (const auto& table : tables) {
-    if (table->handle->kind == RegionKind::kShared) continue;
-    fail(FF_INVALID, "'{}' is sealed, so it needs no checkpoint", table->handle->name);
-  }
-  const std::vector<RestoreMark> restores = last_restores(*job_.get(), joined({}, tables));
-  add_mark(checkpoint.path + std::string(kBegunMark));
-  OwnedRegions copies;
+  job_.create('/' + made.path + made.marks.front(), {.kind = FF_REGION_SEALED}).seal();
   try {
-    copies = snapshot_as(joined({}, tables), own_names(checkpoint.path, checkpoint.tables), {});
-    // A restore may have failed before the snapshot's moment, and been repeated since.
-    if (last_restores(*job_.get(), joined({}, tables)) != restores)
-      fail(FF_UNAVAILABLE, "the tables were restored while it was taken");
-    sync_regions(joined({}, copies));
+    publish_all(snapshot->with_states(joined({}, copies)));
+    snapshot.reset();
+    require_restorable(job, tables, copies);
+    const ff_status status = guarded([&] { sync_regions(joined({list.get()}, copies)); });
+    if (status != FF_OK)
+      fail(status, "the checkpoint has not reached the disks: {}", ff_last_error());
   } catch (const Error& error) {
     // A later prune takes what is left. Tables that may yet get their names need the mark for that.
     const ff_status status = error.status();
-    if (!copies.empty()) {
-      std::ignore = guarded([&] { remove(checkpoint); });
-      fail(status, "the checkpoint has not reached the disks: {}", error.what());
-    }
-    if (status != FF_TIMEOUT && status != FF_UNAVAILABLE && status != FF_WRITE_UNKNOWN) {
-      std::ignore = guarded([&] { remove(checkpoint.path, checkpoint.marks); });
+    if (!snapshot) {
+      std::ignore = guarded([&] { remove(made); });
+    } else if (status != FF_TIMEOUT && status != FF_UNAVAILABLE && status != FF_WRITE_UNKNOWN) {
+      std::ignore = guarded([&] { remove(made.path, made.marks); });
     }
     throw;
   }
+  list.seal();
+  remove(made.path, made.marks);
+  return made.path;
+}
+
+void CheckpointFolder::accept_as_they_are(const std::vector<std::string>& names) const {
+  const OwnedRegions tables = open_writable_tables(*job_.get(), resolve_tables(job_, names));
+  RestoreMarks marks(*job_.get(), joined({}, tables));
+  while (!marks.await_others()) continue;
+  marks.give_up_others();
+  remove(folder_, {kFoldersRestoreMark});
 }
 
 void CheckpointFolder::prune(std::size_t kept) const {
@@ -196,6 +172,17 @@ void CheckpointFolder::prune(std::size_t kept) const {
   for (const Checkpoint& each : list()) {
     if (!each.has_others() && (each.is_whole() ? ++whole > kept : whole != 0)) remove(each);
   }
+}
+
+bool CheckpointFolder::free_room(std::size_t kept) const {
+  std::size_t whole = 0;
+  bool has_freed = false;
+  for (const Checkpoint& each : list()) {
+    if (each.has_others() || (each.is_whole() && ++whole <= kept)) continue;
+    remove(each);
+    has_freed = true;
+  }
+  return has_freed;
 }
 
 void CheckpointFolder::remove(const std::string& path,
@@ -213,29 +200,47 @@ void CheckpointFolder::remove(const std::string& path,
 
 // It stops counting with its first table.
 void CheckpointFolder::remove(const Checkpoint& checkpoint) const {
-  remove(checkpoint.path, checkpoint.tables);
+  remove(checkpoint.path, checkpoint.copies);
+  remove(checkpoint.path, checkpoint.folders);
   remove(checkpoint.path, checkpoint.marks);
 }
 
-void CheckpointFolder::restore(const Checkpoint& checkpoint) const {
-  const OwnedRegions saved =
-      open_named(job_.get(), own_names(checkpoint.path, checkpoint.tables), /*needs_all=*/true);
-  const OwnedRegions tables = open_named(job_.get(), checkpoint.tables, /*needs_all=*/false);
-  std::vector<ff_restore_part> parts;
-  Regions models;
-  std::vector<std::string> missing;
-  bool replaces = false;
-  for (std::size_t at = 0; at < tables.size(); ++at) {
-    if (tables[at] && !keyed::is_beyond_restoring(*tables[at], *saved[at])) {
-      parts.push_back({tables[at].get(), saved[at].get()});
-    } else {
-      replaces = replaces || tables[at];
-      models.push_back(saved[at].get());
-      missing.push_back(checkpoint.tables[at]);
-    }
+TableNames CheckpointFolder::tables_of(const Checkpoint& checkpoint) const {
+  const std::size_t count = checkpoint.count.value_or(0);
+  if (checkpoint.has_list) return read_list(job_, '/' + checkpoint.path + whole_mark(count));
+  if (checkpoint.has_others()) {
+    fail(FF_INVALID, "'{}' has {} regions, but only {} are its tables: move the others out of it",
+         checkpoint.path, checkpoint.copies.size(), count);
   }
-  ff::restore(parts,
-              [&] { snapshot_as(models, missing, {.writable = 1, .replace = replaces ? 1 : 0}); });
+  return tables_of_copies(job_, checkpoint.path, checkpoint.copies);
+}
+
+void CheckpointFolder::restore(const Checkpoint& checkpoint, const TableNames& tables) const {
+  const OwnedRegions saved = open_named(
+      *job_.get(), own_names(checkpoint.path, names_of_copies(tables)), /*needs_all=*/true);
+  std::vector<RestoreRequest> requests;
+  for (std::size_t at = 0; at < tables.size(); ++at) {
+    const bool is_anothers = checkpoint.has_list && !is_own_table(tables[at]);
+    requests.push_back({{.saved = saved[at].get()}, tables[at], is_anothers});
+  }
+  try {
+    ff::restore(requests);
+  } catch (const Error& error) {
+    if (error.status() != FF_FULL || !free_room(SIZE_MAX)) throw;
+    ff::restore(requests);
+  }
+  if (has_folders_mark()) remove(folder_, {kFoldersRestoreMark});
+}
+
+void CheckpointFolder::require_restored(const TableNames& tables) const {
+  OwnedRegions found = open_named(*job_.get(), tables, /*needs_all=*/false);
+  std::erase(found, nullptr);
+  const std::vector<RegionInfo> infos = describe_to_ends(*job_.get(), joined({}, found));
+  for (std::size_t at = 0; at < infos.size(); ++at) {
+    if (!is_unfinished(restore_mark_of(infos[at]))) continue;
+    fail(FF_DATA_LOST, "'{}' is left half restored, since only a later checkpoint had it",
+         name_of_copy(found[at]->handle->name));
+  }
 }
 
 }  // namespace ff

@@ -1,7 +1,6 @@
 // The C ABI's keyed tables.
 #include "client/keyed/forgetting.h"
 #include "client/keyed/numbering.h"
-#include "client/keyed/restoring.h"
 #include "client/keyed/states.h"
 #include "client/step_terms_of.h"
 #include "protocol/state_layout.h"
@@ -130,14 +129,6 @@ ff_status ff_list_keys(ff_region* region, uint64_t** keys, size_t* count) {
 
 // NOLINTNEXTLINE(readability-non-const-parameter): it frees them.
 void ff_free_keys(uint64_t* keys) { delete[] keys; }
-
-// For the Python package's restores alone.
-extern "C" FF_API ff_status ff_is_beyond_restoring(ff_region* table, ff_region* saved, int* is_so) {
-  return guarded([&] {
-    require(table, saved, is_so);
-    *is_so = ff::keyed::is_beyond_restoring(*table, *saved) ? 1 : 0;
-  });
-}
 
 // These two are for the Python package's load_state_dict alone. The first forgets all keys but
 // these. The second gives all keys but the step's a state of zeros.

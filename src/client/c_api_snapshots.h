@@ -1,9 +1,6 @@
-// The stages of ff_snapshot and ff_restore, for the Python package and the command. Between them
-// Python takes signals, and it reads the copies' headers before they get their names.
+// The stages of ff_snapshot and ff_restore, for the Python package. Between them it takes
+// signals, and it reads the copies' headers before they get their names.
 #pragma once
-
-#include <functional>
-#include <span>
 
 #include "fairfetch/snapshots.h"
 
@@ -21,20 +18,18 @@ FF_API void ff_snapshot_free(ff_snapshotting* snapshot);
 
 struct ff_restoring;
 
-// The caller makes one step of all that follows.
-FF_API ff_status ff_restore_start(const ff_restore_part* parts, size_t count,
+// As in ff::RestoreRequest.
+struct ff_restore_request {
+  ff_restore_part part;
+  const char* name;
+  uint64_t saved_first_byte;
+};
+
+// One thread makes all three calls.
+FF_API ff_status ff_restore_start(const ff_restore_request* requests, size_t count,
                                   ff_restoring** restore);
 // Is repeated while it gives FF_PENDING.
 FF_API ff_status ff_restore_advance(ff_restoring* restore);
 // It waits until the servers have stopped.
 FF_API void ff_restore_free(ff_restoring* restore);
-// Once that step has ended, and any missing tables have been made. See restore_marks.h.
-FF_API ff_status ff_restore_finish(const ff_restore_part* parts, size_t count);
 }
-
-namespace ff {
-
-// As ff_restore, but it throws, and has not finished until `make_others` has returned too.
-void restore(std::span<const ff_restore_part> parts, const std::function<void()>& make_others);
-
-}  // namespace ff

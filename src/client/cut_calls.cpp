@@ -53,18 +53,16 @@ std::vector<HandleId> handles_of(const Regions& regions) {
   return handles;
 }
 
-std::vector<const RegionInfo*> describe_anew(const Regions& regions) {
-  std::vector<const RegionInfo*> infos;
-  for (ff_region* region : regions) {
-    require_ok(ff_refresh(region));
-    infos.push_back(&region->handle->info());
-  }
-  return infos;
+std::vector<const char*> c_strings(const std::vector<std::string>& names) {
+  std::vector<const char*> strings(names.size());
+  std::ranges::transform(names, strings.begin(), &std::string::c_str);
+  return strings;
 }
 
-std::vector<const RegionInfo*> describe_to_ends(ff_job& job, const Regions& regions) {
+std::vector<RegionInfo> describe_to_ends(ff_job& job, const Regions& regions) {
   Regions shared = regions;
   std::erase_if(shared, [](const auto* each) { return each->handle->kind != RegionKind::kShared; });
+  std::vector<RegionInfo> answers;
   const ff_status status = ManyCalls(shared.size(), nullptr).run([&](ManyCalls& many) {
     many.send(
         [&](std::size_t at) {
@@ -74,12 +72,36 @@ std::vector<const RegionInfo*> describe_to_ends(ff_job& job, const Regions& regi
         },
         [&](std::span<const std::size_t> /*places*/, std::vector<JobCall> calls) {
           const JobCall call{.verb = JobVerb::kEach, .parts = std::move(calls)};
-          return job.client.link().call(call, job.client.call_deadline()).parts;
+          auto replies = job.client.link().call(call, job.client.call_deadline()).parts;
+          for (const JobReply& reply : replies) answers.push_back(reply.region);
+          return replies;
         });
   });
-  if (status == FF_INVALID) describe_anew(regions);  // It tells why a new agent has refused one.
-  require_ok(status);
-  return describe_anew(regions);
+  if (status != FF_INVALID) require_ok(status);
+  for (ff_region* region : regions) require_ok(ff_refresh(region));
+  require_ok(status);  // Unless that has told why a new agent has refused one.
+  std::vector<RegionInfo> infos;
+  for (auto answer = answers.begin(); const ff_region* region : regions) {
+    RegionInfo& info = infos.emplace_back(region->handle->info());
+    if (info.kind != RegionKind::kShared) continue;
+    info.modified_at = answer->modified_at;
+    info.has_others_states = (answer++)->has_others_states;
+  }
+  return infos;
+}
+
+OwnedRegions open_named(ff_job& job, const std::vector<std::string>& names, bool needs_all) {
+  Regions regions(names.size());
+  std::vector<ff_status> statuses(names.size());
+  const ff_status first =
+      ff_open_many(&job, c_strings(names).data(), names.size(), regions.data(), statuses.data());
+  OwnedRegions owned(regions.begin(), regions.end());
+  if (needs_all || first != FF_NOT_FOUND) require_ok(first);
+  for (std::size_t at = 0; at < names.size(); ++at) {
+    if (statuses[at] == FF_OK || statuses[at] == FF_NOT_FOUND) continue;
+    fail(statuses[at], "can't open '{}'", names[at]);
+  }
+  return owned;
 }
 
 OwnedRegions open_all(ff_job& job, std::size_t count, const ManyCalls::Make& make) {

@@ -19,9 +19,12 @@ using Regions = std::vector<ff_region*>;
 void require_ok(ff_status status);
 Regions joined(Regions regions, const OwnedRegions& more);
 std::vector<HandleId> handles_of(const Regions& regions);
-std::vector<const RegionInfo*> describe_anew(const Regions& regions);
-// As after ff_refresh_to for the end of each, with one call to a controller for many.
-std::vector<const RegionInfo*> describe_to_ends(ff_job& job, const Regions& regions);
+std::vector<const char*> c_strings(const std::vector<std::string>& names);
+// As after ff_refresh_to for the end of each, with one call to a controller for many. Unlike their
+// handles, the results have what that says of shared regions' marks and states.
+std::vector<RegionInfo> describe_to_ends(ff_job& job, const Regions& regions);
+// One that is not found is null, if that is allowed.
+OwnedRegions open_named(ff_job& job, const std::vector<std::string>& names, bool needs_all);
 OwnedRegions open_all(ff_job& job, std::size_t count, const ManyCalls::Make& make);
 
 struct ListedState {

@@ -93,6 +93,7 @@ std::optional<NpyHeader> NpyHeader::parse(std::string_view start) {
   }
   std::string_view axes = std::string_view(fields).substr(shape + kShape.size());
   axes = axes.substr(0, axes.find(')'));
+  if (axes.empty()) return std::nullopt;
   header.rows = take_number(axes, ',');
   header.row_type = fields.substr(0, shape).append(axes);
   constexpr std::string_view kType = "'descr':";
@@ -116,8 +117,8 @@ std::string NpyHeader::rewritten(std::uint64_t new_rows, std::size_t size_bytes)
 }
 
 // The comment's first word is no claim.
-bool NpyHeader::has_claims() const {
-  const std::size_t comment = text.find("# ", text.rfind('}'));
+bool NpyHeader::has_claims(std::uint64_t region) const {
+  const std::size_t comment = text.find("# " + std::to_string(region) + ':', text.rfind('}'));
   if (comment == std::string::npos) return false;
   return text.find_first_not_of(" \n", text.find(' ', comment + 2)) != std::string::npos;
 }

@@ -12,16 +12,19 @@ namespace ff {
 inline constexpr std::size_t kMaxNpyHeaderBytes = (1 << 20) + 12;
 
 struct NpyHeader {
-  // Empty unless these bytes begin with a whole one.
+  static constexpr std::size_t kStartBytes = 12;
+
+  // Empty unless these bytes begin with a whole one, of an array that has an axis.
   static std::optional<NpyHeader> parse(std::string_view start);
-  // The size of the header that these first 12 bytes begin, or 0.
+  // The size of the header that these first kStartBytes begin, or 0.
   static std::size_t size_from(std::string_view start);
 
   // The same header with that length, in so many bytes and without any comment. Empty if it can't
   // be.
   [[nodiscard]] std::string rewritten(std::uint64_t new_rows, std::size_t size_bytes) const;
-  // Of appends under way, as a writable table's comment lists them.
-  [[nodiscard]] bool has_claims() const;
+  // Of appends under way, as a writable table's comment lists them. Those that came with a copy
+  // of another region don't count.
+  [[nodiscard]] bool has_claims(std::uint64_t region) const;
 
   std::string text;  // All of it.
   std::uint64_t rows = 0;

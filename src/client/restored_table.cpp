@@ -6,6 +6,7 @@
 #include "client/scatter.h"
 #include "client/state_names.h"
 #include "client/step_terms_of.h"
+#include "client/table_reading.h"
 #include "protocol/restore_plan.h"
 #include "protocol/state_layout.h"
 
@@ -14,34 +15,6 @@ namespace {
 
 // Whole extents, so that no block of a state has rows of two such parts.
 constexpr std::uint64_t kBlocksAtOnce = std::uint64_t{64} * kExtentBlocks;
-
-bool needs_whole_write(ff_status status) { return status == FF_DATA_LOST || status == FF_CORRUPT; }
-
-// Leaves alone what lies beyond the region.
-ff_status read_at(ff_region& region, std::uint64_t offset, std::span<std::byte> out) {
-  const std::uint64_t size_bytes = region.handle->size_bytes;
-  if (offset >= size_bytes || out.empty()) return FF_OK;
-  return ff_gather(&region, &offset, 1, std::min<std::uint64_t>(out.size(), size_bytes - offset),
-                   out.data());
-}
-
-void write_at(ff_region& region, std::uint64_t offset, Bytes bytes) {
-  if (!bytes.empty()) require_ok(ff_scatter(&region, &offset, 1, bytes.size(), bytes.data()));
-}
-
-ff_status read_header(ff_region& region, std::optional<NpyHeader>& header) {
-  std::string text(std::min<std::uint64_t>(region.handle->size_bytes, kBlockBytes), '\0');
-  ff_status status = read_at(region, 0, std::as_writable_bytes(std::span(text)));
-  const std::size_t size_bytes = NpyHeader::size_from(text);
-  if (status == FF_OK && size_bytes > text.size() &&
-      size_bytes <= std::min<std::uint64_t>(region.handle->size_bytes, kMaxNpyHeaderBytes)) {
-    text.resize(size_bytes);
-    status = read_at(region, 0, std::as_writable_bytes(std::span(text)));
-  }
-  header = status == FF_OK ? NpyHeader::parse(text) : std::nullopt;
-  if (header && header->row_bytes == 0) header.reset();
-  return status;
-}
 
 bool is_inline(const ff_region* state) {
   return state != nullptr && static_cast<bool>(state->handle->info().inline_states);
@@ -54,22 +27,56 @@ std::uint32_t add_handle(std::vector<std::uint64_t>& handles, const ff_region& r
 
 }  // namespace
 
-RestoredTable::RestoredTable(const ff_restore_part& part)
+RestoredTable::RestoredTable(const ff_restore_part& part, RestoreTime time)
     : table_(*part.region), saved_(*part.saved) {
-  table_.handle->check_writable();
+  if (time == RestoreTime::kNow) table_.handle->check_writable();
   if (info().kind == RegionKind::kSealed) refuse("it is to be sealed");
   if (info().state_of != 0) refuse("an optimizer's state is restored only with its table");
-  by_key_ = keyed::Restoring::of(table_, saved_);
-  if (by_key_) {
-    describe_rows({&table_, &saved_, keyed::kHeaderBytes, by_key_->row_bytes(), sizeof(float)});
+  if (time == RestoreTime::kNow) rebuilding_ = keyed::Rebuilding::of(table_, saved_);
+  if (!rebuilding_) by_key_ = keyed::Restoring::of(table_, saved_);
+  if (by_key_ || rebuilding_) {
+    const std::size_t row_bytes = by_key_ ? by_key_->row_bytes() : rebuilding_->row_bytes();
+    describe_rows({&table_, &saved_, keyed::kHeaderBytes, row_bytes, sizeof(float)});
     return;
   }
-  require_ok(read_header(saved_, saved_header_));
-  const ff_status status = saved_header_ ? read_header(table_, header_) : FF_OK;
-  if (!needs_whole_write(status)) require_ok(status);
+  read_headers(part);
+  describe_rows(part);
+}
+
+bool RestoredTable::needs_replacing(const ff_restore_part& part) {
+  ff_region& table = *part.region;
+  const RegionInfo& info = table.handle->info();
+  if (!info.writable || are_related(info, part.saved->handle->info())) return false;
+  const ff_status status = probe(table, 1, Probing::kEachBlock);
+  if (!is_loss(status)) require_ok(status);
+  return is_loss(status) || keyed::is_beyond_restoring(table, *part.saved);
+}
+
+// A region's own snapshot is right whatever its first bytes have become.
+void RestoredTable::read_headers(const ff_restore_part& part) {
+  require_ok(read_npy_header(saved_, saved_header_));
+  const bool is_related = are_related(info(), saved_info());
+  const ff_status status = read_npy_header(table_, header_);
+  if (!is_loss(status)) require_ok(status);
+  if (status == FF_OK && !is_related && info().size_bytes != 0 &&
+      header_.has_value() != saved_header_.has_value()) {
+    refuse("only one of them is a .npy table");
+  }
   const bool is_bare = part.row_bytes != 0 && part.first_byte == 0;
   if (is_bare || (status == FF_OK && !header_)) saved_header_.reset();
-  describe_rows(part);
+  if (!saved_header_) header_.reset();
+}
+
+// Only the header says how far appends have got. Without it, any row that has room may have been
+// given to a program, so none is given out again.
+std::uint64_t RestoredTable::least_length(const ff_restore_part& part) const {
+  if (header_) return header_->rows;
+  const NpyHeader& saved = saved_header_.value();
+  const std::uint64_t room = info().size_bytes - std::min(info().size_bytes, first_byte_);
+  const bool takes_appends = first_byte_ == kBlockBytes && info().first_block_bytes == kBlockBytes;
+  const bool ends_with_rows = saved_end_ - saved_first_byte_ == saved.rows * saved.row_bytes;
+  const std::uint64_t known = std::min(part.least_rows * row_bytes_, room);
+  return (takes_appends || ends_with_rows ? room : known) / saved.row_bytes;
 }
 
 void RestoredTable::refuse(std::string_view why) const {
@@ -92,16 +99,15 @@ void RestoredTable::describe_rows(const ff_restore_part& part) {
   if (saved.rows > (saved_end_ - saved_first_byte_) / saved.row_bytes) {
     refuse("the snapshot is shorter than its header says");
   }
-  const std::uint64_t room = info().size_bytes - std::min(info().size_bytes, first_byte_);
-  const std::uint64_t known = part.least_rows * row_bytes_;
-  length_ = std::max(saved.rows, header_ ? header_->rows : std::min(known, room) / saved.row_bytes);
+  length_ = std::max(saved.rows, least_length(part));
   // The snapshot's spare room may hold the rows of an append that had not ended.
   saved_end_ = first_byte_ + (length_ > saved.rows ? saved.rows * saved.row_bytes
                                                    : saved_end_ - saved_first_byte_);
   if (header_ && header_->rows >= length_) return;
   if (saved.rewritten(length_, first_byte_).empty())
     refuse("its header has no room for that length");
-  if (header_ && header_->has_claims()) refuse("it is shorter, and an append to it has not ended");
+  if (header_ && header_->has_claims(info().full_id()))
+    refuse("it is shorter, and an append to it has not ended");
 }
 
 ff_step RestoredTable::step_for(int rule) const {
@@ -137,6 +143,18 @@ void RestoredTable::add_state(std::string_view rule, ff_region* state, bool is_s
   if (!fits) refuse(fmt::format("the state for {} was made for other rows", rule));
 }
 
+// An appender may not have brought back a writable snapshot's spare room.
+void RestoredTable::require_whole_snapshot() const {
+  const std::uint64_t end = saved_header_ && saved_info().sealed_epoch == 0
+                                ? saved_first_byte_ + saved_header_->rows * saved_header_->row_bytes
+                                : UINT64_MAX;
+  require_ok(probe(saved_, end, Probing::kEachExtent));
+  for (const auto& [rule, state] : states_) {
+    if (state.saved != nullptr && end == UINT64_MAX)
+      require_ok(probe(*state.saved, end, Probing::kEachExtent));
+  }
+}
+
 // Spare room that only the snapshot has is not needed.
 void RestoredTable::make_room() {
   const std::uint64_t room = info().size_bytes;
@@ -167,13 +185,18 @@ void RestoredTable::make_room() {
   }
 }
 
-void RestoredTable::write_head() {
-  if (info().size_bytes == 0) return;
+bool RestoredTable::touch() {
+  if (info().size_bytes == 0) return true;
   const std::uint64_t start = 0;
   const std::byte zero{};
   const ff_status status = ff_scatter_add(&table_, &start, 1, 1, &zero, FF_INT8);
-  if (by_key_ || !needs_whole_write(status)) require_ok(status);
-  if (status == FF_OK && (header_ || !saved_header_)) return lengthen();
+  if (by_key_ || !is_loss(status)) require_ok(status);
+  return status == FF_OK;
+}
+
+void RestoredTable::write_head() {
+  if (rebuilding_) return rebuilding_->begin();
+  if (touch() && (header_ || !saved_header_)) return lengthen();
   const ByteLayout layout = info().layout();
   const std::uint64_t blocks = saved_header_ ? layout.blocks_for(first_byte_) : 1;
   const std::uint64_t end = std::min(layout.start_of(blocks), info().size_bytes);
@@ -191,12 +214,12 @@ void RestoredTable::lengthen() {
   while (saved_header_ && header_ && header_->rows < length_) {
     const std::string wanted = header_->rewritten(length_, first_byte_);
     const std::size_t length = std::min(first_byte_, std::uint64_t{info().first_block_bytes} / 2);
-    if (header_->has_claims() || wanted.empty() ||
+    if (header_->has_claims(info().full_id()) || wanted.empty() ||
         wanted.substr(length) != header_->text.substr(length)) {
       refuse("it is shorter, and its header can't be changed now");
     }
     require_ok(ff_compare_swap(&table_, 0, length, header_->text.data(), wanted.data()));
-    require_ok(read_header(table_, header_));
+    require_ok(read_npy_header(table_, header_));
   }
 }
 
@@ -246,7 +269,8 @@ bool RestoredTable::copy_some() {
   if (left_.empty()) return false;
   BlockSpan& span = left_.front();
   const std::uint64_t end = std::min(span.end, (span.begin / kBlocksAtOnce + 1) * kBlocksAtOnce);
-  copy_blocks({std::exchange(span.begin, end), end});
+  copy_blocks({span.begin, end});
+  span.begin = end;
   if (span.begin == span.end) left_.pop_front();
   return true;
 }
@@ -283,7 +307,7 @@ void RestoredTable::copy_bytes(std::uint64_t begin, std::uint64_t end) const {
 void RestoredTable::copy_blocks(BlockSpan blocks) const {
   const ByteLayout layout = info().layout();
   const std::uint64_t begin =
-      std::max(layout.start_of(blocks.begin), saved_header_ ? first_byte_ : 0);
+      std::max(layout.start_of(blocks.begin), saved_header_ || rebuilding_ ? first_byte_ : 0);
   const std::uint64_t end = std::min(layout.start_of(blocks.end), info().size_bytes);
   const std::uint64_t rows_begin = std::max(begin, first_byte_);
   if (states_.empty() || end <= rows_begin) return copy_bytes(begin, end);
@@ -345,7 +369,7 @@ void RestoredTable::write_by_step(const State& state, Rows rows, Bytes values) c
   try {
     return step();
   } catch (const Error& error) {
-    if (!needs_whole_write(error.status())) throw;
+    if (!is_loss(error.status())) throw;
   }
   // No step is taken on a lost row, so its state must be back first.
   write_lost_states(state, rows, states);
@@ -371,12 +395,13 @@ void RestoredTable::write_lost_states(const State& state, Rows rows, Bytes state
   region.layout().for_each_part(begin, states.size(), write_if_lost);
 }
 
-void RestoredTable::write_counts() const {
+void RestoredTable::finish() const {
   for (const auto& [rule, state] : states_) {
     std::array<std::byte, kBlockBytes> block{};
     if (state.saved != nullptr) require_ok(ff_read(state.saved, 0, block.data()));
     require_ok(ff_write(state.own, 0, block.data()));
   }
+  if (rebuilding_) rebuilding_->end();
 }
 
 }  // namespace ff

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "client/cut_calls.h"
+#include "client/keyed/rebuilding.h"
 #include "client/keyed/restoring.h"
 #include "client/npy_header.h"
 #include "fairfetch/snapshots.h"
@@ -13,22 +14,34 @@
 
 namespace ff {
 
+// Later, the caller may have other rights, and other blocks may be lost.
+enum class RestoreTime : std::uint8_t { kNow, kLater };
+
 class RestoredTable {
  public:
   // It changes nothing, and throws unless the two fit. Both are described to their ends.
-  explicit RestoredTable(const ff_restore_part& part);
+  RestoredTable(const ff_restore_part& part, RestoreTime time);
+
+  // For a table that was given by name. True if nothing tells that its open handles expect such
+  // rows as the snapshot's, since blocks are lost.
+  static bool needs_replacing(const ff_restore_part& part);
 
   // They stay open as long as this lasts.
   void add_state(std::string_view rule, ff_region* state, bool is_saved);
+  // Throws if a shard has lost some of the snapshot.
+  void require_whole_snapshot() const;
   // Makes the table and its states as large as they must be. It changes no row.
   void make_room();
-  // The first write, which makes the restore a call under way: see server/open_calls.h.
+  // A write that changes nothing, but makes the restore a call under way: see server/open_calls.h.
+  // False if the first block is lost.
+  bool touch();
+  // This and the rest can be repeated after a failure.
   void write_head();
   // Gives the servers what they can do, and keeps the rest.
   void divide(SnapshotCall& call, std::size_t shard_count);
   // Once they have done it. Takes a few MB, and gives false if nothing was left.
   bool copy_some();
-  void write_counts() const;
+  void finish() const;
 
   [[nodiscard]] const std::string& name() const { return table_.handle->name; }
   // Those of the states that `make_room` has made too.
@@ -49,6 +62,8 @@ class RestoredTable {
   [[nodiscard]] const RegionInfo& info() const { return table_.handle->info(); }
   [[nodiscard]] const RegionInfo& saved_info() const { return saved_.handle->info(); }
   [[noreturn]] void refuse(std::string_view why) const;
+  void read_headers(const ff_restore_part& part);
+  [[nodiscard]] std::uint64_t least_length(const ff_restore_part& part) const;
   void describe_rows(const ff_restore_part& part);
   [[nodiscard]] ff_step step_for(int rule) const;
   void lengthen();
@@ -74,7 +89,8 @@ class RestoredTable {
   std::uint64_t row_bytes_ = 0;
   std::uint64_t element_bytes_ = 0;
   RestoredStates states_;
-  std::optional<keyed::Restoring> by_key_;  // It then writes all the rows.
+  std::optional<keyed::Restoring> by_key_;       // It then writes all the rows.
+  std::optional<keyed::Rebuilding> rebuilding_;  // Its index then goes back with its rows.
   OwnedRegions made_states_;
   std::deque<BlockSpan> left_;
 };

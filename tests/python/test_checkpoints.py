@@ -18,6 +18,7 @@ from fairfetch._tables.row_steps import Method, Step, Terms, take
 from harness import FAIRFETCH, attempt, local_cluster, output, pause, wait_for
 from mounts import mounted
 from test_disks import lose_every_server
+from test_restores import half_way, interrupt, stop_a_restore_half_way
 
 pytestmark = pytest.mark.timed
 SHAPE = 20_000, 16
@@ -25,7 +26,7 @@ WRITES = {
     "set": lambda table, row: table.__setitem__(row, 6),
     "add": lambda table, row: table.add([row], np.ones((1, SHAPE[1]))),
     "step": lambda table, row: take(
-        [Step(table, np.array([row]), np.ones((1, SHAPE[1])), Terms(Method.SGD))]
+        [Step(table, np.array([row]), np.ones((1, SHAPE[1])), Terms(Method.SGD, 1))]
     ),
 }
 
@@ -120,8 +121,9 @@ def test_a_file_that_is_added_to_a_checkpoint_is_kept_and_brings_no_older_one_ba
         fill(job, tables, value)
         output(FAIRFETCH, "checkpoint", "run", "a")
     job.store("run/checkpoint-000002/dense", np.arange(5))
-    assert "move the others out" in attempt(FAIRFETCH, "restore", "run").stderr
-    assert values_in(tables) == [3]
+    fill(job, tables, 4)
+    output(FAIRFETCH, "restore", "run")
+    assert values_in(tables) == [3] and not names_in(job, "dense")
     output(FAIRFETCH, "checkpoint", "run", "a", "--keep", 1)
     assert {name[:6] for name in names_in(job, "run/checkpoint-")} == {"000002", "000003"}
     assert len(job.table("run/checkpoint-000002/dense")) == 5
@@ -131,15 +133,23 @@ def test_none_is_taken_until_a_restore_that_stopped_has_been_repeated(job):
     tables = store(job, "model/a", "model/b")
     checkpoint = "checkpoint", "run", "model", "--keep", 1
     output(FAIRFETCH, *checkpoint)
-    fill(job, tables, 2)
+    stop_a_restore_half_way(job, "model/a")
     job.delete("model/b")
-    job.store("model/b/in the way", np.arange(5))
-    assert "half-way" in attempt(FAIRFETCH, "restore", "run").stderr
     assert "a restore has not ended" in attempt(FAIRFETCH, *checkpoint).stderr
-    job.delete("model/b/in the way")
     output(FAIRFETCH, "restore", "run")
     assert values_in([tables[0], job.table("model/b")]) == [1]
     output(FAIRFETCH, *checkpoint)
+
+
+def test_a_table_that_cannot_be_made_leaves_the_others_as_they_are(job):
+    tables = store(job, "a", "b")
+    output(FAIRFETCH, "checkpoint", "run", "a", "b")
+    fill(job, tables, 2)
+    job.delete("b")
+    job.store("b/in the way", np.arange(5))
+    assert "is a folder" in attempt(FAIRFETCH, "restore", "run").stderr
+    assert values_in(tables[:1]) == [2]
+    output(FAIRFETCH, "checkpoint", "other", "a")
 
 
 def test_a_restore_that_is_refused_holds_no_checkpoint_up(job):
@@ -154,26 +164,14 @@ def test_a_restore_that_is_refused_holds_no_checkpoint_up(job):
 def test_none_is_taken_after_a_programs_restore_has_stopped(job):
     tables = store(job, "a", "b")
     output(FAIRFETCH, "checkpoint", "run", "a", "b")
-    (lost,) = job.snapshot({"lost": tables[1]}, writable=True)
-    lose_every_server()
-    output(FAIRFETCH, "restore", "run")
     saved = job.table("run/checkpoint-000001/a")
-    lost.region.write(0, saved.region.read(0))
     fill(job, tables, 2)
-    with pytest.raises(fairfetch.Error, match="half-way"):
-        job.restore({tables[0]: saved, tables[1]: lost})
+    (later,) = job.snapshot({"later": tables[1]}, writable=True)
+    with half_way(lambda: tables[0][-1, 0] == 1, interrupt), pytest.raises(KeyboardInterrupt):
+        job.restore({tables[0]: saved, tables[1]: later})
     attempt(FAIRFETCH, "checkpoint", "run", "a", "b")
     output(FAIRFETCH, "restore", "run")
     assert len(values_in(tables)) == 1
-
-
-def stop_a_restore_half_way(job, name):
-    """The table's rows go back, but another table can't be made."""
-    (saved,) = job.snapshot({"saved": job.store("source", np.zeros(SHAPE, "i8"))})
-    job.store("missing/in the way", np.arange(5))
-    with pytest.raises(fairfetch.Error, match="half-way"):
-        job.restore({name: saved, "missing": saved})
-    return saved
 
 
 @pytest.mark.parametrize("restorer", ["owner", "guest"])
@@ -286,7 +284,8 @@ def test_a_power_cut_in_training_loses_only_what_came_after_the_last(job):
 
         def has_gone_on():
             with contextlib.suppress(fairfetch.Error):
-                return -1 in [job.table(x.name)[0, 0] for x in job.entries("run/") if x.size_bytes]
+                names = [each.name for each in job.entries("run/") if each.name.endswith("/a")]
+                return -1 in [job.table(name)[0, 0] for name in names]
 
         wait_for(has_gone_on)
     assert process.returncode == 0
@@ -299,14 +298,26 @@ def test_a_restore_from_a_snapshot_that_is_lost_in_part_says_so_and_can_be_repea
     (unsaved,) = job.snapshot({"unsaved": tables[1]}, writable=True)
     lose_every_server()
     unsaved.region.write(0, saved[1].region.read(0))
+    with pytest.raises(fairfetch.Error, match="^(?!.*half-way).*lost"):
+        job.restore({tables[0]: saved[0], tables[1]: unsaved})
+    blocks = [*range(0, unsaved.region.blocks, 32), unsaved.region.blocks - 1]
+    unsaved.region.write(blocks, saved[1].region.read(blocks))  # Now no extent seems lost.
     with pytest.raises(fairfetch.Error, match="half-way.*lost"):
         job.restore({tables[0]: saved[0], tables[1]: unsaved})
     job.restore({"a": saved[0], "b": saved[1]})
     assert values_in(tables) == [1]
 
 
+def require_the_row_to_stay(job, table, row, write):
+    """It was appended after the checkpoint."""
+    assert not table[row].any() and values_in([job.table("a")[:row]]) == [1]
+    write(table, row)
+    assert job.table("a").append(np.zeros((1, SHAPE[1]))).start > row
+    assert job.table("a")[row].all()
+
+
 @pytest.mark.parametrize("writes_while_lost", [False, True])
-def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job, writes_while_lost):
+def test_a_table_that_was_lost_does_not_shrink(job, writes_while_lost):
     (table,) = store(job, "a")
     output(FAIRFETCH, "checkpoint", "run", "a")
     (row,) = table.append(np.ones((1, SHAPE[1])))
@@ -315,9 +326,7 @@ def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job, writes_while
     if writes_while_lost:
         table[:table.region.block_bytes // (SHAPE[1] * table.dtype.itemsize)] = 6  # One block.
     output(FAIRFETCH, "restore", "run")
-    with pytest.raises(IndexError, match=f"only {row} rows"):
-        table[row] = 7
-    assert len(job.table("a")) == len(table) == row
+    require_the_row_to_stay(job, table, row, WRITES["set"])
 
 
 def pages_with(block, pid, memory):
@@ -348,7 +357,7 @@ def damage_every_copy(block):
 
 
 @pytest.mark.parametrize("write", WRITES)
-def test_a_handle_that_knew_a_damaged_table_longer_loses_no_write(write):
+def test_a_table_whose_header_was_damaged_does_not_shrink(write):
     with local_cluster("--capacity", "256M"), fairfetch.Job(timeout_ms=60_000) as job:
         table = job.store("a", np.ones(SHAPE), writable=True)
         output(FAIRFETCH, "checkpoint", "run", "a")
@@ -361,6 +370,4 @@ def test_a_handle_that_knew_a_damaged_table_longer_loses_no_write(write):
         assert damage.value.status == fairfetch.Status.CORRUPT
         WRITES[write](table, 0)
         output(FAIRFETCH, "restore", "run", "--node", 1)
-        with pytest.raises(IndexError, match=f"only {row} rows"):
-            WRITES[write](table, row)
-        assert len(job.table("a")) == len(table) == row
+        require_the_row_to_stay(job, table, row, WRITES[write])

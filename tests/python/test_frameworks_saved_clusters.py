@@ -89,3 +89,24 @@ def test_a_saved_keyed_table_keeps_its_ids_and_goes_back_to_its_checkpoint():
         assert table[12345][:2].tolist() == [0.008876975625753403, 0.001931685139425099]
         output(FAIRFETCH, "restore", "run")
         assert table.keys().tolist() == [-5, 3] and table[3] == AFTER_ONE_STEP
+
+
+@pytest.mark.parametrize("folder", ["run", "top"])
+def test_a_checkpoint_that_has_no_list_comes_back_after_a_power_cut(folder):
+    """Release 0.8.0 took `run` of `model`, and `top` of "/", in place of the snapshot."""
+    with saved_cluster("7-checkpoints", power_cut=True) as job:
+        output(FAIRFETCH, "restore", folder)
+        for name in "model/table", "model/keyed":
+            assert job.table(name)[3] == AFTER_ONE_STEP
+            step(job.table(name), 4)
+            assert job.table(name)[3] == AFTER_TWO_STEPS
+
+
+def test_what_the_eighth_release_left_unclear_or_half_restored_spoils_nothing():
+    """`unclear` is of "/default/emb", which was then deleted. The restore of `halted` failed."""
+    with saved_cluster("7-checkpoints") as job:
+        assert "now means another" in attempt(FAIRFETCH, "restore", "unclear").stderr
+        assert (job.table("emb")[:] == 1).all()
+        assert "has not ended" in attempt(FAIRFETCH, "checkpoint", "new", "halted").stderr
+        job.restore({"halted": job.table("saved")})
+        output(FAIRFETCH, "checkpoint", "new", "halted")

@@ -1,3 +1,4 @@
+import contextlib
 import os
 import shutil
 import signal
@@ -6,11 +7,14 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
+from harness import (
+    FAIRFETCH, attempt, first, has_a_block_waiting, local_cluster, output, pause, wait_for,
+)
 from numpy.testing import assert_array_equal
 from test_disks import lose_every_server
 from test_keyed import FORK, random_ids
 from test_restored_tables import sockets
+from test_restores import half_way, interrupt
 
 import fairfetch
 
@@ -169,25 +173,77 @@ def test_handles_that_outlast_a_restore_from_a_backup_use_no_row_of_another_id(t
                 assert len(table) == 9000
 
 
-@pytest.mark.parametrize("way", ["command", "call"])
+@pytest.mark.parametrize("way", ["command", "name", "handle"])
 def test_a_checkpoint_brings_a_table_back_after_a_power_cut(way):
-    kept, later = random_ids(40_000).reshape(2, -1)
+    kept, later, last = random_ids(60_000).reshape(3, -1)
     with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as job:
-        table = job.keyed_table("t", 16, scale=0)
-        table[kept] = 1
+        other = fairfetch.Job(node=1, timeout_ms=60_000)
+        table, served = job.keyed_table("t", 16), other.table("t")
+        table[kept], initial = 1, table[later]
         output(FAIRFETCH, "checkpoint", "run", "t")
         table[later] = 2
+        assert (served[later] == 2).all()  # It remembers their rows.
         lose_every_server()
-        (name,) = (each.name for each in job.entries("run/") if each.name.endswith("/t"))
-        with pytest.raises(fairfetch.Error, match="restore it by name"):
-            job.restore({table: job.table(name)})
+        saved = job.table("run/checkpoint-000001/t")
         if way == "command":
             output(FAIRFETCH, "restore", "run")
         else:
-            job.restore({"t": job.table(name)})
-        with pytest.raises(fairfetch.Error):
-            table[later]
-        table = job.keyed_table("t", 16)
-        assert len(table) == len(kept) and (table[kept] == 1).all() and not table[later].any()
+            job.restore({"t" if way == "name" else table: saved})
+        assert len(table) == len(kept)
+        job.table("t")[last] = 1
+        for each in served, table:
+            assert_array_equal(each[later], initial)
+            assert (each[kept] == 1).all() and (each[last] == 1).all()
+        table[later] = 0
         table.add(later, 1)
         assert (table[table.keys()] == 1).all()
+
+
+def test_nothing_is_read_from_an_index_that_is_half_back():
+    ids = random_ids(20_000)
+    with local_cluster(servers=3), fairfetch.Job(timeout_ms=60_000) as job:
+        table = job.keyed_table("t", 16)
+        table[ids] = 1
+        (saved,) = job.snapshot({"saved": table})
+        job.sync()
+        lose_every_server()
+
+        def has_rows():
+            with contextlib.suppress(fairfetch.Error):
+                return table.region.read(range(saved.region.blocks)) is not None
+
+        with half_way(has_rows, interrupt), pytest.raises(KeyboardInterrupt):
+            job.restore({table: saved})
+        with pytest.raises(fairfetch.Error, match="its restore has not ended"):
+            table[ids]
+        job.restore({table: saved})
+        assert (table[ids] == 1).all()
+
+
+def test_a_restore_through_the_node_outlasts_its_agent():
+    ids = random_ids(200_000)
+    with local_cluster(), fairfetch.Job(timeout_ms=60_000) as job:
+        table = job.keyed_table("t", 16)
+        table[ids] = 1
+        (saved,) = job.snapshot({"saved": table})
+        table[ids] = 2
+        watched = fairfetch.Job(node=1, timeout_ms=60_000).table("t")
+
+        def crash_during_a_write():
+            """The write can't end while a server is stopped."""
+            def crash():
+                wait_for(lambda: has_a_block_waiting(server))
+                os.kill(first("agent"), signal.SIGKILL)
+                os.kill(server, signal.SIGCONT)
+                attempt(FAIRFETCH, "cluster", "stop", "agent", 0)  # Waits until it has ended.
+                output(FAIRFETCH, "cluster", "start", "agent", 0)
+
+            pause(server)
+            crashes.append(thread.submit(crash))
+
+        server, crashes = first("server"), []
+        with ThreadPoolExecutor(1) as thread:
+            with half_way(lambda: (watched[ids[::100]] == 1).any(), crash_during_a_write):
+                job.restore({table: saved})
+        crashes[0].result()
+        assert (watched[ids] == 1).all()

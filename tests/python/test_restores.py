@@ -1,11 +1,15 @@
 """job.restore, beside NumPy arrays that take the same writes."""
 
+import contextlib
 import itertools
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import fairfetch
 import numpy as np
 import pytest
+from fairfetch._core.abi import lib
+from fairfetch._tables.table_header import Claim
 from harness import FAIRFETCH, output
 
 NUMBERS = itertools.count()
@@ -17,7 +21,7 @@ def new_name():
 
 @pytest.fixture
 def job():
-    with fairfetch.Job() as attached:
+    with fairfetch.Job(timeout_ms=60_000) as attached:
         yield attached
         attached.delete_many(each.name for each in attached.regions() if each.name[0] != ".")
 
@@ -30,6 +34,38 @@ def other():
 
 def snapshot(job, table, **options):
     return job.snapshot({new_name(): table}, **options)[0]
+
+
+@contextlib.contextmanager
+def half_way(has_begun, meanwhile):
+    """The next restore calls `meanwhile` once, after the first of its steps that has written."""
+    advance = lib.ff_restore_advance
+
+    def watched(restoring):
+        status = advance(restoring)
+        if has_begun():
+            lib.ff_restore_advance = advance
+            meanwhile()
+        return status
+
+    lib.ff_restore_advance = watched
+    try:
+        yield
+    finally:
+        lib.ff_restore_advance = advance
+
+
+def interrupt():
+    raise KeyboardInterrupt
+
+
+def stop_a_restore_half_way(job, name):
+    """Gives the snapshot, which has zeros. The table must have none, and more than one block."""
+    table = job.table(name)
+    saved = job.store(new_name(), np.zeros(table.shape, table.dtype), writable=True)
+    with half_way(lambda: not table[0].any(), interrupt), pytest.raises(KeyboardInterrupt):
+        job.restore({name: saved})
+    return saved
 
 
 def padded(rows, length):
@@ -136,6 +172,11 @@ def test_a_snapshot_that_has_been_in_a_file_fits(job, tmp_path):
 def test_a_refusal_changes_no_table(job, other):
     table, second = (job.store(name, np.ones((100, 4), "f4"), writable=True) for name in "ab")
     saved, wide = snapshot(job, table), job.store("wide", np.ones((100, 5), "f4"))
+    bare = fairfetch.Table(job.create("saved-bare", table.nbytes), "f4", 4)
+    job.create("bare", table.nbytes)
+    edges = np.arange(9), np.arange(9), np.ones(9, "f4")
+    graph = fairfetch.Graph.from_edges(job, "graph", [edges], progress=False)
+    weights = job.store("weights", graph.weights[:], writable=True)
     table[:] = 2
     for pair, kind, words in [
         ({second: wide}, ValueError, "other rows"),
@@ -143,6 +184,12 @@ def test_a_refusal_changes_no_table(job, other):
         ({wide: wide}, fairfetch.Error, "be a snapshot"),
         ({job.store("sealed", table[:]): saved}, fairfetch.Error, "sealed"),
         ({"a": saved}, fairfetch.Error, "twice"),
+        ({"wide/within": saved}, fairfetch.Error, "folder"),
+        ({"c": saved, "c/d": wide}, fairfetch.Error, "folder"),
+        ({"b": bare}, fairfetch.Error, "only one of them is a .npy"),
+        ({"bare": saved}, fairfetch.Error, "only one of them is a .npy"),
+        ({weights: graph.weights}, fairfetch.Error, "more than those rows"),
+        ({"c": graph.weights}, fairfetch.Error, "more than those rows"),
         ({other.table("b"): saved}, ValueError, "another job"),
         ({second: "wide"}, TypeError, "Table"),
     ]:
@@ -152,7 +199,7 @@ def test_a_refusal_changes_no_table(job, other):
     with pytest.raises(TypeError, match="dict"):
         job.restore([table])
     job.restore({})
-    assert (table[:] == 2).all()
+    assert (snapshot(job, table)[:] == 2).all()
 
 
 def test_a_snapshot_has_all_of_a_restore_or_nothing(job, other):
@@ -177,3 +224,81 @@ def test_a_snapshot_has_all_of_a_restore_or_nothing(job, other):
     finally:
         done.set()
         thread.join()
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+def test_a_table_that_is_made_from_a_file_takes_writes(job, tmp_path, keyed):
+    ids = np.arange(1000)
+    table = job.keyed_table("first", 24) if keyed else job.empty("first", (1000, 24), "f4")
+    table[ids] = 1
+    output(FAIRFETCH, "get", snapshot(job, table).region.name, tmp_path / "file")
+    output(FAIRFETCH, "put", "file", tmp_path / "file", "--seal")
+    job.restore({"second": job.table("file")})
+    job.table("second").add(ids, 1)
+    assert (job.table("second")[ids] == 2).all()
+
+
+def test_handles_follow_a_table_that_takes_no_appends_to_its_new_length(job, other, tmp_path):
+    np.save(tmp_path / "short.npy", np.zeros(300))
+    output(FAIRFETCH, "put", "short", tmp_path / "short.npy")
+    table, idle, stale = job.table("short"), other.table("short"), job.table("short")
+    job.restore({table: job.store("long", np.arange(4000.0))})
+    assert idle[-1] == 3999 and len(snapshot(job, stale)) == 4000
+    assert np.array_equal(table[:], np.arange(4000))
+
+
+def test_bare_rows_get_the_length_of_their_snapshot(job):
+    short, long = (fairfetch.Table(job.create(str(n), 8 * n), "i8") for n in (300, 4000))
+    long[:] = np.arange(4000)
+    job.restore({short: long})
+    assert np.array_equal(short[:], np.arange(4000))
+
+
+def test_the_append_that_a_copy_has_inherited_holds_no_restore_up(job):
+    table = job.store("log", np.ones(10), writable=True)
+    text, header = table._appends.read()
+    claimed = header._replace(claims={7: Claim(10, 11, 100)})
+    table.region.compare_swap(0, text, claimed.text().ljust(len(text)))
+    copy = snapshot(job, table, writable=True)
+    job.restore({copy: job.store("long", np.arange(20.0))})
+    assert np.array_equal(copy[:], np.arange(20))
+
+
+def test_no_snapshot_is_taken_until_a_restore_that_stopped_has_been_repeated(job, other):
+    table = job.store("a", np.ones(3 << 20), writable=True)
+    saved = stop_a_restore_half_way(job, "a")
+    assert table[-1] == 1
+    with pytest.raises(fairfetch.Error, match="a restore has not ended"):
+        other.snapshot({"copy": other.table("a")})
+    other.restore({"a": other.table(saved.region.name)})
+    assert not snapshot(job, table)[:].any()
+
+
+def test_a_restore_writes_nothing_while_an_earlier_one_may_go_on(job, other):
+    table = job.store("a", np.ones(3 << 20), writable=True)
+    first = job.store("first", np.zeros(len(table)), writable=True)
+    second = other.store("second", np.full(len(table), 2.0))
+
+    def give_the_second_its_chance():
+        turns, advance = iter(range(100)), lib.ff_restore_advance
+
+        def counted(restoring):
+            return interrupt() if next(turns, None) is None else advance(restoring)
+
+        lib.ff_restore_advance = counted
+        with pytest.raises(KeyboardInterrupt):
+            other.restore({"a": second})
+        lib.ff_restore_advance = advance
+        assert 2 not in table[:]
+
+    with half_way(lambda: table[0] == 0, give_the_second_its_chance):
+        job.restore({table: first})
+    assert not snapshot(job, table)[:].any()
+
+
+def test_restores_that_begin_together_all_succeed_and_one_comes_last(job):
+    table = job.store("a", np.zeros(200_000), writable=True)
+    saved = [job.store(new_name(), np.full(len(table), float(value))) for value in range(1, 5)]
+    with ThreadPoolExecutor(len(saved)) as threads:
+        list(threads.map(lambda each: job.restore({table: each}), saved))
+    assert len(np.unique(snapshot(job, table)[:])) == 1

@@ -244,3 +244,28 @@ def test_it_has_the_size_of_its_moment(job, monkeypatch):
         thread.submit(table.__setitem__, 0, 1).result()
         job.snapshot({"copy": table})
     assert job.table("copy", "f8")[:].all()
+
+
+def test_no_signal_leaves_a_step_open(job):
+    table, is_armed = job.store("table", np.zeros(4), writable=True), []
+
+    def interrupt(*_):
+        if is_armed:
+            is_armed.clear()
+            raise KeyboardInterrupt
+
+    handler = signal.signal(signal.SIGALRM, interrupt)
+    try:
+        signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
+        for _ in range(500):
+            try:
+                is_armed.append(True)
+                while True:
+                    with job.step():
+                        pass
+            except KeyboardInterrupt:
+                pass
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, handler)
+    job.snapshot({"copy": table})  # It is refused within a step.

@@ -195,13 +195,22 @@ if TYPE_CHECKING:
         def __init__(self, free: Optional[int], parent: object) -> None: ...
         def place(self) -> int: ...
 
+    class Step:
+        """See step.cpp."""
+
+        def __init__(self, *arguments: object) -> None: ...
+        def __enter__(self) -> None: ...
+        def __exit__(self, *exception: object) -> None: ...
+        def begin(self) -> None: ...
+        def end(self) -> None: ...
+
     def prepare_fork(jobs: object) -> None: ...  # See forks.cpp.
     def await_child() -> None: ...
     def answer_parent() -> None: ...
 
 else:
     _rows = load_native("_rows")
-    Rows, Owner = _rows.Rows, _rows.Owner
+    Rows, Owner, Step = _rows.Rows, _rows.Owner, _rows.Step
     prepare_fork, await_child = _rows.prepare_fork, _rows.await_child
     answer_parent = _rows.answer_parent
 
@@ -255,9 +264,6 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_restore_start": (c_int, c_void_p, c_size_t, c_void_p),
     "ff_restore_advance": (c_int, c_void_p),
     "ff_restore_free": (None, c_void_p),
-    "ff_restore_finish": (c_int, c_void_p, c_size_t),
-    "ff_begin_step": (c_int, c_void_p),
-    "ff_end_step": (c_int, c_void_p),
     "ff_close": (None, c_void_p),
     "ff_describe": (None, c_void_p, c_void_p),
     "ff_read_batch": (c_int, c_void_p, c_char_p, c_size_t, c_void_p),

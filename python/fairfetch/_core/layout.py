@@ -49,6 +49,7 @@ class Layout(NamedTuple):
     by_column: bool = False
     torn_rows: bool = False  # Its user accepts that rows which span blocks are not written whole.
     grows: bool = False  # It is all of a .npy file, whose header may come to give more rows.
+    may_be_lengthened: bool = False  # It is such a file, but only a restore can add rows.
 
     @property
     def row_bytes(self) -> int:

@@ -1,72 +1,68 @@
 """Gives writable tables the rows of their snapshots again, in place."""
 
-import contextlib
 import ctypes
 from collections.abc import Mapping
 from typing import TYPE_CHECKING, Optional, Union
 
-from fairfetch._core.abi import Error, Handle, Rows, Status, check, lib
-from fairfetch._tables.snapshots import PENDING, snapshot, step_of
-from fairfetch.keyed import KeyedTable, is_beyond_restoring
+from fairfetch._core.abi import Handle, Rows, check, lib, text
+from fairfetch._tables.snapshots import PENDING
+from fairfetch.keyed import KeyedTable
 
 if TYPE_CHECKING:
     from fairfetch.job import Job
-    from fairfetch.region import Region
     from fairfetch.table import Table
 
 Restores = Mapping[Union["Table", str], "Table"]
 
 
-class _Part(ctypes.Structure):
-    """ff_restore_part."""
+class _Request(ctypes.Structure):
+    """ff_restore_request."""
 
-    _fields_ = [(name, ctypes.c_void_p) for name in ("region", "saved")] + [
-        (name, ctypes.c_uint64) for name in ("first_byte", "row_bytes", "element_bytes", "rows")
+    _fields_ = [
+        *((name, ctypes.c_void_p) for name in ("region", "saved")),
+        *((name, ctypes.c_uint64) for name in ("first_byte", "row_bytes", "element_bytes", "rows")),
+        ("name", ctypes.c_char_p),
+        ("saved_first_byte", ctypes.c_uint64),
     ]
 
 
 def restore(job: "Job", tables: Restores) -> None:
     if not isinstance(tables, Mapping):
         raise TypeError("give a dict that has each table with the snapshot to go back to")
-    for table, saved in tables.items():
+    pairs = list(tables.items())
+    for table, saved in pairs:
         _check_pair(job, table, saved)
-    handles: list[Handle] = []  # So that no other thread can free one meanwhile.
-    parts: list[_Part] = []
-    missing: dict[str, Table] = {}
-    replaces = False
-    with contextlib.ExitStack() as opened:
-        for table, saved in tables.items():
-            if not isinstance(table, str):
-                region = table.region
-                rows = table._offset, table._row_bytes, table.dtype.itemsize, table._rows
-            elif (found := _open(job, table)) is not None:
-                region = opened.enter_context(found)
-                if is_beyond_restoring(region, saved):
-                    missing[table], replaces = saved, True
-                    continue
-                sizes = saved._row_bytes, saved.dtype.itemsize
-                rows = (0, 0, 0, 0) if saved._offset else (0, *sizes, 0)
-            else:
-                missing[table] = saved
-                continue
-            handles += region._handle, saved.region._handle
-            parts.append(_Part(handles[-2].address, handles[-1].address, *rows))
-        if not parts:
-            return _make(job, missing, replaces)
-        described = (_Part * len(parts))(*parts)
-        _run(job, described)
-        try:
-            _make(job, missing, replaces)
-            check(lib.ff_restore_finish(described, len(parts)))
-        except Error as error:
-            is_late = error.status in (Status.TIMEOUT, Status.UNAVAILABLE)
-            message = f"the restore stopped half-way, and must be repeated: {error}"
-            raise Error(Status.WRITE_UNKNOWN if is_late else error.status, message) from error
+    # So that no other thread can free one meanwhile.
+    handles = [each.region._handle for pair in pairs for each in pair if not isinstance(each, str)]
+    if not handles:
+        return
+    requests = (_Request * len(pairs))(*(_request(*pair) for pair in pairs))
+    restoring: Optional[Handle] = Handle(lib.ff_restore_free, job._handle)
+    assert restoring is not None
+    try:
+        status = int(lib.ff_restore_start(requests, len(requests), restoring.out())) or PENDING
+        while status == PENDING:  # Ctrl-C is raised here.
+            status = int(lib.ff_restore_advance(restoring))
+        check(status)
+    finally:
+        restoring = None  # It ends now, though an exception may refer to this frame.
+    for table, saved in pairs:
+        if not isinstance(table, (str, KeyedTable)) and table._offset == 0:
+            if len(saved) > len(table) and table.region.holds(len(saved) * table._row_bytes):
+                table._grow_to(len(saved))  # Bare rows have no header to say so.
 
 
-def _make(job: "Job", tables: Mapping[str, "Table"], replaces: bool) -> None:
-    for made in snapshot(job, tables, writable=True, replace=replaces):
-        made.region.close()
+def _request(table: Union["Table", str], saved: "Table") -> _Request:
+    request = _Request(saved=saved.region._handle.address, saved_first_byte=saved._offset)
+    if isinstance(table, str):
+        request.name = text(table)
+        if saved._offset == 0:
+            request.row_bytes, request.element_bytes = saved._row_bytes, saved.dtype.itemsize
+    else:
+        request.region, request.rows = table.region._handle.address, max(table._rows, 0)
+        request.first_byte, request.row_bytes = table._offset, table._row_bytes
+        request.element_bytes = table.dtype.itemsize
+    return request
 
 
 def _check_pair(job: "Job", table: Union["Table", str], saved: "Table") -> None:
@@ -84,25 +80,3 @@ def _check_pair(job: "Job", table: Union["Table", str], saved: "Table") -> None:
         raise ValueError(f"can't restore {table!r} from {saved!r}: only one has keys")
     if (table._offset == 0) != (saved._offset == 0):
         raise ValueError(f"can't restore {table!r} from {saved!r}: only one is a .npy file")
-
-
-def _open(job: "Job", name: str) -> Optional["Region"]:
-    try:
-        return job.open(name)
-    except Error as error:
-        if error.status != Status.NOT_FOUND:
-            raise
-        return None
-
-
-def _run(job: "Job", parts: "ctypes.Array[_Part]") -> None:
-    restoring: Optional[Handle] = Handle(lib.ff_restore_free, job._handle)
-    assert restoring is not None
-    check(lib.ff_restore_start(parts, len(parts), restoring.out()))
-    with step_of(job._handle):
-        try:
-            while (status := int(lib.ff_restore_advance(restoring))) == PENDING:
-                pass  # Ctrl-C is raised here.
-            check(status)
-        finally:
-            restoring = None  # It ends now, though an exception may refer to this frame.

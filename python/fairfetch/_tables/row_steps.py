@@ -188,6 +188,7 @@ def _in_pieces(table: Any, ids: Ids, changes: NDArray[Any]) -> Step:
     ends = region.block_bytes, region.first_block_bytes - layout.offset
     count = 1 if has_whole_rows(table) else layout.row_bytes // math.gcd(layout.row_bytes, *ends)
     shape = layout.shape[0] * count, layout.shape[1] // count
-    pieces = Table._laid_out(region, layout._replace(shape=shape, grows=False))
+    fixed = layout._replace(shape=shape, grows=False, may_be_lengthened=False)
+    pieces = Table._laid_out(region, fixed)
     numbers = (ids[:, None] * count + np.arange(count)).ravel()
     return Step(pieces, numbers, -changes.reshape(-1, shape[1]), Terms(Method.SGD, 1.0))

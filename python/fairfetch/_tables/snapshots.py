@@ -1,11 +1,10 @@
 """Copies of tables that are made at the servers, and the steps that such a copy never divides."""
 
-import contextlib
 import ctypes
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import TYPE_CHECKING, Optional
 
-from fairfetch._core.abi import BLOCK_SIZE, Handle, Rows, check, lib, text
+from fairfetch._core.abi import BLOCK_SIZE, Handle, Rows, Step, check, lib, text
 from fairfetch._tables.spare_room import despite_lost_room
 
 if TYPE_CHECKING:
@@ -80,31 +79,21 @@ def _require_whole_rows(table: "Table") -> None:
 def _open_copy(table: "Table", region: "Region") -> "Table":
     """Only its own header has the length that a table had at that moment, and lets it grow."""
     layout = table._layout
-    if layout.offset == BLOCK_SIZE and (layout.grows or region.kind != "sealed"):
-        cut = (layout.dtype, layout.shape[1:]) if layout.grows and layout.row_bytes else (None, ())
+    is_all = layout.grows or layout.may_be_lengthened
+    if is_all or (layout.offset == BLOCK_SIZE and region.kind != "sealed"):
+        cut = (layout.dtype, layout.shape[1:]) if is_all and layout.row_bytes else (None, ())
         whole = type(table)(region, *cut, torn_rows=layout.torn_rows)
-        if layout.grows or whole.shape == table.shape:
+        if is_all or whole.shape == table.shape:
             return whole
     return table._laid_out(region, layout)
 
 
-@contextlib.contextmanager
-def step_of(job: object) -> Iterator[None]:
-    """Takes the job's handle."""
-    check(lib.ff_begin_step(job))
-    try:
-        yield
-    except BaseException:
-        lib.ff_end_step(job)
-        raise
-    check(lib.ff_end_step(job))
+def step_of(*jobs: Handle, begins: bool = True) -> Step:
+    """Ctrl-C can't leave it open, provided that a `with` statement enters it directly."""
+    return Step(check, jobs, tuple(job.address for job in jobs), begins)
 
 
-@contextlib.contextmanager
-def one_step(tables: Iterable["Table"]) -> Iterator[None]:
+def one_step(tables: Iterable["Table"], begins: bool = True) -> Step:
     """As Job.step, for the jobs of all these tables."""
     jobs = {id(job := table.region._handle.owner): job for table in tables}
-    with contextlib.ExitStack() as steps:
-        for job in jobs.values():
-            steps.enter_context(step_of(job))
-        yield
+    return step_of(*filter(None, jobs.values()), begins=begins)

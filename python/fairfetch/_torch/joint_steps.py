@@ -3,7 +3,6 @@
 A rule needs a row's whole gradient in one place, so each row has one rank that sums and stores it.
 """
 
-import contextlib
 import pickle
 from typing import Any, Iterable, NamedTuple
 
@@ -82,13 +81,15 @@ class Ranks(NamedTuple):
         No rank's part ends before all are stored, so a snapshot has all of them or none. A rank
         that wrote nothing can't say so, since others may have written.
         """
+        step = one_step(tables, begins=False)
+
         def begin_and_store() -> None:
-            step.enter_context(one_step(tables))
+            step.begin()
             store_own()
 
-        with contextlib.ExitStack() as step:
+        with step:
             self._together(begin_and_store)
-            self._together(step.close)  # It fails in a rank whose node was out of touch meanwhile.
+            self._together(step.end)  # It fails in a rank whose node was out of touch meanwhile.
 
     def _together(self, write: Write) -> None:
         try:

@@ -46,7 +46,7 @@ void spare_ids(Numbering::Parts& parts, SparedIds& spared) {
   }
 }
 
-// It reads again if the numbers may have been those from before a restore from a backup.
+// It reads again if the numbers may have been those from before a restore.
 template <typename Read>
 auto read_by_number(std::span<const ff_rows> parts, absl::FunctionRef<Need(std::size_t)> need_of,
                     const Read& read) {
@@ -54,7 +54,8 @@ auto read_by_number(std::span<const ff_rows> parts, absl::FunctionRef<Need(std::
     Numbering numbering(parts, need_of);
     numbering.complete();
     const auto status = read(numbering);
-    if (numbering.still_holds()) return status;
+    if (status == FF_OK ? numbering.still_holds_after_reading() : numbering.still_holds())
+      return status;
   }
 }
 
@@ -81,7 +82,7 @@ class StartedParts {
   void finish() {
     const std::scoped_lock lock(mutex_);
     if (!numbering_) return;
-    if (numbering_->still_holds()) {
+    if (numbering_->still_holds_after_reading()) {
       numbering_->fill_missing();
     } else {
       require_ok(read_rows(parts_, nullptr));
@@ -167,7 +168,7 @@ void confirm(Numbering& used, std::span<const ff_rows> parts) try {
     return std::equal(left.ids, left.ids + left.count, right.ids);
   };
   if (!std::ranges::equal(used.parts(), again.parts(), are_same)) {
-    fail(FF_WRITE_UNKNOWN, "the cluster was restored from a backup meanwhile");
+    fail(FF_WRITE_UNKNOWN, "the table, or the whole cluster, was restored meanwhile");
   }
 } catch (const std::exception& error) {
   fail_surely(FF_WRITE_UNKNOWN,

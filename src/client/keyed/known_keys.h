@@ -1,5 +1,6 @@
-// The rows of the keys that a process has met. A key keeps its row, so nothing here can be stale,
-// and anything may be forgotten. No thread ever waits, so a fork may come at any time.
+// The rows of the keys that a process has met. A key keeps its row within one generation, so
+// nothing here is stale, and anything may be forgotten. No thread ever waits, so a fork may come at
+// any time.
 #pragma once
 
 #include "base/memory_map.h"

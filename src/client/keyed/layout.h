@@ -1,6 +1,7 @@
 // How a keyed table lies in its one region: a header, and then blocks of rows, of buckets and of
 // the directory, in the order in which they were needed. Those are counted from after the header.
-// Nothing ever moves, and a key keeps its row for good, so a process may remember it.
+// Nothing ever moves, and a key keeps its row for as long as the header's generation lasts, so a
+// process may remember it.
 //
 // The index is an extendible hash table. Bucket n, at depth d, has the keys whose hashes end with
 // the d bits of n. A split gives those whose next bit is set to a new bucket, n + 2^d.
@@ -63,13 +64,15 @@ struct Space {
 
 struct Header {
   static constexpr std::array kMagic{'\x93', 'F', 'F', 'K', 'E', 'Y', 'S', '1'};
+  static constexpr std::uint64_t kBeingRebuilt = UINT64_MAX;
 
   std::array<char, 8> magic = kMagic;
   ff_keyed_rows rows{};
   std::uint64_t salt = 0;  // Random, so that no set of keys is bad for every table.
   // A table that keeps its optimizer's states in its blocks has less room there for rows.
   std::uint64_t block_bytes = 0;
-  std::uint64_t era = 0;  // A new random number after keys have been forgotten.
+  std::uint64_t era = 0;         // A new random number after keys have been forgotten.
+  std::uint64_t generation = 0;  // The same after lost blocks have come back: see rebuilding.h.
 
   [[nodiscard]] std::size_t row_bytes() const { return rows.columns * sizeof(float); }
   [[nodiscard]] bool is_sound() const;

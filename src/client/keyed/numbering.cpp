@@ -59,23 +59,32 @@ void Numbering::recall() {
 // key's row has the right value, so reads need no era.
 void Numbering::read_eras() {
   std::vector<TableAccess> reads;
-  std::vector<std::uint64_t> eras;
+  std::vector<std::array<std::uint64_t, 2>> eras;  // Each with the generation.
+  static_assert(offsetof(Header, generation) == offsetof(Header, era) + sizeof(std::uint64_t));
   for (const Keyed& each : keyed_) {
     if (each.need == Need::kValues) continue;
     eras.resize(keyed_.size());
-    std::uint64_t& era = eras[reads.size()];
+    auto& era = eras[reads.size()];
     reads.push_back({each.table, {Access::kRead, {offsetof(Header, era)}, sizeof era, &era}});
   }
   if (!reads.empty()) perform(reads);
+  for (std::size_t at = 0; at < reads.size(); ++at) reads[at].table->note_generation(eras[at][1]);
   for (std::size_t next = 0; Keyed & each : keyed_) {
     each.knowledge = each.need == Need::kValues ? &each.table->knowledge()
-                                                : &each.table->knowledge_in(eras[next++]);
+                                                : &each.table->knowledge_in(eras[next++][0]);
   }
 }
 
 bool Numbering::still_holds() const {
   return std::ranges::all_of(
       keyed_, [](const Keyed& each) { return each.table->is_present(*each.knowledge); });
+}
+
+bool Numbering::still_holds_after_reading() const {
+  absl::InlinedVector<Table*, 2> tables;
+  for (const Keyed& each : keyed_) tables.push_back(each.table);
+  read_generations(tables);
+  return still_holds();
 }
 
 bool Numbering::still_holds_for_writes() {

@@ -28,7 +28,9 @@ class Numbering {
   void complete();
   // False if a restore may have come since the numbers were found.
   [[nodiscard]] bool still_holds() const;
-  // The same, but it also sees a restore that has only forgotten keys.
+  // The same, but it also sees a restore that has brought back lost blocks.
+  [[nodiscard]] bool still_holds_after_reading() const;
+  // And one that has only forgotten keys.
   [[nodiscard]] bool still_holds_for_writes();
 
   [[nodiscard]] const Parts& parts() const { return parts_; }

@@ -10,22 +10,6 @@
 namespace ff::keyed {
 namespace {
 
-bool has_lost_blocks(ff_region& region) {
-  constexpr std::uint64_t kBlocksAtOnce = 16384;
-  const RegionHandle& handle = *region.handle;
-  require_ok(ff_refresh_to(&region, UINT64_MAX));
-  std::vector<std::uint64_t> starts;
-  std::vector<std::byte> bytes(kBlocksAtOnce);
-  for (std::uint64_t block = 0, end = handle.blocks; block < end; starts.clear()) {
-    while (block < end && starts.size() < kBlocksAtOnce)
-      starts.push_back(handle.layout.start_of(block++));
-    const ff_status status = ff_gather(&region, starts.data(), starts.size(), 1, bytes.data());
-    if (status == FF_DATA_LOST || status == FF_CORRUPT) return true;
-    require_ok(status);
-  }
-  return false;
-}
-
 // A lost header says nothing.
 bool looks_keyed(ff_region& table) try {
   return table.keyed || read_header(table).has_value();
@@ -36,17 +20,10 @@ bool looks_keyed(ff_region& table) try {
 
 }  // namespace
 
-bool is_beyond_restoring(ff_region& table, ff_region& saved) {
-  return read_header(saved) && has_lost_blocks(table);
-}
-
 std::optional<Restoring> Restoring::of(ff_region& table, ff_region& saved) {
   const auto refuse = [&](ff_status status, std::string_view why) {
     fail(status, "can't restore '{}' from '{}': {}", table.handle->name, saved.handle->name, why);
   };
-  if (is_beyond_restoring(table, saved)) {
-    refuse(FF_DATA_LOST, "a keyed table that has lost blocks must be replaced: restore it by name");
-  }
   const bool is_keyed = read_header(saved).has_value();
   if (looks_keyed(table) != is_keyed) refuse(FF_INVALID, "only one of them is a keyed table");
   if (!is_keyed) return std::nullopt;

@@ -8,9 +8,6 @@
 
 namespace ff::keyed {
 
-// Whether the snapshot is keyed and the table has lost blocks, so that it can only be replaced.
-bool is_beyond_restoring(ff_region& table, ff_region& saved);
-
 class Restoring {
  public:
   using States = RestoredStates;

@@ -1,6 +1,7 @@
 #include "client/keyed/table.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/inlined_vector.h>
 
 #include "client/c_api_rows.h"
 #include "client/forks.h"
@@ -60,22 +61,32 @@ Table::Table(const ff_region& region, const Header& read)
     : numbered{region.job, region.handle},
       header(read),
       known_bytes_(bytes_for_known_keys(*region.job)) {
-  renew(read.era);
+  renew(read.era, read.generation);
 }
 
 Knowledge& Table::knowledge_in(std::uint64_t era) {
   Knowledge& present = knowledge();
-  return present.era == era ? present : renew(era);
+  return present.era == era ? present : renew(era, present.generation);
+}
+
+void Table::note_generation(std::uint64_t generation) {
+  if (generation == Header::kBeingRebuilt) {
+    fail(FF_DATA_LOST, "keyed table '{}' has lost blocks, and its restore has not ended",
+         numbered.handle->name);
+  }
+  if (const Knowledge& present = *present_; present.generation != generation)
+    renew(present.era, generation);
 }
 
 // Another thread may still be looking at the old one, so only its pages go.
-Knowledge& Table::renew(std::uint64_t era) {
+Knowledge& Table::renew(std::uint64_t era, std::uint64_t generation) {
   const ForkGuard guard;
   const RegionHandle& handle = *numbered.handle;
   Knowledge* const old = present_;
-  if (old != nullptr && is_present(*old) && old->era == era) return *old;
-  std::unique_ptr<Knowledge> made(
-      new Knowledge{handle.reopenings, era, {handle.name, header}, KnownKeys(known_bytes_)});
+  if (old != nullptr && is_present(*old) && old->era == era && old->generation == generation)
+    return *old;
+  std::unique_ptr<Knowledge> made(new Knowledge{
+      handle.reopenings, era, generation, {handle.name, header}, KnownKeys(known_bytes_)});
   present_ = all_.emplace_front(std::move(made)).get();
   if (old != nullptr) old->keys.discard();
   return *present_;
@@ -149,13 +160,32 @@ void perform(std::span<const TableAccess> due) {
   if (!writes.empty()) scatter(cursor, writes);
 }
 
+// A header is cached as any row is, so this mostly costs no round trip.
+void read_generations(std::span<Table* const> tables) {
+  std::vector<TableAccess> reads;
+  absl::InlinedVector<std::uint64_t, 4> generations(tables.size());
+  for (Table* table : tables) {
+    if (table->numbered.handle->info().sealed_epoch != 0) continue;
+    std::uint64_t& next = generations[reads.size()];
+    reads.push_back({table, {Access::kRead, {offsetof(Header, generation)}, sizeof next, &next}});
+  }
+  if (!reads.empty()) perform(reads);
+  for (std::size_t at = 0; at < reads.size(); ++at)
+    reads[at].table->note_generation(generations[at]);
+}
+
 bool run(std::vector<Running> tasks) {
-  const auto is_reopened = [](const Running& each) {
-    return each.knowledge->reopenings != each.table->numbered.handle->reopenings;
+  std::vector<Table*> tables(tasks.size());
+  std::ranges::transform(tasks, tables.begin(), &Running::table);
+  const auto is_outdated = [](const Running& each) {
+    return each.knowledge->reopenings != each.table->numbered.handle->reopenings ||
+           each.knowledge->generation != each.table->knowledge().generation;
   };
   for (bool has_more = true; has_more;) {
     const ff_status status = guarded([&] { has_more = advance_all(tasks); });
-    if (std::ranges::any_of(tasks, is_reopened)) return false;
+    if (status == FF_OK || status == FF_CORRUPT || status == FF_OUT_OF_RANGE)
+      read_generations(tables);
+    if (std::ranges::any_of(tasks, is_outdated)) return false;
     // Whether a row was made changes no value, so the call can be repeated.
     if (status == FF_WRITE_UNKNOWN) {
       fail(FF_TIMEOUT, "no row has changed, since the index could not be written: {}",

@@ -12,10 +12,11 @@ namespace ff::keyed {
 
 // What a process has learned of an index. All of it goes when a later agent opens the region, since
 // the cluster may have been restored from a backup, and when a writer finds a new era, since a key
-// that is known here is taken to be listed.
+// that is known here is taken to be listed. So it does when anyone finds a new generation.
 struct Knowledge {
   const std::uint64_t reopenings;
   const std::uint64_t era;
+  const std::uint64_t generation;
   Layout layout;
   KnownKeys keys;
 };
@@ -27,9 +28,11 @@ class Table {
   // These last as long as the table does, and are good only while `is_present` says so.
   Knowledge& knowledge() {
     Knowledge* const present = present_;
-    return is_present(*present) ? *present : renew(present->era);
+    return is_present(*present) ? *present : renew(present->era, present->generation);
   }
   Knowledge& knowledge_in(std::uint64_t era);
+  // Takes what the header has just said. It throws while the table is being rebuilt.
+  void note_generation(std::uint64_t generation);
   [[nodiscard]] bool is_present(const Knowledge& knowledge) const {
     return &knowledge == present_ && knowledge.reopenings == numbered.handle->reopenings;
   }
@@ -48,7 +51,7 @@ class Table {
   const Header header;
 
  private:
-  Knowledge& renew(std::uint64_t era);
+  Knowledge& renew(std::uint64_t era, std::uint64_t generation);
 
   const std::size_t known_bytes_;
   std::atomic<Knowledge*> present_ = nullptr;
@@ -76,9 +79,11 @@ struct Running {
   Task* task = nullptr;
 };
 
-// In both, all are of one job, and share their round trips. The second gives up, with false, once a
-// later agent has opened one of the tables.
+// In each, all are of one job, and share their round trips. The last gives up, with false, once a
+// later agent has opened one of the tables, or one has been rebuilt.
 void perform(std::span<const TableAccess> due);
+// What was read before this counts only if its Knowledge is still present afterwards.
+void read_generations(std::span<Table* const> tables);
 [[nodiscard]] bool run(std::vector<Running> tasks);
 
 struct Entry {

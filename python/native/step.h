@@ -1,0 +1,5 @@
+#pragma once
+
+#include "owner.h"
+
+extern PyType_Spec step_type;
