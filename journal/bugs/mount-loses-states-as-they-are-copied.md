@@ -6,9 +6,9 @@
 
 **Cause.** The mount deletes the states, makes new ones from the file and unlinks that. None of these is a replacement to the catalog, so nothing waited for the disks, or looked at what the old states were. The padded copy of the table had no time.
 
-**Fix.** A file is on disk before it replaces states, and the new states and their table are on disk before they appear. The states of a writable table can't be replaced, as they already couldn't be written. The copy takes the table's time, and the first state takes the file's.
+**Fix.** A file is on disk before it replaces states, and the new states and their table are on disk before they appear. The states of a writable table can't be replaced, as they already couldn't be written. The copy takes the table's time, and the first state takes the file's. If the table can't get its states, as for lack of room, the close or the renaming now fails, where only the mount's output said so.
 
-**Test.** The last three in tests/python/test_torch_mount_states.py.
+**Test.** The last four in tests/python/test_torch_mount_states.py.
 
 **Cost.** Copying in a trained table now waits for the disks once, or twice if it had states, even if nothing was synced: a job can't ask whether a name has been.
 

@@ -46,6 +46,7 @@ Writing:
 
   Renaming a file that another program is writing publishes what was added at its end, so that a
   rotated log keeps its lines. A new file moves to a free name unpublished. Any other gives EBUSY.
+  So does emptying or removing a file whose last reader here has missed such additions.
 
 Names and attributes:
   A folder's renaming takes along its tables, optimizer states and revocations, and this mount's
@@ -74,7 +75,8 @@ Optimizer states:
   unlinked or replaced. After the table's unlinking, it keeps its room until that file goes too.
   Those of a writable table can't be replaced. Once both files have been copied in, in either
   order, the table has its states again, on disk, and a writable snapshot of it trains on. They are
-  not read at one moment, so copy a snapshot of a table that is being trained.
+  not read at one moment, so copy a snapshot of a table that is being trained. If the table can't
+  get them, as for lack of room, both files stay, and the close or the renaming fails.
 
 Outages:
   Lookups, listings, writes, closes and renamings wait for the cluster. Ctrl-C, a signal that kills

@@ -44,7 +44,14 @@ std::shared_ptr<RegionHandle> CachedOpens::open(const std::string& name) {
   }
   let_go(outdated);
   const NameChanges::Mark since = seen.agent->leases().names.mark();
-  std::shared_ptr<RegionHandle> handle = link_.open({.verb = JobVerb::kOpen, .name = name});
+  const JobCall call{.verb = JobVerb::kOpen, .name = name};
+  std::shared_ptr<RegionHandle> handle;
+  try {
+    handle = link_.open(call);
+  } catch (const Error& error) {
+    if (error.status() != FF_LIMIT || !let_go_of_idle()) throw;
+    handle = link_.open(call);
+  }
   if (keep(name, {handle, seen.agent, since, seen.now}) && outdated.empty()) open_next(name);
   return handle;
 }
@@ -116,6 +123,18 @@ bool CachedOpens::sweep() noexcept {
   }
   let_go(ended);
   return true;
+}
+
+bool CachedOpens::let_go_of_idle() {
+  Names idle;
+  {
+    const ForkGuard guard;
+    for (auto next = names_.begin(); next != names_.end();) {
+      if (const auto each = next++; each->second.handle->users == 1) idle.insert(names_.extract(each));
+    }
+  }
+  let_go(idle);
+  return !idle.empty();
 }
 
 void CachedOpens::let_go(const Names& names) {

@@ -47,6 +47,8 @@ class CachedOpens {
   void open_next(const std::string& name) noexcept;
   // Lets go of what is outdated or idle. False once nothing is left.
   bool sweep() noexcept;
+  // Lets go of all that nobody else uses. False if there is none.
+  bool let_go_of_idle();
   void let_go(const Names& names);
 
   AgentLink& link_;

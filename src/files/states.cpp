@@ -213,13 +213,13 @@ void publish_together(std::span<const fairfetch::Region> regions) {
   publish_all(handles);
 }
 
-// The file that they come from may have been synced, and its caller deletes that next.
+// The file that they come from may have been synced, and its caller deletes that next. All are of
+// one job, so that they share one wait.
 void publish_once_on_disk(const fairfetch::Region& table,
                           std::span<const fairfetch::Region> states) {
-  std::vector<ff_region*> handles;
+  std::vector<ff_region*> handles{table.get()};
   for (const fairfetch::Region& state : states) handles.push_back(state.get());
   sync_successors(handles);
-  sync_successors(std::array{table.get()});  // It may be of another job.
   publish_together(states);
 }
 
@@ -290,7 +290,7 @@ bool adopt_states(const fairfetch::Job& job, const std::string& name,
     fail(FF_INVALID, "only a new table can take states that lie in its blocks: use put");
   if (!has_inline && footer->table.block_bytes == table.block_bytes() &&
       footer->table.first_block_bytes == table.first_block_bytes()) {
-    publish_once_on_disk(table, load_states(job, table, *footer, file));
+    publish_once_on_disk(job.open(name), load_states(job, table, *footer, file));
     return true;
   }
   if (table.info().kind != FF_REGION_SEALED) return false;

@@ -44,9 +44,11 @@ std::exception_ptr loss_of_name(const std::string& path) {
 
 }  // namespace
 
-Draft::Draft(Store& store, const Outcomes& outcomes, std::string path, Version base)
+Draft::Draft(Store& store, const Outcomes& outcomes, std::string path, Version base,
+             std::uint64_t shown_number)
     : store_(store),
       outcomes_(outcomes),
+      shown_number_(shown_number),
       size_bytes_(size_of(base)),
       version_id_(id_of(base)),
       file_id_(file_id_of(base)),
@@ -296,7 +298,7 @@ std::uint64_t Draft::claim_file_id() {
     const bool was_emptied = is_emptied_;
     take_version(claimed);
     is_emptied_ = was_emptied;
-    outcomes_.on_published(path_, file_id_);
+    outcomes_.on_published(path_, *this);
   }
   return file_id_;
 }
@@ -334,7 +336,7 @@ std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offs
   const std::size_t written =
       checked(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(begin)));
   size_bytes_ = std::max(size_bytes(), begin + written);
-  has_changed_versions_bytes_ |= begin < size_of(version_);
+  if (begin < size_of(version_)) has_changed_versions_bytes_ = true;
   note_change(author, !offset);
   return written;
 }
@@ -364,7 +366,7 @@ void Draft::resize_locked(const Author& author, std::uint64_t size_bytes) {
   extend_file(size_bytes);
   checked(ftruncate(file_.get(), static_cast<off_t>(size_bytes)));
   size_bytes_ = size_bytes;
-  has_changed_versions_bytes_ |= size_bytes < size_of(version_);
+  if (size_bytes < size_of(version_)) has_changed_versions_bytes_ = true;
   note_change(author, /*is_append=*/false);
 }
 
@@ -508,7 +510,7 @@ void Draft::count_changes_as_published() {
 
 void Draft::note_publication() {
   count_changes_as_published();
-  if (version_) outcomes_.on_published(path_, file_id_);
+  if (version_) outcomes_.on_published(path_, *this);
   written_ = {};
   is_emptied_ = false;
   room_ = {};

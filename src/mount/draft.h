@@ -33,9 +33,11 @@ struct Author {
 // One for all of a draft's openings that have the same mode, so its users count them.
 using SharedMode = std::shared_ptr<const int>;
 
+class Draft;
+
 // What becomes of drafts. They call these while they are locked.
 struct Outcomes {
-  std::function<void(const std::string& path, std::uint64_t file_id)> on_published;
+  std::function<void(const std::string& path, Draft& draft)> on_published;
   std::function<void()> on_set_aside;
 };
 
@@ -54,10 +56,14 @@ class Draft {
   };
 
   // It starts with the bytes of `base`, which is null if the name has no file.
-  Draft(Store& store, const Outcomes& outcomes, std::string path, Version base);
+  Draft(Store& store, const Outcomes& outcomes, std::string path, Version base,
+        std::uint64_t shown_number);
   ~Draft();
 
   [[nodiscard]] std::uint64_t size_bytes() const { return size_bytes_; }
+  // The inode number that programs see.
+  [[nodiscard]] std::uint64_t shown_number() const { return shown_number_; }
+  void renumber(std::uint64_t shown_number) { shown_number_ = shown_number; }
   // These two are of the base or the last publication, or 0.
   [[nodiscard]] std::uint64_t file_id() const { return file_id_; }
   [[nodiscard]] std::uint64_t version_id() const { return version_id_; }
@@ -90,7 +96,12 @@ class Draft {
   void refuse_if_lost(const void* handle);
   // Whether a close has left its changes unpublished, for an outage.
   [[nodiscard]] bool is_overdue() const { return has_tried_to_publish_; }
-  [[nodiscard]] bool is_open_to_read_and_write();
+  bool is_open_to_read_and_write();
+  bool has_writer();
+  // A reader has opened its name's latest version, and so misses any changes that it has now.
+  void note_reader() { has_hidden_changes_ = state_ == State::kChanged && has_only_additions(); }
+  // Whether the last reader has missed bytes that were added at its end. It says so only once.
+  bool take_hidden_changes() { return has_hidden_changes_.exchange(false); }
   // A lookup has led to it, perhaps a reader's.
   void note_follower() { has_followers_ = true; }
   [[nodiscard]] bool has_followers() const { return has_followers_; }
@@ -193,16 +204,20 @@ class Draft {
   void sync_versions(std::unique_lock<PatientMutex> lock);
   void note_author(const Author& author);
   bool is_open_only_to_append();
-  bool has_writer();
+  [[nodiscard]] bool has_only_additions() const {
+    return has_only_appends_ || (needs_base_ && !has_changed_versions_bytes_);
+  }
 
   Store& store_;
   const Outcomes& outcomes_;
+  std::atomic<std::uint64_t> shown_number_;
   std::atomic<std::uint64_t> size_bytes_;
   std::atomic<std::uint64_t> version_id_;
   std::atomic<std::uint64_t> file_id_;
   std::atomic<State> state_ = State::kPublished;
   std::atomic<std::uint64_t> claim_id_ = 0;
   std::atomic<bool> has_followers_ = false;
+  std::atomic<bool> has_hidden_changes_ = false;
   // Its bytes can be published under this name only while the base is there.
   std::atomic<bool> needs_base_ = false;
   std::atomic<Nanos> modified_at_ = kNever;  // As a program has set it, if any has.
@@ -219,7 +234,7 @@ class Draft {
   bool is_set_aside_ = false;
   // Since the last publication:
   std::atomic<bool> has_only_appends_ = true;
-  bool has_changed_versions_bytes_ = false;
+  std::atomic<bool> has_changed_versions_bytes_ = false;
   bool has_lost_name_ = false;  // Since it was last published.
   std::atomic<bool> has_tried_to_publish_ = false;
   bool is_in_doubt_ = false;  // The room may have taken the name.

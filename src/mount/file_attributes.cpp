@@ -13,8 +13,8 @@ namespace {
 constexpr std::size_t kNamesPerCall = 300;
 constexpr std::size_t kMostComparedNames = 10'000;
 
-// Numbers begin at random, so that one tells a descriptor from those of other filesystems. They lie
-// above those of drafts, and stay exact in programs that keep them as doubles.
+// Numbers begin at random, so that one tells a descriptor from those of other filesystems. They
+// stay exact in programs that keep them as doubles.
 std::uint64_t random_number() {
   std::random_device random;
   return std::uniform_int_distribution<std::uint64_t>(1ULL << 48, 1ULL << 52)(random);
@@ -36,7 +36,7 @@ std::int64_t now_ns() {
 
 FileAttributes::FileAttributes() : last_number_(random_number()) {}
 
-FileAttributes::Stamp FileAttributes::new_stamp() { return {++last_number_, now_ns()}; }
+FileAttributes::Stamp FileAttributes::new_stamp() { return {new_number(), now_ns()}; }
 
 FileAttributes::Stamp& FileAttributes::record_of(std::uint64_t version_id) {
   return versions_.at(version_id, [&] { return new_stamp(); });

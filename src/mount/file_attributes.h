@@ -25,6 +25,10 @@ class FileAttributes {
   FileAttributes();
 
   std::uint64_t number_of(std::uint64_t version_id);
+  std::uint64_t new_number() { return ++last_number_; }
+  void set_number(std::uint64_t version_id, std::uint64_t number) {
+    record_of(version_id).number = number;
+  }
   // When it was published, unless that is not known (0), or is after it was first asked for.
   timespec time_of(std::uint64_t version_id, std::int64_t published_at);
 

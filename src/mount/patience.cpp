@@ -25,6 +25,11 @@ void refuse(int error) { throw std::system_error(error, std::generic_category())
 
 void report(std::string_view cause) { spdlog::error("{}", printable(cause)); }
 
+bool is_outage(const fairfetch::Error& error) {
+  const ff_status status = error.status();
+  return status == FF_UNAVAILABLE || status == FF_TIMEOUT || status == FF_WRITE_UNKNOWN;
+}
+
 Patience::Patience(std::function<bool()> is_given_up) {
   is_request_given_up = std::move(is_given_up);
   pauses_before_request = pauses;
@@ -64,8 +69,7 @@ void Patience::pause_for_outage() {
 }
 
 void Patience::outwait(const fairfetch::Error& error, bool is_first) {
-  const ff_status status = error.status();
-  if (status != FF_UNAVAILABLE && status != FF_TIMEOUT && status != FF_WRITE_UNKNOWN) throw error;
+  if (!is_outage(error)) throw error;
   if (is_first) report(fmt::format("a program waits, since {}", error.what()));
   pause_for_outage();
 }

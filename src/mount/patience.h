@@ -15,6 +15,8 @@ namespace ff::mount {
 // An errno says little, so the cause goes to the mount's own output.
 void report(std::string_view cause);
 
+bool is_outage(const fairfetch::Error& error);
+
 // While it lasts, this thread's waits end with EINTR once `is_given_up` says so.
 class Patience {
  public:

@@ -252,7 +252,7 @@ void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int f
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     const auto resize = [&] { file_of(info).draft->resize({&file_of(info)}, wanted->st_size); };
     info != nullptr ? for_writer(request, file_of(info), resize)
-                    : tree(request).resize(inode, wanted->st_size);
+                    : tree(request).resize(inode, wanted->st_size, caller(request));
   } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
     const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
     tree(request).set_time(inode, is_now ? std::nullopt : std::optional(as_ns(wanted->st_mtim)));
@@ -288,7 +288,7 @@ void reply_unlinked(fuse_req_t request, const std::set<InodeNumber>& inodes) {
 
 void on_unlink(fuse_req_t request, fuse_ino_t parent, const char* name) {
   refuse_unless_owner(request);
-  reply_unlinked(request, tree(request).unlink(parent, name));
+  reply_unlinked(request, tree(request).unlink(parent, name, caller(request)));
 }
 
 void on_rmdir(fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -426,7 +426,7 @@ bool may_have_changed(const fuse_file_info* info) {
 
 // The kernel reports the closing of every descriptor, also of one that a child has merely
 // inherited, or that a shell has just duplicated for `command > file`.
-bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* info) {
+bool ends_changes(fuse_req_t request, const fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   if (file.draft->share_of({&file, info->lock_owner}) == Draft::Share::kOwnWrites) return true;
   if (!may_have_changed(info)) return false;
@@ -435,7 +435,7 @@ bool ends_changes(fuse_req_t request, InodeNumber inode, const fuse_file_info* i
     tree(request).await_releases_of(file.draft);
     if (file.mode.use_count() > 1) return true;  // A like opening would pass for a duplicate.
   }
-  return !has_open(file.process, inode, *file.mode);
+  return !has_open(file.process, file.draft->shown_number(), *file.mode);
 }
 
 // A caller that can't be seen may be exiting, and then no signal would end its wait.
@@ -459,13 +459,13 @@ void publish_for_close(fuse_req_t request, const fuse_file_info* info) {
   }
 }
 
-void on_flush(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
+void on_flush(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const OpenFile& file = file_of(info);
   absl::Cleanup unlock = [&] {
     drop_locks(served(request), file,
                [&](const Lock& lock) { return lock.owner == info->lock_owner; });
   };
-  if (file.draft && ends_changes(request, inode, info)) {
+  if (file.draft && ends_changes(request, info)) {
     served(request).exits.has_let_go(caller(request)) ? file.draft->put_off()
                                                       : publish_for_close(request, info);
   } else if (file.draft) {  // The process that wrote may have exited, and so have ignored its

@@ -281,7 +281,7 @@ Sealing Store::seal(const Version& loaded, const Predecessor& predecessor,
   });
   if (outcome != Sealing::kDone) return outcome;
   if (modified_at) mount::set_time(loaded, *modified_at);
-  join_states(path, earlier);
+  if (const auto failure = join_states(path, earlier)) std::rethrow_exception(failure);
   return outcome;
 }
 
@@ -322,13 +322,13 @@ void Store::change_once(const std::function<void(const ChangeId&)>& try_once) {
   last_change_at_ = clock_now();
 }
 
-void Store::rename(const std::string& from, const std::string& to, bool replaces) {
+std::exception_ptr Store::rename(const std::string& from, const std::string& to, bool replaces) {
   save_states(from);
   const Version earlier = replaces ? open_states_of(to) : nullptr;
   if (replaces && is_states_folder(folder_above(to)))
     prepare_to_replace_states(to, open_region(from));
   rename_region(from, to, replaces);
-  join_states(to, earlier);
+  return join_states(to, earlier);
 }
 
 void Store::rename_region(const std::string& from, const std::string& to, bool replaces) {
@@ -338,7 +338,8 @@ void Store::rename_region(const std::string& from, const std::string& to, bool r
   });
 }
 
-void Store::rename_folder(const std::string& from, const std::string& to, bool replaces) {
+std::exception_ptr Store::rename_folder(const std::string& from, const std::string& to,
+                                        bool replaces) {
   if (is_states_folder(from)) {
     for (const Entry& entry : list(from)) save_states(entry.path);
   }
@@ -349,8 +350,12 @@ void Store::rename_folder(const std::string& from, const std::string& to, bool r
     if (status == FF_EXISTS && replaces) refuse(ENOTEMPTY);
     fairfetch::check(status);
   });
-  if (!is_states_folder(to)) return;
-  for (const Entry& entry : list_regions(to, Listed::kByFolder)) join_states(entry.path, nullptr);
+  std::exception_ptr failure;
+  if (!is_states_folder(to)) return failure;
+  for (const Entry& entry : list_regions(to, Listed::kByFolder)) {
+    if (auto another = join_states(entry.path, nullptr)) failure = std::move(another);
+  }
+  return failure;
 }
 
 void Store::unlink(const std::string& path) {

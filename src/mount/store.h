@@ -141,9 +141,12 @@ class Store {
                std::optional<Nanos> modified_at);
   // Publishes an empty version. Null if the name is taken.
   Version claim(const std::string& path, Room room = {});
-  void rename(const std::string& from, const std::string& to, bool replaces);
+  // These two return the error of `join_states`, which comes after the renaming.
+  [[nodiscard]] std::exception_ptr rename(const std::string& from, const std::string& to,
+                                          bool replaces);
   // It replaces only an empty folder.
-  void rename_folder(const std::string& from, const std::string& to, bool replaces);
+  [[nodiscard]] std::exception_ptr rename_folder(const std::string& from, const std::string& to,
+                                                 bool replaces);
   void remove(const std::string& path);
 
   // Has the job's cache leave so many of its bytes free, and returns how many it does. Empty in an
@@ -190,8 +193,9 @@ class Store {
   void prepare_to_replace_states(const std::string& path, const Version& file) const;
   void delete_states(const std::string& table);
   // For a region that has just got this path. `earlier` has the states of the table that it has
-  // replaced, if any. It never throws.
-  void join_states(const std::string& path, const Version& earlier);
+  // replaced, if any. It never throws, but returns the error if states that are the table's own
+  // have to stay a file, since an optimizer would then start afresh.
+  [[nodiscard]] std::exception_ptr join_states(const std::string& path, const Version& earlier);
   // False if they are not this table's. Both files keep their times.
   bool adopt(const std::string& table_path, const Version& table, const Version& file);
 

@@ -19,6 +19,10 @@ std::string table_of(const std::string& path) {
   return folder_above(folder) + path.substr(folder.size());
 }
 
+struct StatesLeftOut : std::system_error {
+  using std::system_error::system_error;
+};
+
 bool may_be_a_table(const std::string& path) {
   return !path.ends_with('/') && table_of(path).empty();
 }
@@ -110,9 +114,20 @@ void Store::prepare_to_replace_states(const std::string& path, const Version& fi
 }
 
 bool Store::adopt(const std::string& table_path, const Version& table, const Version& file) {
-  if (!file || !adopt_states(changes_, '/' + table_path, table->region(), bytes_of(file),
-                             file->info().size_bytes))
-    return false;
+  try {
+    if (!file || !adopt_states(changes_, '/' + table_path, table->region(), bytes_of(file),
+                               file->info().size_bytes))
+      return false;
+  } catch (const fairfetch::Error& error) {
+    // Another call may have brought the other file, and given them first.
+    const bool has_disk_failed = has_met_disk_failure();
+    if ((is_outage(error) && !has_disk_failed) || has_states(table_path)) throw;
+    throw StatesLeftOut(
+        error.status() == FF_FULL ? ENOSPC : EIO, std::system_category(),
+        fmt::format(
+            "'{}' and its file of states are stored, but it has not got the states, since {}",
+            table_path, error.what()));
+  }
   if (const auto time = table->modified_at()) mount::set_time(open_region(table_path), *time);
   if (const auto time = file->modified_at()) mount::set_time(open_states_of(table_path), *time);
   return true;
@@ -133,13 +148,13 @@ void Store::remove(const std::string& path) {
 }
 
 // The change that it follows has been made. If this fails, the states are still in their file.
-void Store::join_states(const std::string& path, const Version& earlier) try {
+std::exception_ptr Store::join_states(const std::string& path, const Version& earlier) try {
   const bool is_table = table_of(path).empty();
   const std::string table_path = is_table ? path : table_of(path);
   const std::string file_path = states_path(table_path);
-  if (!may_be_a_table(table_path) || file_path.size() > kMaxPathBytes) return;
+  if (!may_be_a_table(table_path) || file_path.size() > kMaxPathBytes) return nullptr;
   const Version region = open_region(file_path);
-  if (!region && !earlier) return;
+  if (!region && !earlier) return nullptr;
   if (!is_table) delete_states(table_path);  // The new file has replaced theirs.
   const bool is_spent = patiently([&] {
     const Version table = open_region(table_path);
@@ -150,8 +165,12 @@ void Store::join_states(const std::string& path, const Version& earlier) try {
            (adopt(table_path, table, earlier) && !region);
   });
   if (is_spent && region) unlink(file_path);
+  return nullptr;
+} catch (const StatesLeftOut&) {
+  return std::current_exception();
 } catch (const std::exception& error) {
   report(fmt::format("the states beside '{}' stay a file, since {}", path, error.what()));
+  return nullptr;
 }
 
 }  // namespace ff::mount

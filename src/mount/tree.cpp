@@ -4,7 +4,6 @@
 #include <fcntl.h>
 
 #include <algorithm>
-#include <random>
 
 #include "client/state_names.h"
 #include "controller/catalog.h"
@@ -23,12 +22,7 @@ using Chance = ComingWriters::Chance;
 
 bool opens_to_write(int flags) { return (flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) != 0; }
 
-// Numbers begin at random, so that one tells a descriptor from those of other filesystems.
-Tree::Tree(const ff_job_options& options) : store_(options) {
-  refer_to_folder("");
-  std::random_device random;
-  last_number_ = std::uniform_int_distribution<InodeNumber>(1U << 30, 1U << 31)(random);
-}
+Tree::Tree(const ff_job_options& options) : store_(options) { refer_to_folder(""); }
 
 Tree::Inode Tree::find(InodeNumber number) {
   const std::scoped_lock lock(mutex_);
@@ -54,7 +48,7 @@ Facts Tree::refer(const Identity& identity, const std::string& path, const Facts
   InodeNumber& number = is_twin ? unlisted : numbers_[identity];
   if (number == 0 || inodes_.at(number).second.draft.lock() != content.draft) {
     number = ++last_number_;
-    Facts made{.number = number, .shown_number = number};
+    Facts made{.number = number};
     clock_gettime(CLOCK_REALTIME, &made.time);
     if (const auto* id = std::get_if<std::uint64_t>(&identity)) {
       made.shown_number = stamps_.number_of(*id);
@@ -79,7 +73,10 @@ Facts Tree::refer(const Identity& identity, const std::string& path, const Facts
     // It may have been written at any moment. The time rests between lookups, or tar would fail.
     if (facts.kind == Facts::kShared) clock_gettime(CLOCK_REALTIME, &inode.facts.time);
   }
-  if (content.draft) inode.facts.modified_at = content.draft->modified_at();
+  if (content.draft) {
+    inode.facts.modified_at = content.draft->modified_at();
+    inode.facts.shown_number = content.draft->shown_number();
+  }
   if ((content.draft || is_twin) && !inode.facts.known_ends)
     inode.facts.known_ends = std::make_shared<KnownEnds>();
   const Version known = inode.version.lock();
@@ -214,19 +211,27 @@ std::shared_ptr<Draft> Tree::draft_of(const std::string& path) {
 
 std::shared_ptr<Draft> Tree::draft_for(const std::string& path, const OpenFile* creator,
                                        bool is_exclusive, bool only_appends) {
-  if (const auto draft = draft_of(path); draft && draft->has_followers()) await_releases_of(draft);
+  if (const auto draft = draft_of(path)) await_releases_of(draft);
   const std::scoped_lock naming(naming_);
   auto known = draft_of(path);
-  if (!is_exclusive && known && known->catch_up()) return known;
+  if (!is_exclusive && known && known->catch_up()) {
+    const bool is_idle = !known->has_changes() && !known->has_writer();
+    const std::scoped_lock lock(mutex_);
+    if (is_idle) known->renumber(stamps_.number_of(known->version_id()));
+    return known;
+  }
   const Version base = is_exclusive ? store_.claim(path) : store_.open(path);
   if (!base && is_exclusive) refuse(EEXIST);
   if (!base && creator == nullptr && !only_appends) refuse(ENOENT);
   // A copy would take the name from under those who write the region itself.
   if (base && !is_sealed(base)) refuse(EACCES);
   if (is_exclusive && known) known->displace();
-  auto draft = std::make_shared<Draft>(store_, outcomes_, path, base);
+  std::unique_lock lock(mutex_);
+  const InodeNumber shown_number = base ? stamps_.number_of(base->id()) : stamps_.new_number();
+  lock.unlock();
+  auto draft = std::make_shared<Draft>(store_, outcomes_, path, base, shown_number);
   if (is_exclusive || (!base && creator != nullptr)) draft->create({creator});
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
   if (known) earlier_drafts_[path].push_back(known);
   drafts_[path] = draft;
   return draft;
@@ -310,6 +315,7 @@ std::shared_ptr<Draft> Tree::draft_to_write(const Inode& inode, int flags, pid_t
     const std::scoped_lock lock(mutex_);
     Inode& taken = inodes_.at(inode.facts.number).second;
     taken.facts.kind = Facts::kDraft;
+    taken.facts.shown_number = draft->shown_number();
     taken.version.reset();
     taken.draft = draft;
   }
@@ -345,6 +351,7 @@ Content Tree::content_to_read(const Inode& inode, pid_t caller) {
 void Tree::finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number) {
   if (file.draft) file.mode = file.draft->open(&file, flags & kModeFlags);
   if ((flags & (O_TRUNC | O_EXCL)) == O_TRUNC) {
+    refuse_to_drop_unread_bytes(path, file.opener);
     file.draft->empty({&file});
     file.known_ends->note_opening(&file, 0);
   }
@@ -388,6 +395,7 @@ void Tree::open(InodeNumber number, int flags, OpenFile& file) {
     file.draft = draft_to_write(inode, flags, file.opener);
   } else {
     static_cast<Content&>(file) = content_to_read(inode, file.opener);
+    if (const auto draft = file.draft ? nullptr : draft_of(inode.path)) draft->note_reader();
   }
   if (file.draft) join_inode(number, flags, file);
   finish_opening(inode.path, flags, file, number);
@@ -410,7 +418,7 @@ Facts Tree::create(InodeNumber parent, const std::string& name, int flags, OpenF
 }
 
 // By name, it is published at once, since no close may follow.
-void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
+void Tree::resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller) {
   const auto in_use = use_paths_of({number});
   const Inode inode = find(number);
   auto draft = inode.draft.lock();
@@ -420,6 +428,7 @@ void Tree::resize(InodeNumber number, std::uint64_t size_bytes) {
     if (!latest || latest->id != inode.version_id) refuse(ESTALE);
     draft = draft_for(inode.path);
   }
+  if (size_bytes < draft->size_bytes()) refuse_to_drop_unread_bytes(inode.path, caller);
   size_bytes == 0 ? draft->empty({}) : draft->resize({}, size_bytes);
   draft->publish();
 }
@@ -486,11 +495,12 @@ std::uint64_t Tree::refuse_to_end_open_region(const std::string& path) {
   return latest->id;
 }
 
-std::set<InodeNumber> Tree::unlink(InodeNumber parent, const std::string& name) {
+std::set<InodeNumber> Tree::unlink(InodeNumber parent, const std::string& name, pid_t caller) {
   const auto in_use = use_paths_of({parent});
   const std::string folder = path_of_folder(parent);
   const std::string path = folder + name;
   const std::uint64_t latest_id = refuse_to_end_open_region(path);
+  refuse_to_drop_unread_bytes(path, caller);
   keep_folder(folder);
   const auto excuse = excuse_witnesses(path);
   const std::scoped_lock naming(naming_);

@@ -70,7 +70,7 @@ class Tree {
   Facts::Kind kind_of(InodeNumber number) { return find(number).facts.kind; }
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);
-  void resize(InodeNumber number, std::uint64_t size_bytes);
+  void resize(InodeNumber number, std::uint64_t size_bytes, pid_t caller);
   // Empty: now. Folders keep none.
   void set_time(InodeNumber number, std::optional<Nanos> modified_at);
   OpenFolder open_folder(InodeNumber folder);
@@ -90,7 +90,7 @@ class Tree {
   void publish_earlier_appends(const OpenFile& file);
   void remove_folder(InodeNumber parent, const std::string& name);
   // These two return the inodes that lose their name, and whose facts the kernel may have kept.
-  std::set<InodeNumber> unlink(InodeNumber parent, const std::string& name);
+  std::set<InodeNumber> unlink(InodeNumber parent, const std::string& name, pid_t caller);
   std::set<InodeNumber> rename(InodeNumber parent, const std::string& name, InodeNumber new_parent,
                                const std::string& new_name, bool replaces, pid_t caller);
 
@@ -177,12 +177,15 @@ class Tree {
   // Returns the id of the latest version, or 0.
   std::uint64_t refuse_to_end_open_region(const std::string& path);
   void refuse_unless_empty(const std::string& folder);
+  // Comes before the file is emptied, unlinked or replaced.
+  void refuse_to_drop_unread_bytes(const std::string& path, pid_t caller);
   // True if the file is new, and is to take its new name unpublished.
   bool publish_before_renaming(const std::string& path, const std::string& to, pid_t caller);
   // `change` renames the region. Its drafts and its locks follow.
   std::set<InodeNumber> move_file(const std::string& from, const std::string& to,
                                   const std::function<void()>& change, std::uint64_t replaced_id);
-  void rename_folder(const std::string& from, const std::string& to, bool replaces);
+  [[nodiscard]] std::exception_ptr rename_folder(const std::string& from, const std::string& to,
+                                                 bool replaces);
   // These two are for a folder that has been renamed. The kernel keeps its inodes, such as a
   // program's working directory.
   void move_open_files(const std::string& from, const std::string& to);
@@ -191,7 +194,7 @@ class Tree {
   template <typename Key>
   FileIdentity identity_of(std::map<Key, FileIdentity::weak_type>& known, const Key& key);
   void finish_opening(const std::string& path, int flags, OpenFile& file, InodeNumber number = 0);
-  void note_publication(const std::string& path, std::uint64_t file_id);
+  void note_publication(const std::string& path, Draft& draft);
   // What has the names under which this file of the table of locks is open.
   std::vector<Found> latest_versions_of(const void* lockable);
   // The caller of these four holds the mutex.
@@ -203,8 +206,6 @@ class Tree {
   // The one that new writers join comes last.
   std::vector<std::shared_ptr<Draft>> all_drafts_of(const std::string& path);
   std::vector<std::shared_ptr<Draft>> open_drafts_of(const OpenFile& file);
-  // Whether its process has the draft open to write.
-  bool is_writer(pid_t caller, const std::shared_ptr<Draft>& draft);
   // Adds a move for each draft of the path.
   void plan_moves(const std::string& from, const std::string& to, std::vector<Draft::Move>& moves);
   // The paths of all drafts in this folder or below it.

@@ -48,10 +48,7 @@ std::vector<Child> Tree::read_folder(InodeNumber folder) {
   for (const Entry& entry : entries) {
     InodeNumber number = stamps_.number_of(entry.id);
     if (entry.is_folder()) number = shown_number_of(path + entry.path);
-    if (followed.contains(entry.path)) {
-      const auto known = numbers_.find(followed.at(entry.path).get());
-      if (known != numbers_.end()) number = inodes_.at(known->second).second.facts.shown_number;
-    }
+    if (followed.contains(entry.path)) number = followed.at(entry.path)->shown_number();
     children.push_back({entry.path.substr(0, entry.path.find('/')), entry.is_folder(), number});
   }
   return children;

@@ -23,11 +23,6 @@ void Tree::find_lockable(OpenFile& file) {
   if (id != 0) lockables_[id] = file.lockable;
 }
 
-void Tree::note_publication(const std::string& path, std::uint64_t file_id) {
-  const std::scoped_lock lock(mutex_);
-  if (const auto identity = identities_[path].lock()) lockables_[file_id] = identity->lockable;
-}
-
 std::set<InodeNumber> Tree::note_lock_on(InodeNumber number, const OpenFile& file) {
   std::set<InodeNumber> numbers;
   if (is_sealed(file.version)) numbers.insert(number);

@@ -4,6 +4,15 @@
 #include "mount/tree.h"
 
 namespace ff::mount {
+namespace {
+
+// Whether its process has the draft open to write.
+bool is_writer(pid_t caller, const std::shared_ptr<Draft>& draft) {
+  constexpr std::array kModes{O_WRONLY, O_RDWR, O_WRONLY | O_APPEND, O_RDWR | O_APPEND};
+  return std::ranges::any_of(kModes, std::bind_front(has_open, caller, draft->shown_number()));
+}
+
+}  // namespace
 
 std::vector<std::shared_ptr<Draft>> Tree::open_drafts_of(const OpenFile& file) {
   std::vector<std::shared_ptr<Draft>> drafts;
@@ -26,20 +35,17 @@ void Tree::publish_earlier_appends(const OpenFile& file) {
   }
 }
 
-bool Tree::is_writer(pid_t caller, const std::shared_ptr<Draft>& draft) {
-  std::set<InodeNumber> numbers;
-  std::unique_lock lock(mutex_);
-  for (const auto& [number, known] : inodes_) {
-    const Inode& inode = known.second;
-    const bool is_same = !inode.draft.owner_before(draft) && !draft.owner_before(inode.draft);
-    if (is_same) numbers.insert(inode.facts.shown_number);
-  }
-  lock.unlock();
-  for (const int mode : {O_WRONLY, O_RDWR, O_WRONLY | O_APPEND, O_RDWR | O_APPEND}) {
-    const auto is_open = [&](InodeNumber number) { return has_open(caller, number, mode); };
-    if (std::ranges::any_of(numbers, is_open)) return true;
-  }
-  return false;
+// SQLite stops writing once its name has another inode number than its descriptor. Any other new
+// version gets a new one, by which readers such as `tail -F` know that they must open it again.
+void Tree::note_publication(const std::string& path, Draft& draft) {
+  const bool keeps_number = draft.is_open_to_read_and_write();
+  const std::scoped_lock lock(mutex_);
+  if (const auto identity = identities_[path].lock())
+    lockables_[draft.file_id()] = identity->lockable;
+  if (!keeps_number) return;
+  stamps_.set_number(draft.version_id(), draft.shown_number());
+  if (const auto known = numbers_.find(draft.version_id()); known != numbers_.end())
+    inodes_.at(known->second).second.facts.shown_number = draft.shown_number();
 }
 
 // A program may give its file the final name before it closes it. Anybody else can't know whether
@@ -60,6 +66,20 @@ bool Tree::publish_before_renaming(const std::string& path, const std::string& t
   if (is_published || goes_unpublished) return goes_unpublished;
   throw std::system_error(EBUSY, std::system_category(),
                           "'" + path + "' is not renamed, since another program is writing it");
+}
+
+// A copy of a log lacks the lines that are not yet published, so its maker must not drop them. They
+// are published for the next copy.
+void Tree::refuse_to_drop_unread_bytes(const std::string& path, pid_t caller) {
+  const auto draft = draft_of(path);
+  if (!draft || !draft->take_hidden_changes()) return;
+  await_releases_of(draft);
+  if (!draft->has_writer() || is_writer(caller, draft)) return;
+  draft->publish_unless([](Draft::Change change) { return change != Draft::Change::kAddsToEnd; });
+  throw std::system_error(EBUSY, std::system_category(),
+                          "'" + path +
+                              "' is kept, since its last reader has missed what another "
+                              "program is adding to it: rotate a log by renaming it");
 }
 
 void Tree::sync_for_reader(const OpenFile& file, pid_t caller) {

@@ -84,7 +84,8 @@ void Tree::move_inodes(const std::string& from, const std::string& to) {
 
 // Each region is renamed, since a copy would lack its later writes, its optimizers' states and its
 // revocations. A file that is being written goes along unpublished.
-void Tree::rename_folder(const std::string& from, const std::string& to, bool replaces) {
+std::exception_ptr Tree::rename_folder(const std::string& from, const std::string& to,
+                                       bool replaces) {
   if (to.starts_with(from)) refuse(EINVAL);
   if (from.starts_with(to)) refuse(ENOTEMPTY);
   const auto cleared = moving_folders_.clear({from, to});
@@ -105,10 +106,12 @@ void Tree::rename_folder(const std::string& from, const std::string& to, bool re
   for (const std::string& path : paths_of_drafts(from)) {
     if (!all_drafts_of(path).empty()) plan_moves(path, destination_of(path), moves);
   }
-  rename_with(moves, [&] { store_.rename_folder(from, to, replaces); });
+  std::exception_ptr failure;
+  rename_with(moves, [&] { failure = store_.rename_folder(from, to, replaces); });
   move_open_files(from, to);
   move_inodes(from, to);
   coming_writers_.follow(from, to);
+  return failure;
 }
 
 std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
@@ -122,23 +125,26 @@ std::set<InodeNumber> Tree::rename(InodeNumber parent, const std::string& name,
   const bool is_unpublished = publish_before_renaming(from, to, caller);
   const bool is_file = store_.find(from).has_value();
   const std::uint64_t replaced_id = is_file && replaces ? refuse_to_end_open_region(to) : 0;
+  if (is_file && replaces) refuse_to_drop_unread_bytes(to, caller);
   if (parent != new_parent) keep_folder(folder);
   const std::array excuses{excuse_witnesses(from), excuse_witnesses(to)};
   std::set<InodeNumber> unlinked;
+  std::exception_ptr failure;
   if (is_unpublished) {
     Room trial;
     store_.reserve(trial, to, 0);  // That checks the name.
     const auto change = [&] {
-      if (store_.find(from)) store_.rename(from, to, replaces);
+      if (store_.find(from)) failure = store_.rename(from, to, replaces);
     };
     unlinked = move_file(from, to, change, replaced_id);
   } else if (is_file) {
-    const auto change = [&] { store_.rename(from, to, replaces); };
+    const auto change = [&] { failure = store_.rename(from, to, replaces); };
     unlinked = move_file(from, to, change, replaced_id);
   } else {
-    rename_folder(from + '/', to + '/', replaces);
+    failure = rename_folder(from + '/', to + '/', replaces);
   }
   for (const InodeNumber each : {parent, new_parent}) touch(each);
+  if (failure) std::rethrow_exception(failure);
   return unlinked;
 }
 

@@ -21,8 +21,9 @@ def start_writer(path):
     return writer
 
 
-def test_a_writer_that_was_killed_in_an_outage_replaces_no_later_version():
-    with local_cluster(), mounted() as (folder, _):
+def test_a_writer_that_was_killed_in_an_outage_replaces_no_later_version(tmp_path):
+    """On a local disk too, the later version would have replaced its bytes."""
+    with local_cluster(), mounted(TMPDIR=str(tmp_path)) as (folder, _):
         with start_writer(folder / "file") as writer:
             kill_all("agent")
             writer.kill()
@@ -31,6 +32,7 @@ def test_a_writer_that_was_killed_in_an_outage_replaces_no_later_version():
             job.create("file", 9, "sealed", replace=True).seal()
         start_agent(0)
         assert (folder / "file").read_bytes() == bytes(9)
+    assert [path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")] == [b"half"]
 
 
 def test_a_program_that_waits_as_it_exits_can_be_killed(tmp_path):

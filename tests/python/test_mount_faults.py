@@ -150,8 +150,12 @@ def test_files_are_found_while_the_mount_has_all_the_regions_open_that_it_may():
             for region in regions:
                 region.close()
     with mounted() as (folder, _), contextlib.ExitStack() as files:
+        for name in names[-700:]:  # Idle ones must give their handles up.
+            (folder / name).stat()
+        for name in names[:3450]:
+            files.enter_context(open(folder / name, "rb", 0))
         with pytest.raises(OSError, match="Too many open files in system"):
-            for name in names:
+            for name in names[3450:]:
                 files.enter_context(open(folder / name, "rb", 0))
         assert error_of(open, folder / "many/new", "wb") == errno.ENFILE
         assert (folder / names[-1]).stat().st_size == 0

@@ -48,9 +48,7 @@ def test_a_mapping_of_one_is_refused(here, job, mode):
     assert np.load(here / "table").tolist() == [7, 1, 2]
 
 
-@pytest.mark.timed
-@needs_shared_mappings
-def test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one(here, job, tmp_path):
+def map_without_the_privilege(here, job, place):
     job.store(f"{here.name}/table", np.arange(3), writable=True)
     script = """
         "$0" mount "$1" --local 16M &
@@ -60,8 +58,21 @@ def test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one(here, job
         kill $! && wait $!
     """
     command = unshared("--user", "--map-root-user", "--mount", "sh", "-c", script)
-    result = attempt(*command, FAIRFETCH, tmp_path, sys.executable, here.name)
+    return attempt(*command, FAIRFETCH, place, sys.executable, here.name)
+
+
+@pytest.mark.timed
+@needs_shared_mappings
+def test_a_mount_without_the_privilege_refuses_each_mapped_page_of_one(here, job, tmp_path):
+    result = map_without_the_privilege(here, job, tmp_path)
     assert result.stdout.split() == [str(128 + signal.SIGBUS)] and "map a snapshot" in result.stderr
+
+
+@pytest.mark.timed
+@needs_shared_mappings
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a backing file can fail mmap")
+def test_a_mount_without_the_privilege_refuses_a_mapping_with_an_error(here, job, tmp_path):
+    assert map_without_the_privilege(here, job, tmp_path).stdout.split() == ["1"]
 
 
 def test_one_that_was_written_has_a_new_time_and_can_be_archived(here, job, tmp_path):

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import errno
 import os
+import sqlite3
 import subprocess
 import sys
 
@@ -97,11 +98,31 @@ def test_an_append_follows_a_truncation_by_name(here):
     assert (here / "file").read_bytes() == b"onew"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a draft has an inode of its own")
 def test_a_name_and_its_writer_have_one_inode_number(here):
     (here / "file").write_bytes(b"old")
     with open(here / "file", "r+b") as file:
         assert os.path.samestat(os.fstat(file.fileno()), (here / "file").stat())
+        file.write(b"new")
+        file.flush()
+        os.close(os.dup(file.fileno()))
+        assert os.path.samestat(os.fstat(file.fileno()), (here / "file").stat())
+
+
+@pytest.mark.timed  # It syncs, which takes seconds on a patient cluster.
+def test_sqlite_commits_again_and_again_and_keeps_another_node_out_meanwhile(here, there):
+    def connect(folder):
+        return contextlib.closing(sqlite3.connect(folder / "db", timeout=0, isolation_level=None))
+
+    with connect(here) as first:
+        first.execute("create table rows (id)")
+        first.execute("insert into rows values (1)")
+        first.execute("begin immediate")
+        with connect(there) as second, pytest.raises(sqlite3.OperationalError, match="locked"):
+            second.execute("insert into rows values (9)")
+        first.execute("insert into rows values (2)")
+        first.execute("commit")
+    with connect(there) as second:
+        assert second.execute("select id from rows").fetchall() == [(1,), (2,)]
 
 
 def test_readers_follow_the_writer_of_an_exclusive_new_file(here):

@@ -150,7 +150,6 @@ def test_a_tenant_with_no_room_left_can_remove_a_trained_tables_folder(job, root
     assert not list(job.entries())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they stay a plain file")
 def test_a_copy_whose_states_lack_room_gets_them_or_fails(job, root, tmp_path):
     output(FAIRFETCH, "get", "model", tmp_path)
     files = sum(path.stat().st_size + 8192 for path in tmp_path.rglob("items"))
