@@ -11,6 +11,8 @@
 | `rsync -a` kept old bytes for good. | A time that was set by name during a rewrite went to the old version too. | It goes only to the changes. | `test_a_time_that_is_meant_for_new_bytes_is_not_given_to_the_old` |
 | `open` gave `EIO` on a busy mount. | Giving all writers one inode left a dead address in a table. | That code went with [writable mappings](../mappings-on-the-mount.md). | None, since it took a minute of load to show. |
 
+**Missed at first.** The record of sizes lost track once another opening had emptied the file and not yet written, and refused plain appends. A random trial found that: `test_appends_go_on_while_another_opening_has_emptied_the_file`.
+
 **Cost.** An asynchronous read or write returns only when it is done. Not measured.
 
 **Left.** If another writer has just changed the file's size, a write with `RWF_NOAPPEND` at exactly its former end is still appended.

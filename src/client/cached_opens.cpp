@@ -130,7 +130,8 @@ bool CachedOpens::let_go_of_idle() {
   {
     const ForkGuard guard;
     for (auto next = names_.begin(); next != names_.end();) {
-      if (const auto each = next++; each->second.handle->users == 1) idle.insert(names_.extract(each));
+      if (const auto each = next++; each->second.handle->users == 1)
+        idle.insert(names_.extract(each));
     }
   }
   let_go(idle);

@@ -34,7 +34,8 @@ class KnownEnds {
   void note_write(std::uint64_t end) {
     const std::scoped_lock lock(mutex_);
     const auto beyond = ends_.lower_bound(end);
-    if (beyond == ends_.begin()) return;
+    const auto is_before = [&](const auto& each) { return each.second < end; };
+    if (beyond == ends_.begin() && std::ranges::none_of(of_openings_, is_before)) return;
     ends_.erase(ends_.begin(), beyond);
     ends_.insert(end);
   }

@@ -177,3 +177,13 @@ def test_an_asynchronous_append_keeps_its_order(here):
             assert call(io_getevents, context, 1, 1, ctypes.create_string_buffer(32), None) == 1
         assert (here / name).read_bytes()[::1 << 20] == bytes(range(16))
     call(io_destroy, context)
+
+
+def test_appends_go_on_while_another_opening_has_emptied_the_file(here):
+    with open(here / "log", "ab", 0) as file:
+        file.write(b"a long line")
+        other = os.open(here / "log", os.O_WRONLY | os.O_TRUNC)
+        for part in b"one", b"two":
+            file.write(part)
+        os.close(other)
+    assert (here / "log").read_bytes() == b"onetwo"
