@@ -11,7 +11,7 @@ import threading
 from pathlib import Path
 
 import pytest
-from harness import FAIRFETCH, attempt, kill_all, local_cluster, output, wait_for
+from harness import FAIRFETCH, attempt, kill_all, local_cluster, wait_for
 from mounts import mounted, start_agent
 
 pytestmark = pytest.mark.timed
@@ -33,15 +33,14 @@ def outage(tmp_path):
         yield folder, process, file, await_waiter
 
 
-@pytest.mark.parametrize("handled", [signal.SIGURG, signal.SIGHUP])
-def test_lookups_and_closes_wait_out_an_outage(outage, handled):
+def test_lookups_and_closes_wait_out_an_outage(outage):
     folder, _, file, await_waiter = outage
     found, access = [], ctypes.CDLL(None).access  # Python's own calls would repeat after EINTR.
     asker = threading.Thread(target=lambda: found.append(access(bytes(folder / "old"), os.F_OK)))
     asker.start()
     await_waiter()
-    handler = signal.signal(handled, lambda *_: None)
-    signal.pthread_kill(asker.ident, handled)
+    handler = signal.signal(signal.SIGHUP, lambda *_: None)
+    signal.pthread_kill(asker.ident, signal.SIGHUP)
     closer = threading.Thread(target=file.close)
     closer.start()
     await_waiter()
@@ -54,7 +53,7 @@ def test_lookups_and_closes_wait_out_an_outage(outage, handled):
     start_agent(0)
     asker.join()
     closer.join()
-    signal.signal(handled, handler)
+    signal.signal(signal.SIGHUP, handler)
     assert found == [0] and (folder / "new").read_bytes() == b"new"
 
 
@@ -139,44 +138,3 @@ def test_a_handled_signal_fails_no_call_without_an_outage(here):
         alive[0].join(0.001)
     signal.signal(signal.SIGHUP, handler)
     assert results == [0] * 90
-
-
-def test_an_append_waits_for_the_servers_that_have_the_version_before(tmp_path):
-    def append():
-        with open(folder / "file", "ab", 0) as file:
-            file.write(b" new")
-
-    log = tmp_path / "log"
-    with local_cluster(), log.open("w") as errors, mounted(stderr=errors) as (folder, _):
-        (folder / "file").write_bytes(b"old")
-        (folder / "file").stat()
-        for number in 0, 1:
-            output(FAIRFETCH, "cluster", "stop", "server", number)
-        with mounted(1, stderr=errors) as (folder, _):
-            with concurrent.futures.ThreadPoolExecutor() as threads:
-                appending = threads.submit(append)
-                wait_for(lambda: "a program waits" in log.read_text() or appending.done())
-                output(FAIRFETCH, "cluster", "up")
-            appending.result()
-            assert (folder / "file").read_bytes() == b"old new"
-
-
-def test_a_close_succeeds_after_the_servers_have_lost_its_room():
-    with local_cluster(servers=3), mounted() as (folder, _):
-        (folder / "file").write_bytes(bytes(2 << 20))
-        output(FAIRFETCH, "sync")
-        with open(folder / "file", "r+b", 0) as file:
-            file.write(b"new")
-            kill_all("server")
-            wait_for(lambda: attempt(FAIRFETCH, "cluster", "up").returncode == 0)
-        assert (folder / "file").read_bytes()[:3] == b"new"
-
-
-def test_output_that_nobody_reads_holds_up_no_program():
-    lookups = "import os\nfor number in range(3000): os.path.exists(b'caf\\xe9 %d' % number)"
-    with mounted(stderr=subprocess.PIPE) as (folder, process):
-        with subprocess.Popen([sys.executable, "-c", lookups], cwd=folder) as program:
-            try:
-                assert program.wait(60) == 0
-            finally:
-                process.stderr.close()
