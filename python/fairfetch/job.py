@@ -433,10 +433,9 @@ class Job:
         If it fails half-way, the error says so, and it can be repeated.
 
         A state that the snapshot lacks starts afresh, and a table that is shorter than its snapshot
-        grows. A row changes together with its state, or with each in turn if it has those of
-        several rules. No write of a program that was killed before the restore arrives after it. It
-        outlasts the failure of a server or an agent, and if this program is killed, the servers
-        stop within 0.5 s.
+        grows. A row changes together with its states. No write of a program that was killed before
+        the restore arrives after it. It outlasts the failure of a server or an agent, and if this
+        program is killed, the servers stop within 0.5 s.
 
         Lost and damaged blocks come back. If the table's header was among them, it takes all its
         spare room as rows of zeros, so that no id is given out twice. If it was also given by name,

@@ -3,7 +3,6 @@
 #include <numeric>
 
 #include "client/inline_states.h"
-#include "client/scatter.h"
 #include "client/state_names.h"
 #include "client/step_terms_of.h"
 #include "client/table_reading.h"
@@ -15,6 +14,15 @@ namespace {
 
 // Whole extents, so that no block of a state has rows of two such parts.
 constexpr std::uint64_t kBlocksAtOnce = std::uint64_t{64} * kExtentBlocks;
+
+// An append makes room before it changes the header.
+bool holds_rows_of(ff_region& table, const NpyHeader& header) {
+  const auto holds = [&] {
+    return header.rows <= (table.handle->size_bytes - header.text.size()) / header.row_bytes;
+  };
+  if (!holds()) require_ok(ff_refresh_to(&table, UINT64_MAX));
+  return holds();
+}
 
 bool is_inline(const ff_region* state) {
   return state != nullptr && static_cast<bool>(state->handle->info().inline_states);
@@ -52,18 +60,22 @@ bool RestoredTable::needs_replacing(const ff_restore_part& part) {
   return is_loss(status) || keyed::is_beyond_restoring(table, *part.saved);
 }
 
-// A region's own snapshot is right whatever its first bytes have become.
+// A region's own snapshot is right whatever its first bytes have become. If it takes appends, a
+// header that has been overwritten counts as a lost one.
 void RestoredTable::read_headers(const ff_restore_part& part) {
   require_ok(read_npy_header(saved_, saved_header_));
   const bool is_related = are_related(info(), saved_info());
   const ff_status status = read_npy_header(table_, header_);
   if (!is_loss(status)) require_ok(status);
+  if (header_ && !holds_rows_of(table_, *header_)) header_.reset();
   if (status == FF_OK && !is_related && info().size_bytes != 0 &&
       header_.has_value() != saved_header_.has_value()) {
     refuse("only one of them is a .npy table");
   }
   const bool is_bare = part.row_bytes != 0 && part.first_byte == 0;
-  if (is_bare || (status == FF_OK && !header_)) saved_header_.reset();
+  const bool is_as_if_lost =
+      status != FF_OK || (is_related && saved_header_ && saved_header_->text.size() == kBlockBytes);
+  if (is_bare || (!header_ && !is_as_if_lost)) saved_header_.reset();
   if (!saved_header_) header_.reset();
 }
 
@@ -239,8 +251,16 @@ bool RestoredTable::can_servers_do_it(std::size_t shard_count) const {
           lies_like(state.saved->handle->info(), state.own->handle->info(), shard_count));
 }
 
+// Only the servers can write a block of a state that is lost or damaged.
 void RestoredTable::divide(SnapshotCall& call, std::size_t shard_count) {
-  if (by_key_) return;
+  const std::size_t before = call.restores.size();
+  if (!by_key_) divide_rows(call, shard_count);
+  if (call.restores.size() != before && call.restores.back().target_state) return;
+  for (const auto& [rule, state] : states_)
+    call.restores.push_back({.target = add_handle(call.targets, *state.own)});
+}
+
+void RestoredTable::divide_rows(SnapshotCall& call, std::size_t shard_count) {
   const ByteLayout layout = info().layout();
   const std::uint64_t first = std::max<std::uint64_t>(layout.blocks_for(first_byte_), 1);
   if (first >= info().blocks() || !can_servers_do_it(shard_count)) {
@@ -303,7 +323,6 @@ void RestoredTable::copy_bytes(std::uint64_t begin, std::uint64_t end) const {
   if (begin < end) write_at(table_, begin, saved_bytes(begin, end));
 }
 
-// Of several states, each changes together with the row in its turn.
 void RestoredTable::copy_blocks(BlockSpan blocks) const {
   const ByteLayout layout = info().layout();
   const std::uint64_t begin =
@@ -319,9 +338,7 @@ void RestoredTable::copy_blocks(BlockSpan blocks) const {
     if (!is_inline(state.own)) continue;
     write_with_inline_states(state, {layout.block_of(rows_begin), blocks.end}, rows, values);
   }
-  for (const auto& [rule, state] : states_) {
-    if (!is_inline(state.own)) write_by_step(state, rows, values);
-  }
+  if (states_.size() > 1 || !is_inline(states_.begin()->second.own)) write_by_steps(rows, values);
   copy_bytes(rows_end, end);
 }
 
@@ -344,55 +361,27 @@ void RestoredTable::write_with_inline_states(const State& state, BlockSpan block
   require_ok(ff_write_batch(&table_, numbers.data(), numbers.size(), whole.data()));
 }
 
-void RestoredTable::write_by_step(const State& state, Rows rows, Bytes values) const {
-  const Buffer states = saved_states(state, rows);
-  const std::size_t stride = state_stride(state.terms);
-  Buffer both(values.size() + states.size());
-  std::byte* next = both.data();
-  for (std::uint64_t row = 0; row < rows.count; ++row) {
-    next = std::copy_n(&values[row * row_bytes_], row_bytes_, next);
-    next = std::copy_n(&states[row * stride], stride, next);
-  }
+void RestoredTable::write_by_steps(Rows rows, Bytes values) const {
   std::vector<std::uint64_t> ids(rows.count);
   std::iota(ids.begin(), ids.end(), rows.first);
-  const RowWrite write{.region = table_.handle,
-                       .ranges = {&info(), first_byte_, row_bytes_, row_bytes_, ids},
-                       .data = both.data(),
-                       .op = PatchOp::kStep,
-                       .terms = state.terms,
-                       .state = state.own->handle->full_id};
+  const ff_rows part{&table_,
+                     first_byte_,
+                     row_bytes_,
+                     ids.data(),
+                     nullptr,
+                     ids.size(),
+                     const_cast<std::byte*>(values.data())};
   const auto step = [&] {
-    Cursor& cursor = table_.job->client.cursor();
-    cursor.follow_if_replaced();
-    scatter(cursor, {&write, 1});
+    set_rows_and_states(part, states_, [&](const State& each) { return saved_states(each, rows); });
   };
   try {
     return step();
   } catch (const Error& error) {
     if (!is_loss(error.status())) throw;
   }
-  // No step is taken on a lost row, so its state must be back first.
-  write_lost_states(state, rows, states);
+  // No step is taken on a lost row. The servers have brought its states back.
   write_at(table_, first_byte_ + rows.first * row_bytes_, values);
   step();
-}
-
-// Only in a shard that has been lost does the agent take such a write.
-void RestoredTable::write_lost_states(const State& state, Rows rows, Bytes states) const {
-  const RegionInfo& region = state.own->handle->info();
-  const auto layout = StateLayout::of(info(), first_byte_, state.terms);
-  if (!layout) return;
-  const std::uint64_t begin = layout->first_byte() + rows.first * state_stride(state.terms);
-  const auto write_if_lost = [&](std::uint64_t block, std::size_t offset, std::size_t length) {
-    std::array<std::byte, kBlockBytes> bytes{};
-    const Bytes part = std::exchange(states, states.subspan(length)).first(length);
-    const ff_status status = ff_read(state.own, block, bytes.data());
-    if (status != FF_DATA_LOST) return require_ok(status);
-    bytes = {};
-    std::ranges::copy(part, &bytes[offset]);
-    require_ok(ff_write(state.own, block, bytes.data()));
-  };
-  region.layout().for_each_part(begin, states.size(), write_if_lost);
 }
 
 void RestoredTable::finish() const {

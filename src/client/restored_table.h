@@ -68,6 +68,7 @@ class RestoredTable {
   [[nodiscard]] ff_step step_for(int rule) const;
   void lengthen();
   [[nodiscard]] bool can_servers_do_it(std::size_t shard_count) const;
+  void divide_rows(SnapshotCall& call, std::size_t shard_count);
   // For these offsets and rows of the table. What the snapshot lacks is zeros.
   [[nodiscard]] Buffer saved_bytes(std::uint64_t begin, std::uint64_t end) const;
   [[nodiscard]] Buffer saved_states(const State& state, Rows rows) const;
@@ -75,8 +76,7 @@ class RestoredTable {
   void copy_blocks(BlockSpan blocks) const;
   void write_with_inline_states(const State& state, BlockSpan blocks, Rows rows,
                                 Bytes values) const;
-  void write_by_step(const State& state, Rows rows, Bytes values) const;
-  void write_lost_states(const State& state, Rows rows, Bytes states) const;
+  void write_by_steps(Rows rows, Bytes values) const;
 
   ff_region& table_;
   ff_region& saved_;

@@ -43,10 +43,15 @@ std::vector<RegionCopy> plan_restore(std::span<const TableRestore> tables,
   using enum RestorePass::Kind;
   std::vector<RegionCopy> copies;
   for (const TableRestore& each : tables) {
-    const RegionInfo& source = region_at(sources, each.source);
     const RegionInfo& table = region_at(targets, each.target);
+    if (table.state_of != 0) {
+      require_fit(table.kind != RegionKind::kSealed && !table.grant);
+      copies.push_back({0, table, RestorePass{kUnusableBlocks, {.first = 1}}});
+      continue;
+    }
+    const RegionInfo& source = region_at(sources, each.source);
     require_pair(source, table, shard_count);
-    require_fit(table.state_of == 0 && each.blocks.saved_end <= source.blocks());
+    require_fit(each.blocks.saved_end <= source.blocks());
     RestorePass pass{kBlocks, each.blocks, source.sealed_epoch};
     if (!each.target_state) {
       copies.push_back({source.id, table, pass});

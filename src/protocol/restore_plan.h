@@ -10,7 +10,8 @@ namespace ff {
 bool lies_like(const RegionInfo& saved, const RegionInfo& region, std::size_t shard_count);
 
 // The passes, in their order. It throws unless the regions fit each other, since a program has
-// chosen them.
+// chosen them. If a target is a state by itself, its lost and damaged blocks become zeros, so that
+// the program can set them by steps.
 std::vector<RegionCopy> plan_restore(std::span<const TableRestore> tables,
                                      std::span<const RegionInfo> sources,
                                      std::span<const RegionInfo> targets, std::size_t shard_count);

@@ -7,17 +7,20 @@ while each step has built on the state that belongs to its row.
 import multiprocessing
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
-from harness import FAIRFETCH, attempt, first, output, wait_for
+from harness import FAIRFETCH, attempt, first, local_cluster, output, wait_for
 from test_disks import lose_every_server
 from test_torch_step_faults import (
     FAULTS, KINDS, NO_ANSWER, ROWS, WIDTH, Trainer, cluster, is_whole, shared_zeros, steps_to,
 )
 
 import fairfetch
+import fairfetch.torch as far
 
 __all__ = ["cluster"]
 pytestmark = pytest.mark.timed
@@ -130,3 +133,53 @@ def test_open_trainers_go_on_after_a_power_cut(is_inline, lies_elsewhere):
         trainer.step(table, np.arange(ROWS))
     assert (counts_of(trainer) == 3).all()
     job.snapshot({f"again/{name}": table for name, table in zip(KINDS, pairs)})
+
+
+def with_two_states(job, keyed):
+    """Gives the table, and a step of Adagrad on some rows."""
+    torch.set_num_threads(1)
+    table = job.keyed_table("t", WIDTH, scale=0) if keyed else job.empty("t", (ROWS, WIDTH), "f4")
+    table[np.arange(ROWS)] = 0
+    module = far.Embedding(table)
+    far.Adam(far.Embedding(table))
+    optimizer = far.Adagrad(module, lr=1)
+
+    def step(ids, gradient=1.0):
+        (gradient * module(torch.as_tensor(ids))).sum().backward()
+        optimizer.step()
+        optimizer.zero_grad()
+
+    return table, step
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+def test_no_step_stays_in_one_of_two_states_and_is_gone_from_its_row(keyed):
+    job, ids = fairfetch.Job(timeout_ms=60_000), np.arange(ROWS)
+    table, step = with_two_states(job, keyed)
+    (saved,) = job.snapshot({"saved": table})
+    for _ in range(10):
+        with ThreadPoolExecutor(1) as thread:
+            restoring = thread.submit(job.restore, {table: saved})
+            while not restoring.done():
+                step(np.unique(np.random.randint(ROWS, size=20)))
+        restoring.result()
+        counts = steps_to(table[ids], MOST_STEPS)
+        step(ids)
+        assert (steps_to(table[ids], MOST_STEPS) == counts + 1).all()
+
+
+@pytest.mark.parametrize("keyed", [False, True])
+def test_a_state_that_is_damaged_in_both_copies_comes_back(keyed):
+    with local_cluster(), fairfetch.Job(timeout_ms=60_000) as job:
+        table, step = with_two_states(job, keyed)
+        output(FAIRFETCH, "checkpoint", "run", "t")
+        step([100], gradient=3.0)
+        output(FAIRFETCH, "cluster", "down")
+        squares = np.full(WIDTH, 9, "f4").tobytes()
+        for path in Path(os.environ["FAIRFETCH_DIR"]).glob("server-*.data"):
+            assert squares in (save := path.read_bytes())
+            path.write_bytes(save.replace(squares, b"\1" + squares[1:]))
+        output(FAIRFETCH, "cluster", "up")
+        output(FAIRFETCH, "restore", "run")
+        step([100])
+        assert table[100] == pytest.approx(-1)

@@ -54,7 +54,7 @@ std::optional<Rebuilding> Rebuilding::of(ff_region& table, ff_region& saved) {
 
 void Rebuilding::write_header(std::uint64_t generation) const {
   Header header = header_;
-  header.era = fresh_seed();
+  header.era = fresh_seed() >> 1;  // A settled one.
   header.generation = generation;
   std::array<std::byte, kHeaderBytes> block{};
   std::memcpy(block.data(), &header, sizeof header);

@@ -4,7 +4,6 @@
 #include "client/keyed/calls.h"
 #include "client/keyed/forgetting.h"
 #include "client/keyed/states.h"
-#include "client/scatter.h"
 #include "protocol/state_layout.h"
 
 namespace ff::keyed {
@@ -69,32 +68,24 @@ void Restoring::copy(std::span<const Entry> entries, Numbers saved_numbers, cons
   });
 }
 
-// Of several states, each changes together with the row in its turn.
 void Restoring::write(Numbers numbers, Bytes rows, Numbers saved_numbers,
                       const States& states) const {
   Table& table = *table_.keyed;
   if (states.empty()) return write_values(table, numbers, rows);
-  const RowPart ranges = checked_part(table.part(numbers), table.part({}), /*needs_data=*/false);
-  for (const auto& [rule, state] : states) {
-    const std::size_t stride = state_stride(state.terms);
-    std::vector<std::byte> saved(numbers.size() * stride);
-    if (state.saved != nullptr)
-      read_states(*saved_, *state.saved, state.terms, saved_numbers, saved.data());
-    std::vector<std::byte> both(rows.size() + saved.size());
-    std::byte* next = both.data();
-    for (std::size_t at = 0; at < numbers.size(); ++at) {
-      next = std::copy_n(&rows[at * row_bytes()], row_bytes(), next);
-      next = std::copy_n(&saved[at * stride], stride, next);
-    }
-    const auto layout = StateLayout::of(*ranges.region, kHeaderBytes, state.terms);
+  const auto saved_states = [&](const RestoredState& state) {
     const RegionHandle& own = *state.own->handle;
+    const auto layout = StateLayout::of(table.numbered.handle->info(), kHeaderBytes, state.terms);
     if (layout && !own.info().inline_states && own.size_bytes < layout->size_bytes()) {
       require_ok(ff_grow(state.own, layout->size_bytes()));
     }
-    const RowWrite step{table_.handle,  ranges,      both.data(),
-                        PatchOp::kStep, state.terms, own.full_id};
-    scatter(begin_rows_call(&table.numbered), {&step, 1});
-  }
+    std::vector<std::byte> saved(numbers.size() * state_stride(state.terms));
+    if (state.saved != nullptr)
+      read_states(*saved_, *state.saved, state.terms, saved_numbers, saved.data());
+    return saved;
+  };
+  const ff_rows part = table.part(numbers, const_cast<std::byte*>(rows.data()));
+  std::ignore = checked_part(part, part, /*needs_data=*/true);  // It learns of the table's growth.
+  set_rows_and_states(part, states, saved_states);
 }
 
 }  // namespace ff::keyed
