@@ -20,8 +20,9 @@
  *    Those transfers share the link as rebuilding does. One that only replaces an awaited keeper
  *    puts off those of earlier seals.
  * 2. A file is synced before it gets its name, and counts as kept only once its folder has been
- *    synced. One that a server finds when it starts counts only once it has been read and checked,
- *    and the folder synced again. It is served even if that sync fails.
+ *    synced. None counts from when another program is seen to have changed the folder until that
+ *    has been listed again. One that a server finds when it starts counts only once it has been
+ *    read and checked, and the folder synced again. It is served even if that sync fails.
  * 3. Each heartbeat says up to which seal the server's disk has all that its map asks of it. `sync`
  *    returns once every keeper has said so under the current map.
  * 4. A server that is no longer a keeper deletes a file only once every keeper has said that it has

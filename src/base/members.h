@@ -46,6 +46,7 @@ auto members_of(T& value) {
   FF_TIE_IF(13, a, b, c, d, e, f, g, h, i, j, k, l, m)
   FF_TIE_IF(14, a, b, c, d, e, f, g, h, i, j, k, l, m, n)
   FF_TIE_IF(15, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o)
+  FF_TIE_IF(16, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o, p)
 #undef FF_TIE_IF
 }
 

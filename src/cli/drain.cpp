@@ -18,8 +18,9 @@ constexpr Nanos kStallTimeout = 600 * kSecond;
 // freed once other servers' disks have taken over, and the map must say so before it stops.
 bool is_drained(const Json& status, const Json& server) {
   if (server["shards_held"] != 0) return false;
-  const int together =
-      status.value("shards_on_one_host", 0) + status.value("shards_in_one_rack", 0);
+  const int together = status.value("shards_on_one_host", 0) +
+                       status.value("shards_in_one_rack", 0) -
+                       status.value("shards_left_together", 0);
   if (!server.value("heard", true)) return status["degraded_shards"] == together;
   return server.value("used_bytes", Json(0)) == 0 && server.value("disk_bytes", Json(0)) == 0 &&
          !server.value("has_needed_save", false) &&

@@ -37,10 +37,11 @@ void await_leave_to_stop(const ClusterConfig& config, const StopQuestion& questi
 constexpr const char* kOkToStopHelp = R"(
 Otherwise it gives the reason:
   - Shards in their groups are degraded, being moved or about to be. Wait.
-  - Shards would have no copy that is up. Stop fewer at once.
-  - Shards would have no server with room for their second copy, or too few
-    disks would be left for a `sync`. Add a server. With only two, writes wait
-    during each restart.
+  - Shards would have no copy that is up, or under half of the servers would be
+    up, which deletions need while a node is silent. Stop fewer at once.
+  - The others lack room for two copies of all that regions have been promised,
+    or too few sound disks would be left for a `sync`. Add a server. With only
+    two, writes wait during each restart.
   - A server's disk is failing. Fix it, or drain the server.
 
 The answer reserves nothing, so let only one operator or script stop servers at
@@ -68,7 +69,7 @@ void add_ok_to_stop(CLI::App& app) {
   command->add_option("SERVER", question->servers, "Their ids");
   command->add_option("--rack", question->rack, "All the servers of this rack");
   command->add_option("--wait", question->wait_seconds, "Wait up to so many seconds for that")
-      ->type_name("SECONDS")
+      ->option_text("SECONDS")
       ->check(CLI::Range(0.0, kLongestWait));
 }
 

@@ -129,9 +129,10 @@ The members of the JSON:
     sealed blocks, or checked their files.
   unavailable_shards: Shards with no full copy on a server that is up and that
     this controller hears. `problems` names the servers that they wait for.
-  shards_on_one_host: Degraded shards that have both copies, but on one host
-    while another is up.
+  shards_on_one_host: Shards that have both copies on one host, though the
+    cluster has another. They count as degraded while that is up.
   shards_in_one_rack: The same for a named rack.
+  shards_left_together: Those of these two whose other hosts or racks are down.
   shards_away: Shards with a copy outside their own group.
   shards_without_room: Shards that can't get or complete a second copy until
     there is room.

@@ -27,11 +27,11 @@ replacing a synced region with one gives that up, as a deletion does.
 
 The files are in server-N.sealed, and each takes at least 8 KB. Servers leave a
 twentieth of the disk free, or 1 GiB if that is less. Others keep the files of a
-disk from its first error, or a wait of 5 s, until it has caught up. A damaged
-or deleted file is written again when it is needed, or found by a check that
-reads about 8 MB a second and rests for an hour between passes. Files that are
-copied into a running server's folder are found within two seconds, and two more
-for each thousand there.
+disk from its first error, or a wait of 5 s, until it has caught up. A deleted
+file is written again at once. A damaged one is when it is needed, or found by a
+check that reads about 8 MB a second and rests for an hour between passes. Files
+that are copied into a running server's folder are found within two seconds, and
+two more for each thousand there.
 
 A sealed block reads as lost only once every server has said that it has no
 sound copy. So the read waits, and `status` names the server, while one can't

@@ -76,16 +76,16 @@ class Balancer {
   }
 
   // A drain brings no copies into one rack, or onto one host, while a server that would keep them
-  // apart may come back. That rack may have just died, and the move would then lose the shard.
+  // apart may come back or get room. That rack may have just died, and the move would then lose the
+  // shard.
   bool awaits_a_farther_server(ServerId to, ServerId from, ServerId keeper) const {
     const Domains& domains = placement_.domains();
     const int closeness = domains.closeness(to, keeper);
     if (closeness <= domains.closeness(from, keeper)) return false;
     for (std::size_t id = 0; id < servers_.size(); ++id) {
       const ServerEntry& server = servers_[id];
-      const bool may_return =
-          !server.takes_copies() && !server.forgotten && server.incarnation != 0;
-      if (may_return && !server.draining && domains.closeness(id, keeper) < closeness) return true;
+      const bool may_take_it = keeps_its_copies(server) && server.incarnation != 0;
+      if (may_take_it && domains.closeness(id, keeper) < closeness) return true;
     }
     return false;
   }

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/size.h"
 #include "controller/domains.h"
+#include "controller/needs.h"
 
 namespace ff {
 namespace {
@@ -72,6 +73,16 @@ std::uint64_t room_in_whole_shards(const ClusterMap& map, const Members& members
   return (largest + 1) * shards - 1;
 }
 
+std::optional<Need> need_against_drain(const ClusterMap& map, ServerId server,
+                                       std::uint64_t reserved_blocks) {
+  ClusterMap before{.copies = map.copies, .servers = map.servers};
+  ServerEntry& entry = before.servers[server];
+  entry.draining = false;
+  // If it is down, another drain may be waiting for it, and would then go on.
+  entry.up |= !entry.forgotten && std::ranges::any_of(before.servers, &ServerEntry::draining);
+  return find_need(before, {server}, Leave::kDrain, reserved_blocks);
+}
+
 }  // namespace
 
 std::uint64_t unevenness(std::uint64_t share, std::uint64_t blocks) {
@@ -128,28 +139,19 @@ bool can_add_second_copies(const ClusterMap& map, std::uint64_t reserved_blocks)
 void require_room_to_drain(const ClusterMap& map, ServerId server, std::uint64_t reserved_blocks) {
   if (map.servers[server].forgotten) fail(FF_NOT_FOUND, "server {} has been forgotten", server);
   if (map.copies == 1 && !map.shards.front().has_role(server)) return;
-  if (std::ranges::count_if(map.servers, stays) < 2) {
-    fail(FF_FULL, "draining server {} needs two other servers, to keep two copies", server);
-  }
-  if (const std::uint64_t room = room_for_two_copies(map.servers); room < reserved_blocks) {
-    fail(FF_FULL, "the other servers have room for {}, and the regions need {}", format_room(room),
-         format_room(reserved_blocks));
+  if (const auto need = need_against_drain(map, server, reserved_blocks);
+      need && need->kind == Need::Kind::kRoom) {
+    fail(FF_FULL, "server {} can't be drained: {}", server, need->reason);
   }
 }
 
 void require_copies_to_stay_apart(const ClusterMap& map, ServerId server) {
-  if (map.copies == 1) return;
-  ClusterMap before{.servers = map.servers};
-  ServerEntry& entry = before.servers[server];
-  entry.draining = false;
-  // If it is down, another drain may be waiting for it, and would then go on.
-  entry.up |= !entry.forgotten && std::ranges::any_of(before.servers, &ServerEntry::draining);
-  const bool ends_on_one_host = spans_hosts(before) && !spans_hosts(map);
-  if (!ends_on_one_host && (!spans_racks(before) || spans_racks(map))) return;
-  fail(FF_INVALID,
-       "draining server {} would put both copies of every shard {}, whose loss would then lose "
-       "data: add a server elsewhere, or accept that with --together",
-       server, ends_on_one_host ? "on one host" : "in one rack");
+  if (const auto need = need_against_drain(map, server, 0);
+      need && need->kind == Need::Kind::kDomains) {
+    fail(FF_INVALID,
+         "if server {} is drained, {}: add a server elsewhere, or accept that with --together",
+         server, need->reason);
+  }
 }
 
 std::vector<std::uint64_t> ServerShares::spread(std::uint64_t blocks,

@@ -1,5 +1,9 @@
 #include "controller/complaints.h"
 
+#include <fmt/ranges.h>
+
+#include "controller/forgetting.h"
+
 namespace ff {
 namespace {
 
@@ -49,13 +53,13 @@ std::size_t Complaints::count_against(ServerId server) const {
 }
 
 // Either end of a broken path may be at fault, and the one that was asked a little more likely.
-std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates, Nanos now) {
+std::vector<Complaints::Blame> Complaints::blame(const std::vector<bool>& candidates, Nanos now) {
   constexpr std::size_t kAsked = 3;
   constexpr std::size_t kAsker = 2;
   const auto counts = [&](ServerId id) { return id < candidates.size() && candidates[id]; };
   const auto all = std::ranges::count(candidates, true);
   const auto few = static_cast<std::size_t>(std::min(kFewComplaints, all / kServersPerComplaint));
-  std::vector<std::size_t> points(candidates.size());
+  std::vector<Blame> blames(candidates.size());
   std::vector<std::size_t> unproven(candidates.size());
   for (auto& [link, standing] : standing_) {
     const auto& [from, unreachable, cluster_id] = standing.complaint;
@@ -68,48 +72,112 @@ std::vector<std::size_t> Complaints::blame(const std::vector<bool>& candidates, 
     for (const ServerId id : unreachable) {
       if (!counts(id)) continue;
       standing.is_of_a_heard_server = true;
-      (is_proven ? points : unproven)[id] += kAsked;
-      if (!is_agent && is_proven) points[from] += kAsker;
+      Blame& asked = blames[id];
+      (is_proven ? asked.points : unproven[id]) += kAsked;
+      asked.since = std::min(asked.since, standing.since);
+      if (is_agent) {
+        ++asked.nodes;
+        continue;
+      }
+      asked.peers.push_back(from);
+      blames[from].misses_a_peer = true;
+      if (is_proven) blames[from].points += kAsker;
     }
   }
-  for (std::size_t id = 0; id < points.size(); ++id) {
-    if (unproven[id] > few * kAsked) points[id] += unproven[id];
+  for (std::size_t id = 0; id < blames.size(); ++id) {
+    if (unproven[id] > few * kAsked) blames[id].points += unproven[id];
   }
-  return points;
+  return blames;
+}
+
+// A few nodes' broken paths are their own trouble, and must not become everyone's. But a cut
+// between two servers stops writes on every node, and either end of it will do.
+ServerId Complaints::choose(const ClusterMap& map, const IsCandidate& is_candidate, ServerId worst,
+                            const Demand& demand, Nanos now) {
+  const auto can_leave = [&](ServerId id, Leave leave) {
+    const auto need = find_need(map, is_candidate, id, leave, demand.reserved_blocks);
+    blames_[id].need = need ? need->reason : "";
+    return !need;
+  };
+  ServerId other = worst == 0 ? 1 : 0;
+  for (ServerId id = 0; id < static_cast<ServerId>(blames_.size()); ++id) {
+    if (id != worst && blames_[id].points > blames_[other].points) other = id;
+  }
+  std::vector<bool> rest = candidates_;
+  rest[other] = false;
+  std::vector ends{worst};
+  if (blames_[other].points != 0 && blames_[worst].nodes == 0 &&
+      blame(rest, now)[worst].points == 0) {
+    // An exchange would copy both servers' shares.
+    ends.insert(map.servers[other].up ? ends.end() : ends.begin(), other);
+  }
+  for (const ServerId id : ends) {
+    if (can_leave(id, Leave::kKeptOut)) return id;
+  }
+  const Blame& blamed = blames_[worst];
+  if (blamed.peers.empty() && !blamed.misses_a_peer && 2 * blamed.nodes <= demand.nodes) {
+    return kNoServer;
+  }
+  for (const ServerId id : ends) {
+    if (can_leave(id, Leave::kUnusable)) return id;
+  }
+  return kNoServer;
 }
 
 const std::vector<ServerId>& Complaints::culprits(const ClusterMap& map,
-                                                  const std::function<bool(ServerId)>& is_candidate,
-                                                  const std::vector<ServerId>& slow, Nanos now) {
+                                                  const IsCandidate& is_candidate,
+                                                  const std::vector<ServerId>& slow,
+                                                  const Demand& demand, Nanos now) {
   std::erase_if(standing_, [&](const auto& entry) { return entry.second.until <= now; });
   culprits_.clear();
+  blames_.clear();
   if (standing_.empty() && slow.empty()) return culprits_;
-  std::vector<bool> candidates(map.servers.size());
-  for (std::size_t id = 0; id < candidates.size(); ++id) {
-    candidates[id] = is_candidate(static_cast<ServerId>(id));
+  candidates_.resize(map.servers.size());
+  for (std::size_t id = 0; id < candidates_.size(); ++id) {
+    candidates_[id] = is_candidate(static_cast<ServerId>(id));
   }
+  blames_ = blame(candidates_, now);
   // Writes need two servers.
-  if (std::ranges::count(candidates, true) <= 2) return culprits_;
+  if (std::ranges::count(candidates_, true) <= 2) return culprits_;
 
-  std::vector<std::size_t> points = blame(candidates, now);
-  for (const ServerId id : slow) ++points[id];
-  const auto rank = [&](std::size_t id) { return std::pair(points[id], !map.servers[id].up); };
-  std::size_t worst = 0;
-  for (std::size_t id = 1; id < points.size(); ++id) {
+  const auto rank = [&](std::size_t id) {
+    return std::pair(blames_[id].points + std::ranges::count(slow, id), !map.servers[id].up);
+  };
+  ServerId worst = 0;
+  for (ServerId id = 1; id < static_cast<ServerId>(blames_.size()); ++id) {
     if (rank(id) > rank(worst)) worst = id;
   }
   const auto add = [&](ServerId id) {
     const auto is_neighbour = [&](ServerId other) {
       return map.servers[other].group == map.servers[id].group;
     };
-    if ((!map.servers[id].up || now >= graces_[id].until) &&
+    if (id != kNoServer && (!map.servers[id].up || now >= graces_[id].until) &&
         std::ranges::none_of(culprits_, is_neighbour)) {
       culprits_.push_back(id);
     }
   };
-  if (points[worst] != 0) add(static_cast<ServerId>(worst));
+  if (blames_[worst].points != 0) add(choose(map, is_candidate, worst, demand, now));
   std::ranges::for_each(slow, add);
   return culprits_;
+}
+
+std::vector<std::string> Complaints::describe(const ClusterMap& map, Nanos now) const {
+  std::vector<std::string> all;
+  for (std::size_t id = 0; id < blames_.size(); ++id) {
+    const Blame& blamed = blames_[id];
+    if (blamed.since > now - kLeasesOfAFalseAlarm * timing_.lease_ns) continue;
+    std::vector<std::string> callers;
+    if (!blamed.peers.empty()) callers.push_back(name_servers(blamed.peers));
+    if (blamed.nodes != 0)
+      callers.push_back(fmt::format("{} node{}", blamed.nodes, blamed.nodes == 1 ? "" : "s"));
+    const std::string fate = !map.servers[id].up ? ", which is kept out"
+                             : blamed.need.empty()
+                                 ? ""
+                                 : ", which stays in use, since without it " + blamed.need;
+    all.push_back(fmt::format("{} can't reach server {}{}. Fix the path, or the host at either end",
+                              fmt::join(callers, " and "), id, fate));
+  }
+  return all;
 }
 
 }  // namespace ff

@@ -1,11 +1,12 @@
 // Chooses a server to keep out of the map because agents or its peers can't reach it, although this
-// controller can. It is one at most, so that no bad network card can empty the cluster.
+// controller can. It is one at most, so that no bad network card can empty the cluster, and only
+// one that the others can do without.
 #pragma once
 
 #include <array>
-#include <functional>
 #include <map>
 
+#include "controller/needs.h"
 #include "protocol/machine.h"
 
 namespace ff {
@@ -26,11 +27,16 @@ class Complaints {
 
   [[nodiscard]] std::size_t count_against(ServerId server) const;
 
+  struct Demand {
+    std::uint64_t reserved_blocks = 0;
+    std::size_t nodes = 0;  // That this controller hears.
+  };
   // Who should be kept out: the one with the most complaints, and the `slow` ones of other groups.
-  // `is_candidate` tells whether a server would be up, but for these two reasons.
-  const std::vector<ServerId>& culprits(const ClusterMap& map,
-                                        const std::function<bool(ServerId)>& is_candidate,
-                                        const std::vector<ServerId>& slow, Nanos now);
+  const std::vector<ServerId>& culprits(const ClusterMap& map, const IsCandidate& is_candidate,
+                                        const std::vector<ServerId>& slow, const Demand& demand,
+                                        Nanos now);
+  // A sentence for each server that was blamed in the last round, unless that may pass in a moment.
+  [[nodiscard]] std::vector<std::string> describe(const ClusterMap& map, Nanos now) const;
 
  private:
   struct Standing {
@@ -44,11 +50,25 @@ class Complaints {
     int doublings = 0;
   };
 
-  [[nodiscard]] std::vector<std::size_t> blame(const std::vector<bool>& candidates, Nanos now);
+  struct Blame {
+    std::size_t points = 0;
+    std::size_t nodes = 0;        // That can't reach it,
+    std::vector<ServerId> peers;  // and the servers that can't.
+    bool misses_a_peer = false;
+    Nanos since = kNever;
+    std::string need;  // Why it is not kept out, if that was weighed.
+  };
+
+  [[nodiscard]] std::vector<Blame> blame(const std::vector<bool>& candidates, Nanos now);
+  // The server to keep out so that the complaints about `worst` end, or kNoServer.
+  ServerId choose(const ClusterMap& map, const IsCandidate& is_candidate, ServerId worst,
+                  const Demand& demand, Nanos now);
 
   Timing timing_;
   std::map<LinkId, Standing> standing_;
   std::vector<Grace> graces_{kMaxServers};
+  std::vector<bool> candidates_;  // These three are of the last round.
+  std::vector<Blame> blames_;
   std::vector<ServerId> culprits_;
   std::array<Nanos, 2> false_alarms_end_at_{};  // When the last two are forgotten.
 };

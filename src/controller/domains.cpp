@@ -1,6 +1,7 @@
 #include "controller/domains.h"
 
 #include <map>
+#include <set>
 
 namespace ff {
 
@@ -19,6 +20,19 @@ Domains::Domains(const std::vector<ServerEntry>& servers) {
     racks_.push_back(server.rack.empty() ? number(lone_hosts, server.host)
                                          : number(racks, server.rack));
   }
+}
+
+int Domains::least_closeness(ServerId server) const {
+  int least = closeness(server, server);
+  for (std::size_t other = 0; other < racks_.size(); ++other) {
+    least = std::min(least, closeness(server, static_cast<ServerId>(other)));
+  }
+  return least;
+}
+
+bool Domains::has_shared_hosts() const {
+  const std::size_t hosts = std::set(hosts_.begin(), hosts_.end()).size();
+  return hosts > 1 && hosts < hosts_.size();
 }
 
 }  // namespace ff

@@ -17,6 +17,10 @@ class Domains {
   [[nodiscard]] int closeness(ServerId one, ServerId other) const {
     return (racks_[one] == racks_[other] ? 2 : 0) + (hosts_[one] == hosts_[other] ? 1 : 0);
   }
+  // Of any server to this one. A whole cluster that is in one rack or on one host fails together.
+  [[nodiscard]] int least_closeness(ServerId server) const;
+  // Whether there are several hosts, and one of them has several servers.
+  [[nodiscard]] bool has_shared_hosts() const;
 
  private:
   std::vector<std::size_t> racks_;

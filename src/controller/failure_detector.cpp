@@ -20,6 +20,7 @@ void FailureDetector::tick(Nanos now) {
   if (passed > 2 * timing_.heartbeat_ns) {
     awake_ns_ += timing_.heartbeat_ns;
     woke_ = awake_ns_;
+    woke_at_ = now;
   } else {
     awake_ns_ += passed;
   }

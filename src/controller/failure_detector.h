@@ -30,6 +30,8 @@ class FailureDetector {
   }
   // A clock that stands still while this controller does not run.
   [[nodiscard]] Nanos awake_ns() const { return awake_ns_; }
+  // When its last pause ended, by the caller's clock. 0 if there was none.
+  [[nodiscard]] Nanos woke_at() const { return woke_at_; }
   [[nodiscard]] bool is_heard(ServerId server) const;
   // Most servers are late, and there are signs that the fault is not theirs.
   [[nodiscard]] bool is_hard_of_hearing() const { return is_hard_of_hearing_; }
@@ -61,7 +63,8 @@ class FailureDetector {
   std::vector<Watch> watches_;
   std::vector<Nanos> lapses_end_at_ = std::vector<Nanos>(kMaxServers);
   Nanos last_tick_ = kNever;
-  Nanos awake_ns_ = 0;   // The clock of every time above: it stands still during a pause.
+  Nanos woke_at_ = 0;
+  Nanos awake_ns_ = 0;   // The clock of every other time: it stands still during a pause.
   Nanos woke_ = 0;       // When the last pause ended.
   Nanos last_deaf_ = 0;  // When it last heard no server at all, or was hard of hearing.
   Nanos doubt_since_ = kNever;

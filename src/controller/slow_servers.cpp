@@ -2,9 +2,6 @@
 
 #include <map>
 
-#include "controller/capacity.h"
-#include "protocol/keepers.h"
-
 namespace ff {
 namespace {
 
@@ -26,14 +23,12 @@ double growth(std::uint64_t& known, std::uint64_t present) {
   return static_cast<double>(present - std::min(std::exchange(known, present), present));
 }
 
-// Regions are admitted so that they fit after one loss, and this must be that one. A drain may have
-// used up that room. Where other groups can lend theirs, one that is out is not brought back for
-// each hiccup of a neighbour, unless that is one of its last few.
-bool can_spare(const ClusterMap& map, ServerId server,
-               const std::function<bool(ServerId)>& is_candidate, std::uint64_t reserved_blocks) {
+// Regions are admitted so that they fit after one loss, and this must be that one. Where other
+// groups can lend their room, one that is out is not brought back for each hiccup of a neighbour,
+// unless that is one of its last few.
+bool would_be_a_second_loss(const ClusterMap& map, ServerId server,
+                            const IsCandidate& is_candidate) {
   constexpr std::size_t kFewNeighbours = 3;
-  ClusterMap rest{.servers = map.servers};
-  rest.servers[server].draining = true;
   std::size_t others = 0;
   std::size_t neighbours = 0;
   bool misses_a_neighbour = false;
@@ -43,23 +38,10 @@ bool can_spare(const ClusterMap& map, ServerId server,
     others += is_candidate(id) ? 1 : 0;
     if (other.group != map.servers[server].group) continue;
     neighbours += is_candidate(id) ? 1 : 0;
-    misses_a_neighbour |= rest.servers[id].draining = !is_candidate(id);
+    misses_a_neighbour |= !is_candidate(id);
   }
-  if (misses_a_neighbour &&
-      (map.servers[server].up || others == neighbours || neighbours <= kFewNeighbours)) {
-    return false;
-  }
-  return map.copies > 1 && others >= map.copies && spans_hosts(rest) == spans_hosts(map) &&
-         spans_racks(rest) == spans_racks(map) &&
-         room_for_two_copies(rest.servers) >= reserved_blocks;
-}
-
-bool can_spare_disk(const ClusterMap& map, ServerId server) {
-  const auto is_usable = [&](const ServerEntry& other) {
-    return &other != &map.servers[server] && stays(other) && !other.disk.is_failing;
-  };
-  return std::cmp_greater_equal(std::ranges::count_if(map.servers, is_usable),
-                                Keepers(map).wanted());
+  return misses_a_neighbour &&
+         (map.servers[server].up || others == neighbours || neighbours <= kFewNeighbours);
 }
 
 }  // namespace
@@ -146,25 +128,16 @@ bool SlowServers::stands_out(const ClusterMap& map, ServerId server) const {
 }
 
 bool SlowServers::can_do_without(const ClusterMap& map, ServerId server,
-                                 const std::function<bool(ServerId)>& is_candidate,
-                                 const Needs& needs) {
-  const auto needs_it = [&](const ShardConfig& shard) {
-    const bool has_two_copies = shard.backup != kNoServer && !shard.filling;
-    return (shard.primary == server && !has_two_copies) ||
-           (shard.merging && shard.has_role(server));
-  };
-  if (std::ranges::any_of(map.shards, needs_it) ||
-      !can_spare(map, server, is_candidate, needs.reserved_blocks)) {
-    return false;
-  }
-  if (needs.is_segment_stranded || !can_spare_disk(map, server))
-    servers_[server].is_disk_needed = true;
+                                 const IsCandidate& is_candidate, const Needs& needs) {
+  if (map.copies == 1 || would_be_a_second_loss(map, server, is_candidate)) return false;
+  const auto need = find_need(map, is_candidate, server, Leave::kKeptOut, needs.reserved_blocks);
+  if (need && need->kind != Need::Kind::kDisks) return false;
+  if (need || needs.is_segment_stranded) servers_[server].is_disk_needed = true;
   return !servers_[server].is_disk_needed;
 }
 
 // The one that is out keeps its place, since an exchange would copy both servers' shares.
-std::vector<ServerId> SlowServers::culprits(const ClusterMap& map,
-                                            const std::function<bool(ServerId)>& is_candidate,
+std::vector<ServerId> SlowServers::culprits(const ClusterMap& map, const IsCandidate& is_candidate,
                                             const Needs& needs) {
   const auto rank = [&](ServerId id) {
     return std::pair(!map.servers[id].up, servers_[id].is_chosen);

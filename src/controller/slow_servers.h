@@ -3,8 +3,7 @@
 // waits for its slowest server, so one like that slows every tenant.
 #pragma once
 
-#include <functional>
-
+#include "controller/needs.h"
 #include "protocol/machine.h"
 
 namespace ff {
@@ -35,9 +34,8 @@ class SlowServers {
   // Whether it is slow while most are steady. Otherwise the fault is no one server's.
   [[nodiscard]] bool stands_out(const ClusterMap& map, ServerId server) const;
   // Those to keep out of the map: one of each group at most, and only one that is still up. The
-  // others must be able to do without their memory and disks. `is_candidate` is as in Complaints.
-  std::vector<ServerId> culprits(const ClusterMap& map,
-                                 const std::function<bool(ServerId)>& is_candidate,
+  // others must be able to do without their memory and disks.
+  std::vector<ServerId> culprits(const ClusterMap& map, const IsCandidate& is_candidate,
                                  const Needs& needs);
 
  private:
@@ -61,8 +59,8 @@ class SlowServers {
 
   [[nodiscard]] Nanos round_ns() const { return 10 * timing_.heartbeat_ns; }
   void review_loads(const ClusterMap& map);
-  bool can_do_without(const ClusterMap& map, ServerId server,
-                      const std::function<bool(ServerId)>& is_candidate, const Needs& needs);
+  bool can_do_without(const ClusterMap& map, ServerId server, const IsCandidate& is_candidate,
+                      const Needs& needs);
 
   Timing timing_;
   std::vector<Server> servers_{kMaxServers};

@@ -4,8 +4,8 @@
 
 #include <functional>
 
+#include "controller/needs.h"
 #include "controller/transitions.h"
-#include "protocol/keepers.h"
 
 namespace ff {
 namespace {
@@ -34,9 +34,14 @@ std::string describe_unrest(const Situation& now, const Concerns& concerns) {
       return fmt::format("server {} has only just joined", id);
     }
   }
-  const ClusterMap next = rebalance(map, now.holdings, now.reserved_blocks);
-  for (std::size_t id = 0; id < map.shards.size(); ++id) {
-    moving += next.shards[id] != map.shards[id] && has_part(next.shards[id], concerns) ? 1 : 0;
+  // A round that only regroups the servers, or adds shards, is followed by the moves.
+  ClusterMap next = rebalance(map, now.holdings, now.reserved_blocks);
+  if (next.epoch != map.epoch) {
+    next = rebalance(next, now.holdings, now.reserved_blocks);
+  }
+  for (std::size_t id = 0; id < next.shards.size(); ++id) {
+    const bool changes = id >= map.shards.size() || next.shards[id] != map.shards[id];
+    moving += changes && has_part(next.shards[id], concerns) ? 1 : 0;
   }
   return moving == 0 ? "" : fmt::format("{} shards are about to be moved", moving);
 }
@@ -47,11 +52,6 @@ ClusterMap without(const Situation& now, const std::set<ServerId>& servers) {
   for (const ServerId id : servers) news.up[id] = false;
   const ClusterMap first = repair(now.map, news, now.holdings, now.reserved_blocks);
   return repair(first, {}, now.holdings, now.reserved_blocks);
-}
-
-bool lacks_disks(const ClusterMap& map) {
-  const Keepers keepers(map);
-  return keepers.of(0).size() < keepers.wanted();
 }
 
 }  // namespace
@@ -72,23 +72,18 @@ std::string why_not_to_stop(const Situation& now, const std::set<ServerId>& serv
   const auto is_near = [&](ServerId id) { return groups.contains(map.servers[id].group); };
   if (std::string unrest = describe_unrest(now, is_near); !unrest.empty()) return unrest;
 
+  if (auto need = find_need(map, servers, Leave::kStop, now.reserved_blocks)) return need->reason;
+
+  // Whole shards may fit less well than their blocks.
   const ClusterMap next = without(now, servers);
-  const auto is_stopped = [&](ServerId id) { return servers.contains(id); };
-  std::size_t unserved = 0;
-  std::size_t unwritable = 0;
-  for (const ShardConfig& shard : next.shards) {
-    if (!has_part(shard, is_stopped)) continue;
-    unserved += is_stopped(shard.primary) ? 1 : 0;
-    unwritable += next.copies > 1 && shard.backup == kNoServer ? 1 : 0;
-  }
-  if (unserved != 0) return fmt::format("{} shards would have no copy that is up", unserved);
-  if (unwritable != 0) {
-    return fmt::format(
-        "{} shards would have no server with room for their second copy, so writes would wait",
-        unwritable);
-  }
-  if (lacks_disks(next) && !lacks_disks(map)) return "too few disks would be left for a `sync`";
-  return "";
+  const auto unwritable = std::ranges::count_if(next.shards, [&](const ShardConfig& shard) {
+    return next.copies > 1 && shard.backup == kNoServer &&
+           has_part(shard, [&](ServerId id) { return servers.contains(id); });
+  });
+  if (unwritable == 0) return "";
+  return fmt::format(
+      "{} shards would have no server with room for their second copy, so writes would wait",
+      unwritable);
 }
 
 }  // namespace ff

@@ -163,6 +163,50 @@ ClusterMap undrained(ClusterMap map) {
   return map;
 }
 
+// The same, if every server that may come back had.
+ClusterMap reunited(const ClusterMap& map) {
+  ClusterMap all = undrained({.servers = map.servers});
+  for (ServerEntry& server : all.servers) server.up = server.incarnation != 0 && !server.forgotten;
+  return all;
+}
+
+std::vector<ServerId> absent_servers(const ClusterMap& map) {
+  const ClusterMap all = reunited(map);
+  std::vector<ServerId> ids;
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    if (all.servers[id].up && !map.servers[id].up) ids.push_back(id);
+  }
+  return ids;
+}
+
+// For a cluster in which no move is under way or due.
+void describe_stalled_drains(const ClusterMap& map, Json& problems) {
+  const std::vector<ServerId> absent = absent_servers(map);
+  for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
+    if (!map.servers[id].draining || map.is_drained(id) || map.copies == 1) continue;
+    problems.push_back(fmt::format(
+        "server {} is draining, and keeps shards for which no server is up, has room, and would "
+        "keep the copies apart: {}add a server, delete regions, or cancel the drain",
+        id, absent.empty() ? "" : fmt::format("start or forget {}, ", name_servers(absent))));
+  }
+}
+
+void describe_stranded_damage(const ClusterMap& map, const std::vector<ServerReport>& reports,
+                              Json& problems) {
+  std::set<ShardId> shards;
+  for (const ServerReport& report : reports) {
+    for (const Holding& holding : report.holdings) {
+      if (report.heard && holding.awaits_only_absent) shards.insert(holding.shard);
+    }
+  }
+  const std::vector<ServerId> absent = absent_servers(map);
+  if (shards.empty() || absent.empty() || have_all_absent_crashed(map, reports)) return;
+  problems.push_back(
+      fmt::format("{} shards have damaged blocks whose only sound copy may be on {}, so calls on "
+                  "those wait. {}",
+                  shards.size(), name_servers(absent), advice_on(absent)));
+}
+
 std::ptrdiff_t count_lost_shards(const Ledger::State& state) {
   const auto& shards = state.map->shards;
   const RegionId below = std::ranges::max_element(shards, {}, &ShardConfig::lost_below)->lost_below;
@@ -272,6 +316,9 @@ struct ShardCounts {
   std::ptrdiff_t away = 0;
   std::ptrdiff_t on_one_host = 0;
   std::ptrdiff_t moving = 0;
+  // Since all other hosts, or racks, are down. These may be loading or moving too.
+  std::ptrdiff_t left_on_one_host = 0;
+  std::ptrdiff_t left_in_one_rack = 0;
 };
 
 ShardCounts count_shards(const ClusterMap& map, const std::vector<bool>& is_damaged,
@@ -279,15 +326,27 @@ ShardCounts count_shards(const ClusterMap& map, const std::vector<bool>& is_dama
   const ClusterMap whole = undrained({.servers = map.servers});
   const bool has_two_hosts = spans_hosts(whole);
   const bool has_two_racks = spans_racks(whole);
+  const ClusterMap all = reunited(map);
+  const bool misses_hosts = !has_two_hosts && spans_hosts(all);
+  const bool misses_racks = !has_two_racks && spans_racks(all);
   ShardCounts counts;
   for (std::size_t id = 0; id < map.shards.size(); ++id) {
     const ShardConfig& shard = map.shards[id];
     counts.away += is_away(map, static_cast<ShardId>(id)) ? 1 : 0;
     if (is_degraded(map, shard) || is_damaged[id]) {
       ++counts.degraded;
-    } else if (has_two_hosts && is_on_one_host(map, shard)) {
+      continue;
+    }
+    if (has_two_hosts && is_on_one_host(map, shard)) {
       ++counts.on_one_host;
-    } else if (has_two_racks && is_in_one_rack(map, shard)) {
+      continue;
+    }
+    if (misses_hosts && is_on_one_host(map, shard)) {
+      ++counts.left_on_one_host;
+    } else if (misses_racks && is_in_one_rack(map, shard)) {
+      ++counts.left_in_one_rack;
+    }
+    if (has_two_racks && is_in_one_rack(map, shard)) {
       ++counts.in_one_rack;
     } else if (is_loading[id]) {
       ++counts.loading;
@@ -301,7 +360,8 @@ ShardCounts count_shards(const ClusterMap& map, const std::vector<bool>& is_dama
 Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport>& reports,
                       bool is_cut_off) {
   const ClusterMap map = is_cut_off ? *state.map : as_heard(*state.map, reports);
-  const auto [loading, degraded, in_one_rack, away, on_one_host, moving] =
+  const auto [loading, degraded, in_one_rack, away, on_one_host, moving, left_on_one_host,
+              left_in_one_rack] =
       count_shards(map, damaged_shards(map, reports), loading_shards(state));
   const auto unavailable = std::ranges::count_if(map.shards, [&](const ShardConfig& shard) {
     return is_unavailable(map, shard) || map.awaits_nodes(shard) ||
@@ -327,8 +387,9 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
       {"degraded_shards",
        is_cut_off ? Json() : Json(degraded + on_one_host + in_one_rack + loading)},
       {"unavailable_shards", unavailable},
-      {"shards_on_one_host", on_one_host},
-      {"shards_in_one_rack", in_one_rack},
+      {"shards_on_one_host", on_one_host + left_on_one_host},
+      {"shards_in_one_rack", in_one_rack + left_in_one_rack},
+      {"shards_left_together", left_on_one_host + left_in_one_rack},
       {"shards_away", away},
       {"shards_without_room", count_without_room(*state.map, holdings)},
       {"moving_shards", moving},
@@ -348,6 +409,16 @@ Json describe_cluster(const Ledger::State& state, const std::vector<ServerReport
         "it. They are kept as server-N.data.unused, and newer saves beside them bring lost shards "
         "back");
   }
+  for (const auto& [count, where] :
+       {std::pair(left_on_one_host, "on one host"), std::pair(left_in_one_rack, "in one rack")}) {
+    if (count == 0) continue;
+    status["problems"].push_back(fmt::format(
+        "{} shards have both copies {}, whose loss would lose them: start {}, or add a server "
+        "elsewhere",
+        count, where, name_servers(absent_servers(map))));
+  }
+  if (is_at_rest) describe_stalled_drains(map, status["problems"]);
+  describe_stranded_damage(map, reports, status["problems"]);
   describe_disks(state, status);
   if (corrupt != 0) {
     status["problems"].push_back(fmt::format(

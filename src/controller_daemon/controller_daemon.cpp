@@ -128,6 +128,24 @@ class ControllerDaemon {
     return all;
   }
 
+  // An operator acts on these, so a server counts as heard only if it has lived since then.
+  std::vector<ServerReport> reports_since(Nanos since) {
+    const Nanos patience_ns =
+        std::min(config_.timing.suspect_ns, call_timeout_ns(config_.timing) / 4);
+    std::ignore = wait_until(patience_ns, [&] {
+      const Host::Guard guard(*host_);
+      return controller_->confirm_lives(since, guard.now());
+    });
+    std::vector<ServerReport> all = reports();
+    for (ServerReport& report : all) report.heard &= report.alive_at >= since;
+    return all;
+  }
+
+  Nanos woke_at() {
+    const Host::Guard guard(*host_);
+    return controller_->woke_at(guard.now());
+  }
+
   // But for those that are forgotten.
   std::vector<ServerId> unheard_servers(const std::vector<ServerReport>& heard) const {
     const MapPtr map = stored_map();
@@ -234,7 +252,7 @@ class ControllerDaemon {
     }
   }
 
-  void add_delays(const std::vector<ServerReport>& heard, Json& problems) const {
+  void add_delays(const std::vector<ServerReport>& heard, Json& problems) {
     if (const std::string wait = enforcer_.why_shards_wait(); !wait.empty())
       problems.push_back(wait);
     for (std::size_t id = 0; id < heard.size(); ++id) {
@@ -243,10 +261,12 @@ class ControllerDaemon {
             "server {} is slow: it stalls for most of the time, or its link is narrow", id));
       }
     }
+    const Host::Guard guard(*host_);
+    for (const std::string& path : controller_->broken_paths(guard.now())) problems.push_back(path);
   }
 
   Json status() {
-    std::vector<ServerReport> heard = reports();
+    std::vector<ServerReport> heard = reports_since(woke_at());
     confirm_crashes(config_, heard);
     const bool reads_etcd = ledger_.read_problem().empty();
     Json status{{"degraded_shards", nullptr}, {"unavailable_shards", nullptr}};
@@ -305,10 +325,11 @@ class ControllerDaemon {
 
   Situation fresh_situation() {
     // With a problem, it may be unable to replace the servers that stop.
-    if (!catch_up(clock_now()) || !ledger_.problem().empty()) {
+    const Nanos asked_at = clock_now();
+    if (!catch_up(asked_at) || !ledger_.problem().empty()) {
       fail(FF_UNAVAILABLE, "controller {} can't change the map now: see `fairfetch status`", id_);
     }
-    std::vector<ServerReport> heard = reports();
+    std::vector<ServerReport> heard = reports_since(asked_at);
     confirm_crashes(config_, heard);
     Situation now;
     ledger_.peek([&](const Ledger::State& state) {

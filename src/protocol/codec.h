@@ -8,7 +8,7 @@
 namespace ff {
 
 // Raise it whenever a message's layout changes. Peers with different versions refuse each other.
-inline constexpr std::uint16_t kWireVersion = 10;
+inline constexpr std::uint16_t kWireVersion = 11;
 
 inline constexpr std::size_t kFrameHeaderBytes = 12;
 inline constexpr std::size_t kMaxFrameBytes = (std::size_t{1} << 24) - 1;

@@ -109,9 +109,9 @@ struct ShardEpoch {
 // What a server has of one shard.
 struct Holding {
   ShardId shard = 0;
-  std::uint32_t blocks = 0;
-  bool is_short = false;    // It had no room for a block of the shard, and has freed none since.
-  bool is_damaged = false;  // It has damaged blocks that another server may yet repair.
+  std::uint32_t blocks = 0;  // With those that its save left out, and that it has yet to load.
+  bool is_short = false;     // It had no room for a block of the shard, and has freed none since.
+  bool is_damaged = false;   // It has damaged blocks that another server may yet repair.
   bool awaits_only_absent = false;  // Of those servers, none is up.
   bool is_corrupt = false;  // It has a damaged block that no other server and no disk could repair.
 

@@ -79,6 +79,7 @@ struct Write {
   bool is_retry = false;     // An earlier part with these blocks may have been applied.
   bool wants_cache = false;  // It sets whole blocks, which the agent would keep.
   bool wants_receipts = false;
+  bool has_inline_states = false;  // The region's padding holds its rows' states.
   std::vector<Stepping> stepping;  // One with kStep, and else none.
   // Unless empty, these count and those in the patches don't: the patches then come straight from
   // the program's memory, where it could change them after the agent has looked.

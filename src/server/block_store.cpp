@@ -255,6 +255,19 @@ bool BlockStore::apply(ShardId shard, const BlockCopy& copy) {
   return copy.version <= block.version() || replace(shard, copy);
 }
 
+bool BlockStore::load(ShardId shard, const BlockCopy& copy, bool was_kept_for_it) {
+  const std::uint64_t kept = std::exchange(kept_, 0);
+  const bool is_taken = apply(shard, copy);
+  kept_ = kept - (is_taken && was_kept_for_it ? 1 : 0);
+  return is_taken;
+}
+
+void BlockStore::keep_room(std::uint64_t blocks) {
+  const std::uint64_t before = room();
+  kept_ = blocks;
+  if (room() > before) short_.clear();
+}
+
 bool BlockStore::replace(ShardId shard, const BlockCopy& copy) {
   Block& block = at(shard, copy.key);
   FF_ASSERT(block.commit == kNoCommit);

@@ -85,7 +85,9 @@ class BlockStore {
   void stop_borrowing(ShardId shard, Block& block);
   // Takes the copy if it is newer. False only if there is no room for it.
   bool apply(ShardId shard, const BlockCopy& copy);
-  // The same, whatever its version.
+  // The same, but it may take the room that is kept. If that was for this block, less is kept.
+  bool load(ShardId shard, const BlockCopy& copy, bool was_kept_for_it);
+  // As `apply`, whatever its version.
   bool replace(ShardId shard, const BlockCopy& copy);
   // Takes the copy only in place of a damaged one of the same version.
   void repair(ShardId shard, const BlockCopy& copy);
@@ -104,7 +106,14 @@ class BlockStore {
 
   // Written blocks, with those that wait for `sweep`.
   [[nodiscard]] std::uint64_t size() const { return size_; }
-  [[nodiscard]] std::uint64_t room() const { return capacity_ - size_; }
+  // For new blocks, and for those that are loaded.
+  [[nodiscard]] std::uint64_t room() const {
+    return room_to_load() - std::min(room_to_load(), kept_);
+  }
+  [[nodiscard]] std::uint64_t room_to_load() const { return capacity_ - size_; }
+  // For the blocks that a save has left out.
+  [[nodiscard]] std::uint64_t kept_room() const { return kept_; }
+  void keep_room(std::uint64_t blocks);
   [[nodiscard]] bool has_blocks(ShardId shard) const {
     return shard < shards_.size() && shards_[shard].blocks != 0;
   }
@@ -172,6 +181,7 @@ class BlockStore {
   CopyOnWrite marks_;
   std::uint64_t capacity_;
   std::uint64_t size_ = 0;
+  std::uint64_t kept_ = 0;
   std::size_t holds_ = 0;
   absl::btree_set<ShardId> short_;  // As in Holding.
   std::vector<Shard> shards_;       // By id.

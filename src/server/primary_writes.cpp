@@ -389,7 +389,12 @@ std::optional<Reason> PrimaryWrites::apply_block(Staged& staged, WriteLog::Recor
     const bool is_complete =
         sets_all(patches, op, std::min<std::uint64_t>(block_bytes, used_bytes));
     if (const auto objection = objection_to(key, head, block, is_complete)) {
-      if (!is_complete || objection == Reason::kRetry) return objection;
+      // Rows alone can't replace the states beside them. Other blocks need no absent server's copy.
+      const bool is_damaged = block.written();
+      if (!is_complete ||
+          (is_damaged && (staged.write.has_inline_states || repairer_.awaits_copy(head.shard)))) {
+        return objection;
+      }
       const BlockPatches whole = as_whole_block(key, patches, block_bytes, buffer_);
       const auto [offset, length, crc] = read_head<PatchHead>(whole.patches);
       return make_version(staged.lane, record, block, {whole, {whole, length, true, 0, crc}});

@@ -52,6 +52,7 @@ bool Repairer::check_next(ShardId shard, BlockKey& from) {
 
 // A fill does not wait for a base that is down, and the map then forgets that it was one.
 void Repairer::note_down_servers(Damage& damage) const {
+  if (replica_.map().copies == 1) return;  // Lone copies never move.
   const auto& servers = replica_.map().servers;
   for (std::size_t id = 0; id < servers.size(); ++id) {
     if (!servers[id].up && servers[id].incarnation != 0)
@@ -98,27 +99,36 @@ bool Repairer::has_answered(const Damage& damage, ServerId server) {
 
 bool Repairer::awaits_return(const Damage& damage) const {
   return !damage.blocks.empty() && std::ranges::any_of(damage.others, [&](ServerId server) {
-    return departed_.contains(server) && !has_answered(damage, server);
+    return server != replica_.options.id && !replica_.map().servers[server].up &&
+           !written_off_.contains(server) && !has_answered(damage, server);
   });
 }
 
+// Any other server that goes down is awaited at first, which only the very next map is sure to
+// show.
 void Repairer::note_departures(const ClusterMap& old) {
-  const auto& servers = replica_.map().servers;
-  for (std::size_t index = 0; index < servers.size(); ++index) {
+  const ClusterMap& map = replica_.map();
+  const bool shows_waits = map.epoch == old.epoch + 1 && replica_.options.timing.absence_ns != 0;
+  for (std::size_t index = 0; index < map.servers.size(); ++index) {
     const auto id = static_cast<ServerId>(index);
-    if (servers[id].up) {
-      departed_.erase(id);
-    } else if (id < old.servers.size() && old.servers[id].up) {
-      departed_[id] = 0;
+    const ServerEntry& server = map.servers[id];
+    const bool was_listed = id < old.servers.size();
+    if (server.up || (was_listed && old.servers[id].incarnation != server.incarnation)) {
+      crashed_.erase(id);
+      written_off_.erase(id);
+    } else if (was_listed && old.servers[id].up && shows_waits && server.awaited_since == 0 &&
+               !server.draining) {
+      crashed_[id] = 0;
     }
   }
 }
 
-void Repairer::forget_departures(Nanos now) {
-  for (auto& [server, until] : departed_) {
+void Repairer::end_waits(Nanos now) {
+  for (auto& [server, until] : crashed_) {
     if (until == 0) until = now + kSuspicionsToReturn * replica_.options.timing.suspect_ns;
+    if (until <= now) written_off_.insert(server);
   }
-  std::erase_if(departed_, [&](const auto& each) { return each.second <= now; });
+  std::erase_if(crashed_, [&](const auto& each) { return each.second <= now; });
 }
 
 bool Repairer::may_yet_repair(ShardId shard) {
@@ -429,7 +439,9 @@ void Repairer::on_map(const ClusterMap& old, bool is_replaced) {
   }
   if (replica_.is_member()) note_roles(map);
   for (auto& [shard, damage] : damage_) {
-    std::erase_if(damage.others, [&](ServerId server) { return server >= map.servers.size(); });
+    std::erase_if(damage.others, [&](ServerId server) {
+      return server >= map.servers.size() || map.servers[server].incarnation == 0;
+    });
     if (!damage.blocks.empty()) note_down_servers(damage);
   }
   if (!damage_.empty() || !leaving_.empty()) next_round_ = 0;
@@ -467,7 +479,7 @@ void Repairer::ask_urgently(ShardId shard, Damage& damage, Nanos now) {
 
 void Repairer::advance(Nanos now) {
   if (now >= next_check_) check_blocks(now);
-  if (!departed_.empty()) forget_departures(now);
+  if (!crashed_.empty()) end_waits(now);
   if (now < next_round_) return;
   const Nanos later = now + replica_.options.timing.heartbeat_ns;
   next_round_ = leaving_.empty() ? kNever : later;

@@ -9,8 +9,9 @@
 //    shard counts as degraded until all have answered. That includes one that is down, unless it is
 //    known to have crashed without a save.
 // 3. No copy makes a new version from bytes that it knows to be damaged. Reads and partial updates
-//    wait for those answers, and then give `FF_CORRUPT`. For a server that is down they wait ten
-//    times `suspect_ms`.
+//    wait for those answers, and then give `FF_CORRUPT`. For a server that is down they wait until
+//    it is back or forgotten, but only ten times `suspect_ms` if the controllers took it for
+//    crashed.
 // 4. A sound copy of the same version is always taken. If the damaged version is of an earlier
 //    epoch, the primary takes any version from a server that had all of that epoch's acknowledged
 //    writes, since the two differ only by unfinished ones. If a block with unfinished writes can't
@@ -125,10 +126,10 @@ class Repairer {
   [[nodiscard]] bool may_ask(ShardId shard, Nanos now) const;
   void ask_urgently(ShardId shard, Damage& damage, Nanos now);
   void note_down_servers(Damage& damage) const;
-  // Whether one of those that have not answered went down only a moment ago.
+  // Whether one of those that have not answered is down, and may come back with its data.
   [[nodiscard]] bool awaits_return(const Damage& damage) const;
   void note_departures(const ClusterMap& old);
-  void forget_departures(Nanos now);
+  void end_waits(Nanos now);
   // Whether a block is still damaged that some server, up or down, has not answered for.
   bool may_yet_repair(ShardId shard);
   // Whether a server that is leaving the shard must keep it for now.
@@ -148,7 +149,8 @@ class Repairer {
   std::uint64_t last_number_ = 0;
   std::map<ShardId, Nanos> leaving_;  // With the time of its next offer.
   std::map<ShardId, Epoch> given_up_;
-  std::map<ServerId, Nanos> departed_;  // Calls wait for each until then. 0: not set yet.
+  std::map<ServerId, Nanos> crashed_;  // Calls wait for each until then. 0: not set yet.
+  std::set<ServerId> written_off_;     // They have waited that long for these.
   std::map<ShardId, std::set<BlockKey>> passed_on_;  // Some may be confirmed by now.
   std::vector<std::pair<ShardId, BlockKey>> stalled_;
   std::vector<Coverage> coverage_;

@@ -24,7 +24,7 @@ RestorePacker::Saved RestorePacker::find_saved(ShardId shard, BlockKey key, std:
 Bytes RestorePacker::bytes_of(RegionId region, const Block* block) const {
   const FramePool& frames = replica_.store.frames();
   if (block != nullptr && block->written()) return frames.at(block->frame);
-  return frames.at(FramePool::kZeros).first(replica_.options.block_bytes_of(region));
+  return frames.zeros().first(replica_.options.block_bytes_of(region));
 }
 
 bool RestorePacker::is_usable(ShardId shard, BlockKey key, const Block* block) const {

@@ -46,6 +46,7 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.deletions = replica_.map().deleted.size();
   heartbeat.disk = archive_->report(now);
   if (!has_joined_ && resumes_ == 0) heartbeat.crashed_after = replica_.options.crashed_after;
+  archive_->add_to(heartbeat.holdings);
   repairer_.add_to(heartbeat, [&](ShardId shard, BlockKey key) {
     return archive_->is_repairing(shard, key, now);
   });

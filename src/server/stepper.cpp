@@ -119,7 +119,10 @@ std::optional<Reason> Stepper::read_stored(const Stepping& stepping, const Block
         }
         if (!objection)
           objection = objection_to(shard, key, block, SectorSums::covering(start, length));
-        out = std::copy_n(&replica_.store.frames().at(block.frame)[start], length, out);
+        // No checksum guards the frame that stands for unwritten blocks.
+        out = block.written()
+                  ? std::copy_n(&replica_.store.frames().at(block.frame)[start], length, out)
+                  : std::fill_n(out, length, std::byte{});
       });
   return objection;
 }

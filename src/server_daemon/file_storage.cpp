@@ -58,10 +58,9 @@ void require_room(const fs::path& path, std::size_t bytes) {
   if (!has_room_for_file(disk, bytes)) raise(ENOSPC);
 }
 
-void write_file(const fs::path& path, const FileBytes& bytes) {
-  require_room(path, bytes.size());
-  const FileDescriptor file = open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
-  if (transfer(file, bytes.span(), write) != bytes.size()) raise(ENOSPC);
+FileDescriptor make_file(const fs::path& path, std::size_t bytes) {
+  require_room(path, bytes);
+  return open_file(path, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
 void sync_path(const fs::path& path) { checked(fsync(open_file(path, O_RDONLY).get())); }
@@ -70,7 +69,7 @@ void sync_path(const fs::path& path) { checked(fsync(open_file(path, O_RDONLY).g
 void make_blank(const fs::path& path, fs::path& last) {
   require_room(path, 0);
   if (link(last.c_str(), path.c_str()) != 0) {
-    write_file(path, {});
+    make_file(path, 0);
     sync_path(path);
   }
   last = path;
@@ -83,6 +82,13 @@ std::uint64_t identity_of(const fs::path& folder) {
   const std::uint64_t device = std::uint64_t{found.stx_dev_major} << 32 | found.stx_dev_minor;
   return mix(mix(device) + found.stx_ino) + found.stx_btime.tv_sec * kSecond +
          found.stx_btime.tv_nsec;
+}
+
+// 0 if it is not there.
+Nanos change_time_of(const fs::path& folder) {
+  struct stat found {};
+  return stat(folder.c_str(), &found) < 0 ? 0
+                                          : found.st_mtim.tv_sec * kSecond + found.st_mtim.tv_nsec;
 }
 
 }  // namespace
@@ -139,6 +145,7 @@ void FileStorage::work(const std::stop_token& stop) {
     lock.unlock();
     DiskResult result{job};
     try {
+      if (steps.empty()) look(result);
       for (const DiskStep& step : std::exchange(steps, {})) take(step, result, last_blank);
     } catch (const std::system_error& error) {
       result.error = fmt::format("{}: {}", folder_.string(), error.code().message());
@@ -152,20 +159,34 @@ void FileStorage::work(const std::stop_token& stop) {
   }
 }
 
-void FileStorage::take(const DiskStep& step, DiskResult& result, fs::path& last_blank) const {
+void FileStorage::look(DiskResult& result) {
+  const Nanos changed_at = change_time_of(folder_);
+  result.was_disturbed |= changed_at_.exchange(changed_at) != changed_at;
+}
+
+void FileStorage::change_names(DiskResult& result, const std::function<void()>& change) {
+  look(result);
+  change();
+  changed_at_ = change_time_of(folder_);
+}
+
+void FileStorage::take(const DiskStep& step, DiskResult& result, fs::path& last_blank) {
   const fs::path path = folder_ / step.name;
   switch (step.kind) {
-    case DiskStep::Kind::kWrite:
-      return write_file(path, step.bytes);
+    case DiskStep::Kind::kWrite: {
+      FileDescriptor file;
+      change_names(result, [&] { file = make_file(path, step.bytes.size()); });
+      if (transfer(file, step.bytes.span(), write) != step.bytes.size()) raise(ENOSPC);
+      return;
+    }
     case DiskStep::Kind::kMakeBlank:
-      return make_blank(path, last_blank);
+      return change_names(result, [&] { make_blank(path, last_blank); });
     case DiskStep::Kind::kSync:
       return sync_path(path);
     case DiskStep::Kind::kRename:
-      return fs::rename(path, folder_ / step.new_name);
+      return change_names(result, [&] { fs::rename(path, folder_ / step.new_name); });
     case DiskStep::Kind::kRemove:
-      fs::remove(path);
-      return;
+      return change_names(result, [&] { fs::remove(path); });
     case DiskStep::Kind::kSyncFolder:
       return sync_path(folder_);
     case DiskStep::Kind::kMakeFolder:
@@ -178,11 +199,15 @@ void FileStorage::take(const DiskStep& step, DiskResult& result, fs::path& last_
       result.bytes = read_whole_file(path);
       return;
     case DiskStep::Kind::kList:
+      changed_at_ = change_time_of(folder_);
       for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
-        if (entry.is_regular_file())
-          result.files.emplace_back(entry.path().filename(), entry.file_size());
+        std::error_code error;
+        const std::uintmax_t bytes = entry.is_regular_file() ? entry.file_size(error) : 0;
+        if (error == std::errc::no_such_file_or_directory || !entry.is_regular_file()) continue;
+        if (error) raise(error.value());
+        result.files.emplace_back(entry.path().filename(), bytes);
       }
-      return;
+      return look(result);
   }
 }
 

@@ -3,9 +3,11 @@
 
 #include <sys/statvfs.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <thread>
 
 #include "server/disk/storage.h"
@@ -28,9 +30,13 @@ class FileStorage final : public Storage {
  private:
   void work(const std::stop_token& stop);
   // Throws std::system_error.
-  void take(const DiskStep& step, DiskResult& result, std::filesystem::path& last_blank) const;
+  void take(const DiskStep& step, DiskResult& result, std::filesystem::path& last_blank);
+  // The folder's time of change shows what others have done to it between two of its own changes.
+  void look(DiskResult& result);
+  void change_names(DiskResult& result, const std::function<void()>& change);
 
   const std::filesystem::path folder_;
+  std::atomic<Nanos> changed_at_ = 0;
   std::mutex mutex_;
   std::condition_variable_any has_jobs_;
   std::deque<std::pair<std::uint64_t, std::vector<DiskStep>>> jobs_;

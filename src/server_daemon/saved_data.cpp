@@ -353,7 +353,7 @@ void read_saved_data(std::istream& in, ServerId id, Server& server) {
         if (!server.restore(shard, block)) refuse();
       },
       [&](Omission omission) {
-        for (const auto& [first, count] : omission.runs) omitted += count;
+        omitted += omission.blocks();
         server.archive().add(std::move(omission));
       });
   // With the capacity that it had, it must start whatever it was waiting to load.

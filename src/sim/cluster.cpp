@@ -29,6 +29,7 @@ Cluster::Cluster(ClusterOptions cluster_options)
         ServerOptions{
             .id = id,
             .entry = {.address = address,
+                      .host = options.hosts == 0 ? "" : std::to_string(id % options.hosts),
                       .capacity_blocks = options.capacity_blocks,
                       .up = true,
                       .rack = options.racks == 0 ? "" : std::to_string(id % options.racks)},

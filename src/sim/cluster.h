@@ -17,6 +17,7 @@ struct ClusterOptions {
   std::size_t shards = 0;                // 0: as the controller chooses.
   std::uint64_t capacity_blocks = 4096;  // Of each server.
   std::size_t racks = 0;                 // Servers take them in turn. 0: none is named.
+  std::size_t hosts = 0;                 // The same.
   std::uint16_t group_size = ClusterMap::kGroupSize;
   Timing timing;
   LinkOptions link;

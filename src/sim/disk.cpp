@@ -21,6 +21,8 @@ void Disk::catch_up() {
          job.next_at += static_cast<Nanos>(random_.between(1, step_ns))) {
       if (job.taken == job.steps.size() || !job.result.error.empty()) {
         job.result.folder = identity_;
+        if (job.steps.empty() || job.steps.front().kind != DiskStep::Kind::kRead)
+          job.result.was_disturbed = std::exchange(is_disturbed_, false);
         results_.push_back(std::move(job.result));
         return true;
       }
@@ -106,6 +108,13 @@ void Disk::replace() {
   folder_.clear();
   synced_folder_.clear();
   ++identity_;
+}
+
+void Disk::remove_files() {
+  catch_up();
+  folder_.clear();
+  synced_folder_.clear();
+  is_disturbed_ = true;
 }
 
 void Disk::rot() {

@@ -22,6 +22,8 @@ class Disk final : public Storage {
   void lose_power();
   // By an empty one.
   void replace();
+  // As another program would.
+  void remove_files();
   // Flips a bit in each file.
   void rot();
   // To change behind the server's back. A file that is missing is made.
@@ -58,6 +60,7 @@ class Disk final : public Storage {
   Folder folder_;
   Folder synced_folder_;
   std::uint64_t identity_ = 1;
+  bool is_disturbed_ = false;
   std::list<Job> jobs_;
   std::vector<DiskResult> results_;
 };

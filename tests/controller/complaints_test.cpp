@@ -25,7 +25,7 @@ class FalseAlarms : public testing::Test {
     bool is_out = false;
     for (; leases > 0; --leases, now += kTiming.lease_ns) {
       complain({1});
-      is_out |= !complaints_.culprits(map_, is_candidate, {}, now).empty();
+      is_out |= !complaints_.culprits(map_, is_candidate, {}, {}, now).empty();
     }
     complain({});
     now += 2 * kSecond;

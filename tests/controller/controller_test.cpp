@@ -55,6 +55,7 @@ class ControllerTest : public testing::Test, Network, MapStore {
   std::set<ServerId> silent;
   std::map<ServerId, std::vector<ShardEpoch>> filled;
   std::map<LinkId, Epoch> sent;
+  std::map<LinkId, HealthCheck> checks;  // The last on each.
   std::unique_ptr<Controller> controller;
 
  private:
@@ -68,6 +69,8 @@ class ControllerTest : public testing::Test, Network, MapStore {
       sent[link] = std::max(sent[link], delta->epoch);
     } else if (std::holds_alternative<Ping>(message)) {
       pinged_.insert(link);
+    } else if (const auto* check = std::get_if<HealthCheck>(&message)) {
+      checks[link] = *check;
     }
   }
   LinkId connect(const std::string& /*address*/) override { return kNoLink; }
@@ -152,6 +155,20 @@ TEST_F(ControllerTest, ItsOwnPauseCountsAgainstNobody) {
   silent = {};
   run(kSecond);
   EXPECT_EQ(stored->epoch, 1);
+}
+
+// Its heartbeats have waited through the pause.
+TEST_F(ControllerTest, AfterItsOwnPauseOnlyAnAnswerShowsThatAServerLives) {
+  const Nanos woke_at = now += 10 * kSecond;
+  for (const ServerId id : {0, 1, 2}) heartbeat(id, servers[id], stored->epoch);
+  ASSERT_EQ(controller->woke_at(now), woke_at);
+  EXPECT_FALSE(controller->confirm_lives(woke_at, now));
+  for (const LinkId link : {2, 3}) controller->on_message(link, Lane::kDemand, checks[link], now);
+  EXPECT_FALSE(controller->confirm_lives(woke_at, now));
+  controller->on_closed(1, now);
+  EXPECT_TRUE(controller->confirm_lives(woke_at, now));
+  EXPECT_LT(controller->report(0).alive_at, woke_at);
+  EXPECT_GE(controller->report(1).alive_at, woke_at);
 }
 
 TEST_F(ControllerTest, ItDoubtsItselfWhenMostServersFallSilentButNotForEver) {

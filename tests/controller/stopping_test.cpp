@@ -80,6 +80,33 @@ TEST_F(Stopping, WaitsForDamagedOrUnloadedBlocksAndForADiskThatCanSave) {
   EXPECT_THAT(why_not({2}), HasSubstr("unable to save"));
 }
 
+TEST_F(Stopping, CountsNoFailingDisk) {
+  found(4);
+  now_.map.servers[3].disk.is_failing = true;
+  EXPECT_THAT(why_not({0}), HasSubstr("too few sound disks"));
+}
+
+TEST_F(Stopping, CountsTheRoomOfRegionsThatAreYetToBeWritten) {
+  found(6, 3);
+  now_.reserved_blocks = 2 * kCapacityBlocks;
+  EXPECT_EQ(why_not({0}), "");
+  EXPECT_THAT(why_not({0, 3}), HasSubstr("the regions need"));
+}
+
+TEST_F(Stopping, LeavesHalfOfTheVoters) {
+  found(7, 2);
+  for (const ServerEntry& server : now_.map.servers) now_.map.voters.push_back(server.incarnation);
+  EXPECT_EQ(why_not({1, 3, 5}), "");
+  EXPECT_THAT(why_not({0, 2, 4, 6}), HasSubstr("only 3 of 7 servers"));
+}
+
+TEST_F(Stopping, WaitsUntilANewServerOfOneOfSeveralGroupsHasItsShare) {
+  found(14);
+  now_.map = repair(now_.map, {.joins = {{14, {entry_of(14)}}}});
+  now_.map = repair(now_.map, every_server_confirmed(now_.map));
+  EXPECT_THAT(why_not_at_rest(now_), HasSubstr("about to be moved"));
+}
+
 TEST_F(Stopping, DoesNotWaitForAnotherGroup) {
   found(24);
   const auto& servers = now_.map.servers;

@@ -20,6 +20,8 @@ class ShardTest : public testing::Test {
 
   void apply(const News& news) {
     map = repair(map, news, reports);
+    // A backup on the primary's own host is named only in the second map.
+    if (shard().backup == kNoServer && !map.servers[0].host.empty()) map = repair(map, {}, reports);
     ASSERT_TRUE(map.is_well_formed());
     ASSERT_EQ(repair(map, {}, reports), map) << "a second repair found more to do";
     applied_in = map.epoch;
@@ -154,6 +156,60 @@ TEST_F(ShardTest, ABasesSaveCountsOnlyIfThePrimaryHadNoBackupToWriteWith) {
     lose(1);
     EXPECT_EQ(std::ranges::count(shard().eras.at(0).successors, base), servers == 2 ? 1 : 0);
   }
+}
+
+TEST_F(ShardTest, TheSaveOfALoneBaseCountsWhateverHasBecomeOfThePrimary) {
+  for (const bool keeps_its_data : {false, true}) {
+    start(2);
+    const std::uint64_t base = map.servers[0].incarnation;
+    suspect(0);
+    apply({.joins = {{1, restart(1, keeps_its_data)}}});
+    if (keeps_its_data) apply({.up = {{1, false}}});
+    lose(0);
+    if (keeps_its_data) lose(1);
+    EXPECT_THAT(shard().eras.at(0).successors, testing::Contains(base)) << keeps_its_data;
+  }
+}
+
+TEST_F(ShardTest, AHostThatDiedUnnoticedIsGivenNoSecondCopy) {
+  std::vector<ServerEntry> servers = entries(3);
+  for (const ServerId id : {0, 1, 2}) servers[id].host = id < 2 ? "dead" : "saved";
+  map = first_map(7, servers, 1);
+  map = repair(map, {.up = {{2, false}}});
+  map = repair(map, {.behind = {0, 1}});
+  EXPECT_EQ(shard().backup, kNoServer);
+  EXPECT_NE(repair(map, {}).shards[0].backup, kNoServer) << "once it has shown that it lives";
+  apply({.joins = {{0, restart(0, false)}, {1, restart(1, false)}, {2, restart(2, true)}}});
+  EXPECT_EQ(shard().reset_epoch, 0);
+}
+
+// The shard is on 0 and 1. Server 3 is the other one of 1's rack, and 1 is drained.
+class DrainAmongRacks : public ShardTest {
+ protected:
+  void SetUp() override {
+    start(4);
+    for (const ServerId id : {0, 1, 2, 3}) map.servers[id].rack = std::to_string(id % 2);
+    ASSERT_EQ(roles(), "0, 1");
+    map.servers[1].draining = true;
+  }
+};
+
+TEST_F(DrainAmongRacks, IsUndoneIfTheTargetGoesDown) {
+  map = rebalance(map);
+  ASSERT_EQ(roles(), "0, filling 3");
+  map = repair(repair(map, {.up = {{3, false}}}), {});
+  fill();
+  EXPECT_EQ(roles(), "0, 1");
+  EXPECT_EQ(rebalance(map), map);
+}
+
+TEST_F(DrainAmongRacks, WaitsWhileTheTargetHasNoRoom) {
+  reports[0] = reports[1] = {{.shard = 0, .blocks = 100}};
+  map.servers[3].capacity_blocks = 99;
+  EXPECT_EQ(rebalance(map, reports), map);
+  map.servers[3].capacity_blocks = 1000;
+  map = rebalance(map, reports);
+  EXPECT_EQ(roles(), "0, filling 3");
 }
 
 TEST_F(ShardTest, APrimaryThatServedAloneIsNotMergedAwayWhileItMayLive) {

@@ -161,3 +161,26 @@ def test_a_nearly_full_cluster_makes_regions_while_a_restart_outlasts_its_wait()
             output(FAIRFETCH, "cluster", "stop", "server", 0)
             wait_for(lambda: not status()["servers"][0]["up"] and not status()["degraded_shards"])
             job.empty("more", 1, np.uint8)
+
+
+def test_status_shows_that_all_copies_share_a_rack_while_the_other_is_down():
+    with local_cluster("--racks", 2, servers=SERVERS):
+        for server in 1, 3:
+            output(FAIRFETCH, "cluster", "stop", "server", server)
+        wait_for(lambda: (now := status())["shards_in_one_rack"] == now["shards"])
+        assert "in one rack, whose loss would lose them: start servers 1, 3" in output(
+            FAIRFETCH, "status")
+
+
+def test_status_says_why_a_drain_waits():
+    with local_cluster("--racks", 2, servers=SERVERS):
+        output(FAIRFETCH, "cluster", "stop", "server", 3)
+        wait_for(lambda: (now := status())["balanced"] and not now["servers"][3]["up"])
+        with ThreadPoolExecutor() as pool:
+            drain = pool.submit(attempt, FAIRFETCH, "drain", 1, "--together")
+            try:
+                wait_for(lambda: "start or forget server 3" in output(FAIRFETCH, "status"))
+            finally:
+                output(FAIRFETCH, "cluster", "start", "server", 3)
+            assert drain.result().returncode == 0
+        assert status()["shards_in_one_rack"] == 0

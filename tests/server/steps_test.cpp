@@ -117,6 +117,25 @@ TEST_F(Steps, TheStateIsOwedUntilTheRowIsCommitted) {
   EXPECT_EQ(debt_bytes(), 0);
 }
 
+TEST_F(Steps, AFreshStateIsZerosThoughTheServersZerosAreDamaged) {
+  std::ranges::fill(server.store().frames().writable(FramePool::kZeros), std::byte{0x40});
+  step();
+  EXPECT_EQ(steps(), 1);
+}
+
+TEST_F(Steps, RowsAloneReplaceNoDamagedBlockThatHasTheirStates) {
+  constexpr std::size_t kRowBytes = kBlockBytes / 2;
+  write(kRows, 7);
+  bytes_of(kRows)[0] ^= std::byte{1};
+  std::vector<std::byte> buffer;
+  Write rows = write_of(99, kRows, 0, std::vector(kRowBytes, std::byte{5}), 1, buffer);
+  rows.shape = {2 * kRowBytes, kRowBytes, kRowBytes};
+  rows.has_inline_states = true;
+  tell(kWriter, rows);
+  run_for();
+  EXPECT_EQ(bytes_of(kRows)[kRowBytes], std::byte{7});
+}
+
 // The new epoch abandons the second step's commit, and nobody tries that step again.
 TEST_F(Steps, NoReaderOfAStateMissesAStepThatAFailureHasLeft) {
   step();

@@ -12,11 +12,13 @@ namespace ff::sim {
 // Its calls throw if a promise is broken.
 class DiskSite : public Cluster, JobPort {
  public:
-  explicit DiskSite(std::size_t server_count, std::uint64_t seed = 1, std::size_t shard_count = 8)
+  explicit DiskSite(std::size_t server_count, std::uint64_t seed = 1, std::size_t shard_count = 8,
+                    std::size_t hosts = 0)
       : Cluster({.world = {.seed = seed, .delay_ns = 100 * kMicrosecond, .jitter_ns = kMillisecond},
                  .servers = server_count,
                  .nodes = 1,
                  .shards = shard_count,
+                 .hosts = hosts,
                  .has_disks = true}) {
     attach();
   }

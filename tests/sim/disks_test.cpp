@@ -283,6 +283,18 @@ TEST(Disks, FilesThatRotOrVanishAreWrittenAgainUnasked) {
   }
 }
 
+TEST(Disks, SyncCountsNoFileThatWasRemovedUnderItsServer) {
+  DiskSite site(2);
+  site.store(600 * kExtentBlocks);
+  site.sync();
+  Disk& disk = site.servers[0].disk();
+  const std::vector<std::string> names = disk.names();
+  disk.remove_files();
+  site.wait(2 * site.options.timing.heartbeat_ns);
+  ASSERT_TRUE(site.sync().is_done());
+  EXPECT_EQ(disk.names(), names);
+}
+
 // Checking all these files would take a minute.
 TEST(Disks, OneThatIsReplacedUnderItsServerIsFilledAtOnce) {
   DiskSite site(1);

@@ -129,6 +129,18 @@ TEST_P(SoundCopyWithASpare, IsNotWaitedForWhenItsServerDiesUnderAdds) {
   expect_two_sound_copies();
 }
 
+TEST_P(SoundCopyWithASpare, IsWaitedForAsLongAsItIsInASave) {
+  ServerHost& server = cluster_.servers[sound_];
+  server.server()->announce_saving(true, server.host().clock());
+  cluster_.wait(10 * kMillisecond);
+  const SavedData saved = server.save();
+  server.stop(true);
+  cluster_.wait(30 * kSecond);
+  EXPECT_NE(job_.read(0).status, FF_CORRUPT);
+  server.start(&saved);
+  expect_two_sound_copies();
+}
+
 INSTANTIATE_TEST_SUITE_P(Anywhere, SoundCopyWithASpare,
                          testing::Combine(testing::Bool(), testing::Bool(), testing::Values(3)));
 

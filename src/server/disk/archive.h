@@ -31,6 +31,8 @@ class Archive {
   [[nodiscard]] std::vector<Omission> omissions(
       const std::function<bool(const Segment&)>& is_in_place) const;
   void add(Omission omission) { residence_.add(std::move(omission)); }
+  // Counts those that are still to be loaded.
+  void add_to(std::vector<Holding>& holdings) const { residence_.add_to(holdings); }
   // For what an earlier process's save has left out. Its files may have gone to other servers.
   void find(const Segment& segment, Nanos now, Finder::Then then) {
     finder_.find(segment, replica_.maps.epoch(), Finder::Scope::kCluster, now, std::move(then));

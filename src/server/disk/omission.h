@@ -14,6 +14,11 @@ struct Omission {
   Version latest;
   std::vector<std::pair<std::uint32_t, std::uint32_t>> runs;  // A first block, and how many.
 
+  [[nodiscard]] std::uint32_t blocks() const {
+    std::uint32_t sum = 0;
+    for (const auto& [first, count] : runs) sum += count;
+    return sum;
+  }
   FF_FIELDS(segment, latest, runs)
 };
 

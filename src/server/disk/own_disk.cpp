@@ -11,8 +11,8 @@ constexpr std::size_t kBatchBytes = std::size_t{8} << 20;
 constexpr std::size_t kNamesAtOnce = 128;
 constexpr Nanos kPollsPerRetry = 5;
 constexpr Nanos kSlowLeases = 10;
-// The folder is listed again and again, since an operator may copy files back. The rest between two
-// listings grows with it, so that they take a few thousandths of the time.
+// The folder is listed whenever another program is seen to have changed it, and again and again
+// besides. The rest between two of those grows with it, so that they take little of the time.
 constexpr Nanos kListingRestLeases = 4;
 constexpr Nanos kListingRestNsPerFile = 2 * kMillisecond;
 constexpr std::string_view kDraftEnding = ".partial";
@@ -139,7 +139,8 @@ void OwnDisk::change(std::vector<DiskStep> steps, Nanos now,
   is_changing_ = true;
   const auto conclude = [this, then = std::move(then)](DiskResult& result, Nanos later) {
     is_changing_ = false;
-    next_look_ = later + 2 * replica_.options.timing.lease_ns;
+    next_look_ = later + replica_.options.timing.heartbeat_ns;
+    if (result.was_disturbed && is_listed_) is_disturbed_ = true;
     then(result, later);
     if (result.folder == folder_ || !is_listed_) return;
     is_listed_ = false;
@@ -184,6 +185,8 @@ void OwnDisk::begin_listing(Nanos now) {
       return;
     }
     if (!is_listed_) folder_ = result.folder;
+    is_relisting_ = std::exchange(is_disturbed_, result.was_disturbed);
+    seen_files_ = 0;
     ++listing_;
     listed_ = std::move(result.files);
     take_listed();
@@ -196,6 +199,8 @@ void OwnDisk::take_listed() {
     listed_.pop_back();
   }
   if (!listed_.empty()) return;
+  forget_unlisted();
+  is_relisting_ = false;
   // Until the first listing, no other server has taken its word for a loss.
   if (listing_ > 1 && fruitful_listing_ == listing_) ++finds_;
   if (!std::exchange(is_listed_, true)) on_change(nullptr);
@@ -209,14 +214,31 @@ void OwnDisk::take_name(const std::string& found, std::uint64_t bytes) {
   if (const auto segment = segment_named(cluster_id, stem)) {
     const bool is_unwanted = removals_.contains(found) || failed_removals_.contains(found);
     const bool is_known = has(*segment) && (!is_blank || files_.at(*segment).is_blank);
-    if (is_known || (is_listed_ && is_unwanted)) return;
-    add(*segment, {.bytes = is_blank ? kBlankBytes : bytes,
-                   .listing = fruitful_listing_ = listing_,
-                   .is_blank = is_blank});
+    if (!is_known && !(is_listed_ && is_unwanted)) {
+      add(*segment, {.bytes = is_blank ? kBlankBytes : bytes,
+                     .listing = fruitful_listing_ = listing_,
+                     .is_blank = is_blank});
+    }
+    const auto file = files_.find(*segment);
+    if (file == files_.end() || file->second.is_blank != is_blank) return;
+    file->second.seen_in = listing_;
+    ++seen_files_;
+    if (!is_blank && file->second.bytes != bytes && is(*segment, Health::kSound))
+      set(*segment, Health::kUnchecked);
   } else if (!is_listed_ && found.ends_with(kDraftEnding) &&
              segment_named(cluster_id, found.substr(0, found.find('.')))) {
     removals_.insert(found);
   }
+}
+
+void OwnDisk::forget_unlisted() {
+  if (seen_files_ == files_.size()) return;
+  std::vector<Segment> gone;
+  for (const auto& [segment, file] : files_) {
+    if (file.seen_in != listing_) gone.push_back(segment);
+  }
+  for (const Segment& segment : gone) recount(segment, files_.extract(segment).mapped(), {});
+  if (!gone.empty()) on_change(nullptr);
 }
 
 // They need no sync. A file that comes back is found to be needless again.
@@ -295,7 +317,7 @@ void OwnDisk::advance(Nanos now) {
   if (!listed_.empty()) return take_listed();
   if (is_changing_ || now < next_change_) return;
   if (last_job_ == 0) return begin_syncing_names(now);  // That makes the folder.
-  if (!is_listed_) return begin_listing(now);
+  if (!is_listed_ || is_disturbed_) return begin_listing(now);
   if (!removals_.empty()) return begin_removals(now);
   if (!failed_removals_.empty() && now >= next_retry_) return retry_removal(now);
   if (!are_names_synced()) return begin_syncing_names(now);
@@ -310,7 +332,7 @@ Nanos OwnDisk::next_due() const {
   const Nanos poll = jobs_.empty() ? kNever : next_poll_;
   if (is_changing_) return poll;
   const bool has_work =
-      !is_listed_ || !removals_.empty() || !are_names_synced() || !writes_.empty();
+      !is_listed_ || is_disturbed_ || !removals_.empty() || !are_names_synced() || !writes_.empty();
   const Nanos chore =
       std::min({next_look_, next_listing_, failed_removals_.empty() ? kNever : next_retry_});
   return std::min(poll, std::max(next_change_, has_work ? 0 : chore));
@@ -332,6 +354,7 @@ bool OwnDisk::is_failing(Nanos now) const { return !change_problem_.empty() || i
 
 void OwnDisk::add_to(DiskReport& report, Nanos now) const {
   report.is_listed = is_listed_;
+  if (is_in_doubt()) report.kept_below = 0;
   report.state.finds = finds_;
   report.kept_bytes = bytes_;
   report.checked_bytes = checked_bytes_;

@@ -50,9 +50,48 @@ void Residence::note_loaded(const Segment& segment) {
 
 void Residence::add(Omission omission) {
   const Segment segment = omission.segment;
-  if (omissions_.emplace(segment, std::move(omission)).second) {
-    ++replica_.omissions[segment.shard][segment.region];
+  const std::uint32_t blocks = omission.blocks();
+  if (!omissions_.emplace(segment, std::move(omission)).second) return;
+  ++replica_.omissions[segment.shard][segment.region];
+  unloaded_[segment] = blocks;
+  unloaded_by_shard_[segment.shard] += blocks;
+}
+
+void Residence::on_map() {
+  std::uint64_t kept = 0;
+  for (const auto& [shard, blocks] : unloaded_by_shard_) kept += keeps_room_for(shard) ? blocks : 0;
+  replica_.store.keep_room(kept);
+}
+
+void Residence::add_to(std::vector<Holding>& holdings) const {
+  for (const auto& [shard, blocks] : unloaded_by_shard_) {
+    if (!has_part(shard)) continue;
+    auto held = std::ranges::lower_bound(holdings, shard, {}, &Holding::shard);
+    if (held == holdings.end() || held->shard != shard) held = holdings.insert(held, {shard});
+    held->blocks += blocks;
   }
+}
+
+// What it loads to stand in is dropped again when that room is needed.
+bool Residence::has_room_for(const Segment& segment) const {
+  const bool may_take_kept_room =
+      omissions_.contains(segment) || place_of(segment.shard) == kStandInShard;
+  return (may_take_kept_room ? replica_.store.room_to_load() : replica_.store.room()) != 0;
+}
+
+bool Residence::load(const Segment& segment, const BlockCopy& copy) {
+  const ShardId place = place_of(segment.shard);
+  const auto left = unloaded_.find(segment);
+  const bool was_left_out = place == segment.shard && left != unloaded_.end() && left->second != 0;
+  if (!has_room_for(segment) ||
+      !replica_.store.load(place, copy, was_left_out && keeps_room_for(segment.shard))) {
+    return false;
+  }
+  if (was_left_out) {
+    --left->second;
+    --unloaded_by_shard_[segment.shard];
+  }
+  return true;
 }
 
 void Residence::give_up(const Segment& segment) {
@@ -64,7 +103,7 @@ void Residence::give_up(const Segment& segment) {
       BlockCopy damaged = replica_.blank(key);
       damaged.version = found->second.latest;
       damaged.crc = ~damaged.crc;
-      if (!replica_.store.apply(segment.shard, damaged)) return;
+      if (!load(segment, damaged)) return;
     }
   }
   forget_omission(segment);
@@ -72,10 +111,14 @@ void Residence::give_up(const Segment& segment) {
 
 void Residence::forget_omission(Segment segment) {
   if (omissions_.erase(segment) == 0) return;
+  const std::uint32_t left = unloaded_.extract(segment).mapped();
+  unloaded_by_shard_[segment.shard] -= left;
+  if (keeps_room_for(segment.shard)) replica_.store.keep_room(replica_.store.kept_room() - left);
   auto& counts = replica_.omissions[segment.shard];
   if (--counts[segment.region] == 0) counts.erase(segment.region);
   if (!counts.empty()) return;
   replica_.omissions.erase(segment.shard);
+  unloaded_by_shard_.erase(segment.shard);
   replica_.is_view_outdated = true;
 }
 

@@ -35,7 +35,14 @@ class Residence {
   }
   void note_loaded(const Segment& segment);
 
+  // The server answers for the blocks that its save has left out as for those in its memory. In the
+  // shards in which it has a part, they count among its holdings, and their room is kept.
   void add(Omission omission);
+  void on_map();
+  void add_to(std::vector<Holding>& holdings) const;
+  // Stores a block of the segment that is not there. False if it finds no room.
+  bool load(const Segment& segment, const BlockCopy& copy);
+  [[nodiscard]] bool has_room_for(const Segment& segment) const;
   [[nodiscard]] const absl::btree_map<Segment, Omission>& omissions() const { return omissions_; }
   // Stores the omitted blocks that are still missing as damaged. It does nothing without room.
   void give_up(const Segment& segment);
@@ -43,11 +50,21 @@ class Residence {
 
  private:
   [[nodiscard]] bool is_loaded_in(ShardId place, const Segment& segment) const;
+  [[nodiscard]] bool has_part(ShardId shard) const {
+    const auto& shards = replica_.map().shards;
+    return shard < shards.size() && shards[shard].has_role(replica_.options.id);
+  }
+  [[nodiscard]] bool keeps_room_for(ShardId shard) const {
+    return replica_.is_member() && has_part(shard);
+  }
   void forget_omission(Segment segment);
 
   Replica& replica_;
   absl::btree_map<Segment, Home> loaded_;
   absl::btree_map<Segment, Omission> omissions_;  // Those that are still to be loaded.
+  // How many of their blocks are.
+  absl::btree_map<Segment, std::uint32_t> unloaded_;
+  absl::btree_map<ShardId, std::uint32_t> unloaded_by_shard_;
 };
 
 }  // namespace ff

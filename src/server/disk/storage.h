@@ -56,6 +56,8 @@ struct DiskResult {
   bool is_missing = false;  // That step found no such file.
   // It changes when the folder is replaced, as when a disk is mounted there.
   std::uint64_t folder = 0;
+  // Another program has made, removed or renamed a file since the last job. Reads never say so.
+  bool was_disturbed = false;
   FileBytes bytes;
   std::vector<std::pair<std::string, std::uint64_t>> files;  // With their sizes.
 };

@@ -41,7 +41,9 @@ void Surplus::on_kept(LinkId link, const SegmentsKept& message, Nanos now) {
   if (message.map_epoch != replica_.maps.epoch()) return;
   if (message.keeper == kNoServer) {
     SegmentsKept answer{message.map_epoch, replica_.options.id, message.segments};
-    std::erase_if(answer.segments, [&](const Segment& segment) { return !disk_.keeps(segment); });
+    std::erase_if(answer.segments, [&](const Segment& segment) {
+      return disk_.is_in_doubt() || !disk_.keeps(segment);
+    });
     return replica_.network.send(link, Lane::kBulk, std::move(answer));
   }
   if (message.map_epoch != asked_under_) return;
