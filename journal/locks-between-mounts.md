@@ -11,7 +11,8 @@
 | One name for each file, taken as by `O_EXCL` | It has no shared locks, and HDF5 takes one for each file that it reads. And the catalog removes names whatever they mean by then, so a mount that wakes late would remove its successor's. |
 | **A name for each claim, and then a listing** | Kept. Of two that conflict, at least one sees the other. A name is never used twice, so a late removal is harmless. |
 
-A claim is on the file's id, which follows renamings and replacements. A new file has none, and two nodes commonly create one lock file at once, so locking a new file first publishes it empty.
+A claim is on the file's id, which follows renamings and replacements. A new file has none, and two nodes commonly create one lock file at once, so its claim is on its path. Every lock looks for claims on both, and a claim on a path gets a second name once the file has an id: at an `fsync` or a renaming, or else within 2 s.
+At first, locking a new file published it empty, to get an id. But DuckDB locks each file that it writes, so other nodes would have met empty Parquet files.
 A mount has at most one shared and one exclusive claim for each kind of lock on a file, however many of its programs hold or await one. So ranges count only within a mount, and a mount whose programs always have a waiter keeps the others out.
 
 ## A dead mount
@@ -23,13 +24,14 @@ The holder may only have been stopped. So before each write or publication of a 
 
 ## What it costs
 
-Medians in µs, of three alternate runs on a machine with a load of 50 on 32 cores:
+Medians in µs, of three alternate runs on a machine with a load of 57 on 32 cores:
 
 | | 0.8.0 | now |
 |---|---|---|
-| `flock` and its unlocking | 41, 34, 47 | 27,300, 37,600, 32,000 |
-| `stat` of a file two folders deep | 36, 52, 38 | 48, 53, 58 |
-| Opening and reading it | 131, 109, 138 | 134, 121, 154 |
-| A write of 4 KB | 19, 16, 16 | 18, 22, 19 |
+| `flock` and its unlocking | 37, 43, 29 | 42,300, 42,800, 38,900 |
+| DuckDB's `COPY` of 1,000 rows to a new Parquet file | 53,600, 52,400, 51,100 | 101,500, 100,100, 92,000 |
+| `stat` of a file two folders deep | 42, 37, 42 | 52, 48, 35 |
+| Opening and reading it | 137, 135, 107 | 144, 162, 145 |
+| A write of 4 KB | 19, 19, 16 | 18, 22, 18 |
 
-The last three rows include [the check of folders](bugs/mount-takes-a-folder-for-its-successor.md). A lock takes two listings and three commits. Keeping a claim for a while after its last lock would save those in a loop, but another node's lock that doesn't wait would then fail though the file is free, so that was not built.
+The last three rows include [the check of folders](bugs/mount-takes-a-folder-for-its-successor.md). A lock takes up to four listings, and three changes to the catalog. Keeping a claim for a while after its last lock would save those in a loop, but another node's lock that doesn't wait would then fail though the file is free, so that was not built. The main job's columnar program writes such files, and was not measured.

@@ -11,3 +11,5 @@
 **Test.** `test_a_mapping_erases_no_write_to_other_bytes_of_its_page`, in tests/python/test_mount_writers.py.
 
 **Cost.** A byte for each page up to the last that was mapped, and room in `$TMPDIR` for each page that is both mapped and written.
+
+**Since then.** [Writable mappings are refused](../mappings-on-the-mount.md), so the code and the tests for them have gone.

@@ -11,3 +11,5 @@
 **Test.** `test_a_mappings_close_publishes_while_a_later_mapping_lasts`, in tests/python/test_mount_writers.py.
 
 **Cost.** Such an opener's close publishes what others have written through mappings, even if it has changed nothing.
+
+**Since then.** [Writable mappings are refused](../mappings-on-the-mount.md), so the code and the tests for them have gone.

@@ -10,6 +10,6 @@
 
 **Test.** tests/python/test_mount_cluster_locks.py, and in tests/python/test_frameworks_mounted_parquet.py `test_a_locks_holder_splices_and_maps_no_page_of_an_old_version` and `test_the_kernel_loses_the_pages_of_a_file_that_may_not_be_read`.
 
-**Cost.** Locks need a controller, and take commits. Locking a new file publishes it empty. A locked file's mapped pages are fetched again.
+**Cost.** Locks need a controller, and take commits. A locked file's mapped pages are fetched again.
 
-**Left.** A reader without the lock that has the same old version open can bring its pages back for the holder's mapping. A deleted file's pages stay for up to half a second, and for as long as the mount has no agent.
+**Left.** If another node renames a file within 2 s of its first publication, a lock from before that may not follow it. A reader without the lock that has the same old version open can bring its pages back for the holder's mapping. A deleted file's pages stay for up to half a second, and for as long as the mount has no agent.

@@ -16,3 +16,5 @@
 
 **A second such opening** must get the first one's inode, or their mappings would not share pages. Only a lookup can give an inode, and a lookup carries nothing that tells it from a reader's. Readers then got `ESTALE` or an unpublished size, by chance.
 Now all unknown callers follow the writers from that opening until the last such writer has closed, as on a local disk: `test_readers_follow_several_of_them_that_can_map_a_file_and_get_no_error`. Doing so for every `O_RDWR` opening is simpler, but would show half-written files to readers who never had that problem. Refusing the second opening would fail programs that share a file under locks.
+
+**Since then.** [Writable mappings are refused](../mappings-on-the-mount.md), so no writers share an inode, and no reader follows a rewrite.

@@ -11,3 +11,5 @@
 **Test.** `test_a_hole_takes_its_room_in_tmpdir` and `test_a_file_that_has_lost_a_mapped_page_is_not_published`, in tests/python/test_mount_faults.py.
 
 **Cost.** Holes take room in `$TMPDIR`. Mapping a file that is open for writing copies it, even if nothing is then written.
+
+**Since then.** [Writable mappings are refused](../mappings-on-the-mount.md), so the code and the tests for them have gone.

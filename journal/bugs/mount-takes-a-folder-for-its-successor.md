@@ -12,6 +12,6 @@ Following the folder to its new name was rejected, since the catalog can't say w
 
 **Test.** `test_a_program_in_a_folder_never_works_in_its_successor`, in tests/python/test_mount_moved_folders.py.
 
-**Cost.** One more cached opening for each request in a folder: a `stat` took 48 to 58 µs against 36 to 52, on a busy machine. A program that works in an implied folder gets `ESTALE` if other nodes remove both of those files between two of its calls.
+**Cost.** One more cached opening for each request in a folder: a `stat` took 35 to 58 µs against 36 to 52, on a busy machine. A program that works in an implied folder gets `ESTALE` if other nodes remove both of those files between two of its calls.
 
 **Left.** The check and the change are two steps, so a swap between them still meets that one call.

@@ -13,3 +13,5 @@
 **Cost.** Unmounting takes as long as those publications.
 
 **Left.** Other nodes get the version before until the release has been handled, which is after `munmap` returns. The kernel waits only for the writes of the pages, and marks none of them as the last. Publishing after each would show parts of the file, and copy it once for each MiB. `msync` before the unmapping does wait. `test_another_node_reads_what_was_unmapped_before` is expected to fail.
+
+**Since then.** [Writable mappings are refused](../mappings-on-the-mount.md), so the code and the tests for them have gone.

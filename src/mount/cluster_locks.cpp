@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/checksum.h"
 #include "base/clock.h"
 #include "client/c_api.h"
 #include "daemon/repeat.h"
@@ -24,8 +25,13 @@ constexpr Nanos kSlowestLookNs = kSecond;
 // Two that have withdrawn for each other try again at different times.
 constexpr unsigned kMostBackoffMs = 50;
 
-std::string folder_of_claims(Claim::Key key) {
-  return fmt::format("{}{:016x}.{}/", kLocksFolder, key.file_id, key.is_flock ? "flock" : "fcntl");
+// Two paths with one checksum only keep each other out.
+std::string folder_of_claims(const WantedClaim& wanted, std::uint64_t file_id) {
+  const std::string file =
+      file_id != 0
+          ? fmt::format("{:016x}", file_id)
+          : fmt::format("path-{:08x}", extend_checksum(0, std::as_bytes(std::span(wanted.path))));
+  return fmt::format("{}{}.{}/", kLocksFolder, file, wanted.is_flock ? "flock" : "fcntl");
 }
 
 // A claim's name ends with MOUNT.SERIAL.r or MOUNT.SERIAL.w.
@@ -47,6 +53,7 @@ ClusterLocks::ClusterLocks(fairfetch::Job job)
         const Patience patience([&] { return stop.stop_requested(); });
         repeat(kPulseGapNs, stop, [this] {
           keep_pulse();
+          follow_new_files(/*asks_catalog=*/true);
           give_back();
         });
       }) {}
@@ -74,27 +81,46 @@ void ClusterLocks::remove(const std::string& name) {
   });
 }
 
-std::optional<Nanos> ClusterLocks::time_of(const std::string& name) {
-  return patiently([&]() -> std::optional<Nanos> {
+std::optional<RegionInfo> ClusterLocks::look_up(const std::string& name) {
+  return patiently([&]() -> std::optional<RegionInfo> {
     ff_region* opened = nullptr;
     const ff_status status = ff_open_cached(job_.get(), ('/' + name).c_str(), &opened);
     if (status == FF_NOT_FOUND) return std::nullopt;
     fairfetch::check(status);
     const fairfetch::Region region(nullptr, opened);
-    const RegionInfo& info = opened->handle->info();
-    return info.modified_at.value_or(info.published_at);
+    return opened->handle->info();
   });
 }
 
-bool ClusterLocks::is_lost(const Claim& claim) { return !time_of(claim.name); }
+std::optional<Nanos> ClusterLocks::time_of(const std::string& name) {
+  const auto info = look_up(name);
+  return info ? std::optional(info->modified_at.value_or(info->published_at)) : std::nullopt;
+}
 
-std::vector<std::string> ClusterLocks::list_obstacles(Claim::Key key) {
+std::uint64_t ClusterLocks::present_id(const WantedClaim& wanted) {
+  if (const std::uint64_t id = wanted.file_id(); id != 0) return id;
+  const auto info = look_up(wanted.path);
+  return info ? info->file_id() : 0;
+}
+
+bool ClusterLocks::is_lost(const Claim& claim) {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> names = claim.made_names;
+  lock.unlock();
+  return std::ranges::any_of(names, [&](const std::string& name) { return !look_up(name); });
+}
+
+std::vector<std::string> ClusterLocks::list_obstacles(const WantedClaim& wanted) {
   std::vector<std::string> names;
-  const auto list = [&] { return list_names(job_, folder_of_claims(key), Listed::kAllBelow); };
-  for (Entry& entry : patiently(list)) {
-    if (mount_of(entry.path) != mount_ && (key.is_exclusive || is_exclusive(entry.path)))
-      names.push_back(std::move(entry.path));
-  }
+  const auto add_those_on = [&](std::uint64_t file_id) {
+    const std::string folder = folder_of_claims(wanted, file_id);
+    for (Entry& entry : patiently([&] { return list_names(job_, folder, Listed::kAllBelow); })) {
+      if (mount_of(entry.path) != mount_ && (wanted.is_exclusive || is_exclusive(entry.path)))
+        names.push_back(std::move(entry.path));
+    }
+  };
+  if (!wanted.path.empty()) add_those_on(0);
+  if (const std::uint64_t id = present_id(wanted); id != 0) add_those_on(id);
   return names;
 }
 
@@ -122,22 +148,37 @@ bool ClusterLocks::is_alive(const std::string& claim, const Check& check) {
   return false;
 }
 
-std::optional<bool> ClusterLocks::find_obstacle(Claim::Key key, const Check& check) {
-  for (const std::string& claim : list_obstacles(key)) {
+std::optional<bool> ClusterLocks::find_obstacle(const WantedClaim& wanted, const Check& check) {
+  for (const std::string& claim : list_obstacles(wanted)) {
     if (is_alive(claim, check)) return is_exclusive(claim);
   }
   return std::nullopt;
 }
 
-void ClusterLocks::withdraw(Claim& claim) {
-  const std::scoped_lock lock(mutex_);
-  if (!claim.name.empty()) leftovers_.push_back(std::exchange(claim.name, {}));
+void ClusterLocks::add_name(Claim& claim, const Key& key) {
+  const std::string name =
+      fmt::format("{}{}.{}.{}", key.first, mount_, ++serials_, key.second ? 'w' : 'r');
+  std::unique_lock lock(mutex_);
+  claim.names.push_back(name);
+  lock.unlock();
+  make(name);
+  lock.lock();
+  claim.made_names.push_back(name);
 }
 
-std::shared_ptr<const Claim> ClusterLocks::try_take(Claim::Key key, const Check& check) {
+void ClusterLocks::withdraw(Claim& claim) {
+  const std::scoped_lock lock(mutex_);
+  std::ranges::move(std::exchange(claim.names, {}), std::back_inserter(leftovers_));
+  claim.made_names.clear();
+}
+
+std::shared_ptr<const Claim> ClusterLocks::try_take(const WantedClaim& wanted, const Check& check) {
+  const std::uint64_t file_id = wanted.file_id();
+  const Key key{folder_of_claims(wanted, file_id), wanted.is_exclusive};
   std::unique_lock lock(mutex_);
   const auto claim = claims_.try_emplace(key, std::make_shared<Claim>()).first->second;
-  const auto exclusive = claims_.find({key.file_id, key.is_flock, true});
+  if (file_id == 0) claim->of_new_file = wanted;
+  const auto exclusive = claims_.find({key.first, true});
   const auto stronger = exclusive != claims_.end() ? exclusive->second : nullptr;
   lock.unlock();
   std::unique_lock taking(claim->taking);
@@ -147,28 +188,46 @@ std::shared_ptr<const Claim> ClusterLocks::try_take(Claim::Key key, const Check&
     lock.lock();
     if (const auto known = claims_.find(key); known != claims_.end() && known->second == claim)
       claims_.erase(known);
+    std::ranges::move(std::exchange(claim->names, {}), std::back_inserter(leftovers_));
     lock.unlock();
-    return try_take(key, check);
+    return try_take(wanted, check);
   }
   // Whatever others have made since will be withdrawn, and must not fail a lock's weakening.
-  const bool is_covered = stronger && stronger->is_held && !is_lost(*stronger);
-  while (is_covered || !find_obstacle(key, check)) {
+  const auto is_covered = [&] { return stronger && stronger->is_held && !is_lost(*stronger); };
+  while (is_covered() || !find_obstacle(wanted, check)) {
     withdraw(*claim);  // An earlier try may have been interrupted.
-    lock.lock();
-    claim->name = fmt::format("{}{}.{}.{}", folder_of_claims(key), mount_, ++serials_,
-                              key.is_exclusive ? 'w' : 'r');
-    lock.unlock();
-    make(claim->name);
-    if ((is_covered && !is_lost(*stronger)) || list_obstacles(key).empty()) {
+    add_name(*claim, key);
+    if (is_covered() || list_obstacles(wanted).empty()) {
       claim->is_held = true;
       return claim;
     }
     withdraw(*claim);
     give_back();
-    if (is_covered) break;
     std::this_thread::sleep_for(std::chrono::milliseconds(std::random_device()() % kMostBackoffMs));
   }
   return nullptr;
+}
+
+void ClusterLocks::follow_new_files(bool asks_catalog) try {
+  std::vector<std::pair<std::shared_ptr<Claim>, WantedClaim>> of_new_files;
+  std::unique_lock lock(mutex_);
+  for (const auto& [key, claim] : claims_) {
+    if (claim->is_held && claim->of_new_file) of_new_files.emplace_back(claim, *claim->of_new_file);
+  }
+  lock.unlock();
+  for (const auto& [claim, wanted] : of_new_files) {
+    const std::uint64_t id = asks_catalog ? present_id(wanted) : wanted.file_id();
+    if (id == 0) continue;
+    const Key key{folder_of_claims(wanted, id), wanted.is_exclusive};
+    const std::scoped_lock taking(claim->taking);
+    lock.lock();
+    const bool has_it = std::ranges::any_of(
+        claim->made_names, [key](const std::string& name) { return name.starts_with(key.first); });
+    lock.unlock();
+    if (!has_it) add_name(*claim, key);
+  }
+} catch (const std::exception& error) {
+  report(fmt::format("a new file's lock holds only under its name, since {}", error.what()));
 }
 
 void ClusterLocks::give_back() try {
@@ -178,7 +237,7 @@ void ClusterLocks::give_back() try {
     std::erase_if(claims_, [&](const auto& each) {
       const std::shared_ptr<Claim>& claim = each.second;
       if (claim.use_count() > 1) return false;
-      if (!claim->name.empty()) leftovers_.push_back(claim->name);
+      std::ranges::copy(claim->names, std::back_inserter(leftovers_));
       return true;
     });
     for (const std::string& name : std::vector(leftovers_)) {

@@ -3,6 +3,9 @@
 // makes its claim first and lists the file's claims afterwards, so of two that conflict, at least
 // one sees the other and withdraws. Claims are on whole files, whatever the locks' ranges.
 //
+// A claim is on the file's id. A new file has none until it is published, so its claim is on its
+// path, and gets a second name later. Each mount therefore lists the claims on both.
+//
 // A mount that has claims keeps changing the time of one more region, its *pulse*. Another that has
 // watched it stand still for long enough removes the claim that is in its way. spec/mount_locks.pml
 // has a model, and journal/locks-between-mounts.md the other designs.
@@ -17,23 +20,27 @@
 #include "base/types.h"
 #include "files/listing.h"
 #include "mount/patience.h"
+#include "protocol/region.h"
 
 namespace ff::mount {
 
 inline constexpr std::string_view kLocksFolder = ".fairfetch-locks/";
 
+// A lock, as far as other mounts go.
+struct WantedClaim {
+  std::string path;
+  std::function<std::uint64_t()> file_id;  // 0 while it has none. It never waits.
+  bool is_flock = false;                   // The two kinds ignore each other.
+  bool is_exclusive = false;
+};
+
 struct Claim {
-  struct Key {
-    std::uint64_t file_id = 0;
-    bool is_flock = false;  // The two kinds ignore each other.
-    bool is_exclusive = false;
-
-    auto operator<=>(const Key&) const = default;
-  };
-
   PatientMutex taking;
-  std::string name;  // It may be in the catalog. It stays the same once the claim is held.
   std::atomic<bool> is_held = false;
+  // The table's mutex guards the rest.
+  std::vector<std::string> names;  // Any may be in the catalog.
+  std::vector<std::string> made_names;
+  std::optional<WantedClaim> of_new_file;
 };
 
 // Thread-safe. Calls wait out an outage.
@@ -46,16 +53,25 @@ class ClusterLocks {
   ~ClusterLocks();
 
   // Null if another mount is in the way. It lasts until a `give_back` finds it unused.
-  std::shared_ptr<const Claim> try_take(Claim::Key key, const Check& check);
+  std::shared_ptr<const Claim> try_take(const WantedClaim& wanted, const Check& check);
   // Whether another mount is in the way, and if so, whether its claim is exclusive.
-  std::optional<bool> find_obstacle(Claim::Key key, const Check& check);
+  std::optional<bool> find_obstacle(const WantedClaim& wanted, const Check& check);
   // Whether another mount has taken this one for dead.
   bool is_lost(const Claim& claim);
+  // Extends the claims of new files to the ids that they have got. It never throws.
+  void follow_new_files(bool asks_catalog = false);
   // Removes the claims that nobody uses. In an outage it leaves them for later, and never throws.
   void give_back();
 
  private:
-  std::vector<std::string> list_obstacles(Claim::Key key);
+  using Key =
+      std::pair<std::string, bool>;  // The folder of a file's claims, and if it is exclusive.
+
+  std::vector<std::string> list_obstacles(const WantedClaim& wanted);
+  // Of the file, or if it is new, of any that has taken its path. 0 if there is none.
+  std::uint64_t present_id(const WantedClaim& wanted);
+  std::optional<RegionInfo> look_up(const std::string& name);
+  void add_name(Claim& claim, const Key& key);
   // It takes as long as that mount's pulse stands still.
   bool is_alive(const std::string& claim, const Check& check);
   // The time that it was given, or else that of its making. Empty if it is not there.
@@ -72,7 +88,7 @@ class ClusterLocks {
   std::optional<fairfetch::Region> pulse_;  // The keeper's.
 
   std::mutex mutex_;
-  std::map<Claim::Key, std::shared_ptr<Claim>> claims_;
+  std::map<Key, std::shared_ptr<Claim>> claims_;
   std::vector<std::string> leftovers_;  // Names that are to be removed.
   std::jthread keeper_;
 };

@@ -286,21 +286,9 @@ bool Draft::set_time_of_changes(std::uint64_t version_id, Nanos modified_at) {
   return true;
 }
 
-std::uint64_t Draft::claim_file_id() {
-  if (file_id_ != 0) return file_id_;
+std::string Draft::path() {
   const std::scoped_lock lock(mutex_);
-  while (!version_ && !path_.empty()) {
-    if (const Version latest = store_.open(path_)) return latest->file_id();
-    if (!makes_file()) break;
-    const Version claimed = store_.claim(path_);
-    if (!claimed) continue;
-    claim_id_ = claimed->id();
-    const bool was_emptied = is_emptied_;
-    take_version(claimed);
-    is_emptied_ = was_emptied;
-    outcomes_.on_published(path_, *this);
-  }
-  return file_id_;
+  return path_;
 }
 
 void Draft::give_up(std::exception_ptr cause) {

@@ -115,9 +115,8 @@ class Draft {
     return state_ == State::kEnded || (!is_emptied_ && version_id != version_id_);
   }
 
-  // The file id by which other mounts know it, or 0 if they can't have it open. A new file takes
-  // its name for that, with no bytes.
-  std::uint64_t claim_file_id();
+  // Empty if it has no name.
+  std::string path();
   // Sets its changes aside, and fails all later calls.
   void give_up(std::exception_ptr cause);
 

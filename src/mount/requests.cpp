@@ -301,8 +301,10 @@ void on_rename(fuse_req_t request, fuse_ino_t parent, const char* name, fuse_ino
                const char* new_name, unsigned flags) {
   refuse_unless_owner(request);
   if ((flags & ~RENAME_NOREPLACE) != 0) refuse(EINVAL);
-  reply_unlinked(request, tree(request).rename(parent, name, new_parent, new_name, flags == 0,
-                                               caller(request)));
+  const auto unlinked =
+      tree(request).rename(parent, name, new_parent, new_name, flags == 0, caller(request));
+  served(request).cluster_locks.follow_new_files();
+  reply_unlinked(request, unlinked);
 }
 
 void on_open(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
@@ -482,6 +484,7 @@ void on_fsync(fuse_req_t request, fuse_ino_t /*inode*/, int /*data_only*/, fuse_
                                      file.draft->share_of({&file}) != Draft::Share::kNothing);
   writes ? flush_for_writer(request, file, [&] { file.draft->sync(); })
          : tree(request).sync_for_reader(file, caller(request));
+  served(request).cluster_locks.follow_new_files();
   fuse_reply_err(request, 0);
 }
 
@@ -540,17 +543,34 @@ ClusterLocks::Check check_of_interruption(fuse_req_t request) {
   };
 }
 
+// Empty if no other mount can have the file open.
+std::optional<WantedClaim> wanted_claim(fuse_req_t request, InodeNumber inode, const OpenFile& file,
+                                        const Lock& lock) {
+  WantedClaim wanted{.is_flock = lock.is_flock, .is_exclusive = lock.type == F_WRLCK};
+  if (file.draft) {
+    wanted.path = file.draft->path();
+    wanted.file_id = [known = std::weak_ptr(file.draft)] {
+      const auto draft = known.lock();
+      return draft ? draft->file_id() : 0;
+    };
+  } else {
+    wanted.path = tree(request).last_path_of(inode);
+    wanted.file_id = [id = file.version->file_id()] { return id; };
+  }
+  if (wanted.path.empty() && wanted.file_id() == 0) return std::nullopt;
+  return wanted;
+}
+
 // No mount is told when another's claim goes, so one that waits keeps asking.
-std::shared_ptr<const Claim> claim_for(fuse_req_t request, const OpenFile& file, const Lock& lock,
-                                       bool waits) {
+std::shared_ptr<const Claim> claim_for(fuse_req_t request, InodeNumber inode, const OpenFile& file,
+                                       const Lock& lock, bool waits) {
   using std::chrono::milliseconds;
   constexpr milliseconds kLongestPause{200};
-  const std::uint64_t file_id = file.draft ? file.draft->claim_file_id() : file.version->file_id();
-  if (file_id == 0) return nullptr;
+  const auto wanted = wanted_claim(request, inode, file, lock);
+  if (!wanted) return nullptr;
   const ClusterLocks::Check check = check_of_interruption(request);
-  const Claim::Key key{file_id, lock.is_flock, lock.type == F_WRLCK};
   for (milliseconds pause{5};; pause = std::min(2 * pause, kLongestPause)) {
-    if (auto claim = served(request).cluster_locks.try_take(key, check)) return claim;
+    if (auto claim = served(request).cluster_locks.try_take(*wanted, check)) return claim;
     // flock(2) gives up the old lock first, so that two who both upgrade don't wait for each other.
     drop_locks(served(request), file, [&](const Lock& held) {
       return lock.is_flock && held.is_flock && held.owner == lock.owner;
@@ -570,7 +590,7 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
   }
   if (is_sealed(file.version)) lock.unread_inode = inode;
   lock.asker = process_of(caller(request));
-  lock.claim = claim_for(request, file, lock, waits);
+  lock.claim = claim_for(request, inode, file, lock, waits);
   const std::set<InodeNumber> inodes = tree(request).note_lock_on(inode, file);
   for (const InodeNumber each : inodes) drop_attributes(request, each);
   Served& all = served(request);  // A reply frees its request.
@@ -593,14 +613,14 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
   all.cluster_locks.give_back();  // The lock may have been refused, or have weakened another.
 }
 
-void on_getlk(fuse_req_t request, fuse_ino_t /*inode*/, fuse_file_info* info, struct flock* range) {
+void on_getlk(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info, struct flock* range) {
   const OpenFile& file = file_of(info);
-  Lock found = served(request).locks.obstacle_to(lock_of(request, info, *range)).value_or(Lock{});
-  if (found.type == F_UNLCK) {
-    const Claim::Key key{.file_id = file.draft ? file.draft->file_id() : file.version->file_id(),
-                         .is_exclusive = range->l_type == F_WRLCK};
+  const Lock asked = lock_of(request, info, *range);
+  Lock found = served(request).locks.obstacle_to(asked).value_or(Lock{});
+  const auto wanted = wanted_claim(request, inode, file, asked);
+  if (found.type == F_UNLCK && wanted) {
     const auto is_exclusive =
-        served(request).cluster_locks.find_obstacle(key, check_of_interruption(request));
+        served(request).cluster_locks.find_obstacle(*wanted, check_of_interruption(request));
     if (is_exclusive) found.type = *is_exclusive ? F_WRLCK : F_RDLCK;
   }
   range->l_type = static_cast<decltype(range->l_type)>(found.type);

@@ -67,6 +67,7 @@ class Tree {
   bool forget(InodeNumber number, std::uint64_t references);
 
   Facts facts(InodeNumber number);
+  std::string last_path_of(InodeNumber number) { return find(number).path; }
   Facts::Kind kind_of(InodeNumber number) { return find(number).facts.kind; }
   // `file` comes with its opener, as it does to `create`.
   void open(InodeNumber number, int flags, OpenFile& file);

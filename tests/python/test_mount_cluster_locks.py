@@ -61,13 +61,31 @@ def test_a_lock_follows_its_file_and_can_be_asked_about(here, there):
         question = struct.pack("hhqqq", fcntl.F_RDLCK, 0, 0, 0, 0)
         return struct.unpack("hhqqq", fcntl.fcntl(file, fcntl.F_GETLK, question))[0]
 
-    with open(here / "file", "wb") as holder:
+    with open(here / "first", "wb") as holder:
         fcntl.lockf(holder, AT_ONCE)
+        os.rename(here / "first", here / "file")
         (there / "file").write_bytes(b"another version")
         os.rename(there / "file", there / "moved")
         with open(there / "moved", "r+b") as file:
             assert type_of_obstacle(file) == fcntl.F_WRLCK and not is_granted(fcntl.lockf, file)
             fcntl.flock(file, AT_ONCE)  # The two kinds ignore each other.
+
+
+def test_a_lock_on_a_new_file_publishes_nothing_and_holds_for_its_name(here, there):
+    with open(here / "file", "ab", 0) as holder:
+        fcntl.flock(holder, AT_ONCE)
+        assert os.listdir(there) == []
+        (there / "file").write_bytes(b"another version")
+        with open(there / "file", "rb") as file:
+            assert not is_granted(fcntl.flock, file, SHARED_AT_ONCE)
+
+
+def test_a_new_file_cannot_be_locked_while_another_node_has_locked_one_of_its_name(here, there):
+    with open(here / "file", "ab") as late:
+        (there / "file").touch()
+        with open(there / "file", "rb") as holder:
+            fcntl.flock(holder, SHARED_AT_ONCE)
+            assert not is_granted(fcntl.flock, late)
 
 
 def test_locks_leave_no_name_behind_and_show_none(here):
@@ -112,7 +130,7 @@ def test_one_that_waits_for_another_node_can_be_killed(here, there):
     with open(here / "file", "wb") as holder:
         fcntl.flock(holder, AT_ONCE)
         program = "import fcntl; print(flush=True); fcntl.flock(0, fcntl.LOCK_EX)"
-        with open(there / "file", "rb") as file:
+        with open(there / "file", "ab") as file:
             command = [sys.executable, "-c", program]
             with subprocess.Popen(command, stdin=file, stdout=subprocess.PIPE) as waiter:
                 waiter.stdout.readline()
@@ -137,7 +155,7 @@ def test_a_stopped_mount_loses_its_lock_and_then_publishes_nothing_and_a_live_on
         finally:
             os.kill(process.pid, signal.SIGCONT)
         assert error_of(holder.write, b"r") == error_of(holder.close) == errno.EIO
-        with open(there / "kept", "rb") as file:
+        with open(there / "kept", "ab") as file:
             assert not is_granted(fcntl.flock, file)
     assert (there / "file").read_bytes() == b"new"
     assert [path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")] == [b"late"]
