@@ -25,12 +25,12 @@ def main() -> None:
 
     with fairfetch.Job() as job:
         graph = fairfetch.Graph(
-            job.store("indptr", np.arange(VERTICES + 1) * DEGREE, replace=True),
-            job.store("indices", neighbours.ravel(), replace=True),
+            job.store("graph-sage/indptr", np.arange(VERTICES + 1) * DEGREE, replace=True),
+            job.store("graph-sage/indices", neighbours.ravel(), replace=True),
             by_destination=True,  # A vertex's neighbours send it messages.
         )
         store = fairfetch.pyg.FeatureStore(
-            {"x": job.store("features", features, replace=True), "y": community}
+            {"x": job.store("graph-sage/features", features, replace=True), "y": community}
         )
         loader = fairfetch.pyg.NeighborLoader(store, graph, [10, 5], batch_size=200, shuffle=True)
         model = torch_geometric.nn.GraphSAGE(16, 32, num_layers=2, out_channels=COMMUNITIES)

@@ -18,7 +18,8 @@ import torch
 import fairfetch
 from fairfetch.torch import EmbeddingBagCollection, RowWiseAdagrad
 
-NAMES, CHECKPOINTS = ("users", "items"), "checkpoints/"
+FOLDER, NAMES = "raw-ids/", ("users", "items")
+CHECKPOINTS = FOLDER + "checkpoints/"
 USERS, ITEMS, SHELVES, WIDTH, BATCH = 5000, 2000, 20, 32, 1024
 
 
@@ -43,14 +44,14 @@ def margins(model: torch.nn.Module, seed: int) -> torch.Tensor:
 
 def open_tables(job: fairfetch.Job) -> dict[str, fairfetch.KeyedTable]:
     """Whichever program comes first makes them."""
-    return {name: job.keyed_table(name, WIDTH, optimizer=RowWiseAdagrad) for name in NAMES}
+    return {x: job.keyed_table(FOLDER + x, WIDTH, optimizer=RowWiseAdagrad) for x in NAMES}
 
 
 def train(job: fairfetch.Job, steps: int) -> None:
     tables = open_tables(job)
     model = EmbeddingBagCollection(tables.values())
     optimizer = RowWiseAdagrad([model], lr=0.1)
-    saved = [int(each.name.split("/")[1]) for each in job.entries(CHECKPOINTS, by_folder=True)]
+    saved = [int(each.name.split("/")[2]) for each in job.entries(CHECKPOINTS, by_folder=True)]
     if done := max(saved, default=0):
         job.restore({tables[name]: job.table(f"{CHECKPOINTS}{done}/{name}") for name in NAMES})
     print(f"starting after step {done}", flush=True)

@@ -20,7 +20,7 @@ import fairfetch
 import fairfetch.torch
 
 WIDTH, HISTORY, BATCH = 64, 5, 1024
-NAMES = "bought-before", "bought-next"
+NAMES = "train-and-serve/bought-before", "train-and-serve/bought-next"
 
 Sample = list[int]  # Some items, and last the one that followed them.
 

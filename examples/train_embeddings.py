@@ -24,7 +24,7 @@ def main() -> None:
 
     with fairfetch.Job() as job:
         start = fairfetch.torch.as_array(torch.zeros(ITEMS, WIDTH, dtype=torch.bfloat16))
-        table = job.store("items", start, writable=True, replace=True)
+        table = job.store("train-embeddings/items", start, writable=True, replace=True)
         items = fairfetch.torch.EmbeddingBag(table, "sum", lr=10.0)  # backward() updates it.
         head = torch.nn.Linear(WIDTH, 1)
         optimizer = torch.optim.SGD(head.parameters(), lr=0.1)

@@ -260,6 +260,8 @@ class Job:
             raise ValueError("only a table with writable=True can have an optimizer")
         kind: Kind = "shared" if writable else "sealed"
         with self._new_region(name, kind, replace, min_servers, optimizer) as new:
+            if _storing.is_chunks(array):  # What can be refused is, before a chunk is spent.
+                create(self._handle, name, 1, kind, replace, 0, min_servers).close()
             with _storing.reporting(name, progress) as report:
                 region = _storing.store(new, array, writable, report)
             return Table(region, torn_rows=torn_rows)

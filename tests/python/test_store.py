@@ -94,6 +94,13 @@ def test_records_whose_fields_would_lose_values_are_refused(job):
         ("?", [0, 1], [2]),
         ("f4", [0.1, BIG, np.nan], np.array([1j])),
         ("M8[D]", np.array(["2027-01-01", "NaT"], "M8[s]"), np.array(["2027-01-01T12"], "M8[s]")),
+        ("?", [True], ["False"]),
+        ("i8,?", [("7", True)], [("7", "0")]),
+        ("M8[D]", ["2027-01-01", "NaT"], ["2027-01-01T23:30"]),
+        ("M8[s]", [5], np.array([5], "m8[s]")),
+        ("i4", np.array([7], "m8[ns]"), np.array([5 * 10**9], "m8[ns]")),
+        ("f2", ["0.1", "inf"], [1e9]),
+        ("V2", [b"ab"], [b"abc"]),
         ("i8,U3", [(BIG, "ann")], [(1, "annabel")]),
         ("2i1,2i1", [([0, 1], [2, 3])], [([0, 1], [2, 3.5])]),
         ("i4,f4", np.array([(1, 0.1)], "i8,f8"), np.array([(BIG, 0.1)], "i8,f8")),
@@ -132,3 +139,11 @@ def test_a_worker_reads_no_row_early_while_its_parent_loads(job):
     parent.send("sealed")
     assert parent.recv() == b"x" * 8184
     os.waitpid(child, 0)
+
+
+def test_a_name_that_is_taken_is_refused_before_a_chunk_is_spent(job):
+    job.store("taken", [1])
+    chunks = iter([[2], [3]])
+    with pytest.raises(fairfetch.Error, match="exists"):
+        job.store("taken", chunks)
+    assert job.store("taken", chunks, replace=True)[:].tolist() == [2, 3]

@@ -225,5 +225,8 @@ def test_what_is_refused(job: fairfetch.Job) -> None:
 
 
 def test_the_example() -> None:
-    printed = output(sys.executable, SOURCE / "examples" / "train_embeddings.py")
+    with fairfetch.Job() as job:
+        before = {each.name for each in job.entries()}
+        printed = output(sys.executable, SOURCE / "examples" / "train_embeddings.py")
+        assert {each.name for each in job.entries()} - before == {"train-embeddings/items"}
     assert float(printed.removeprefix("accuracy ")) > 0.9

@@ -323,7 +323,7 @@ def test_the_example_resumes_while_it_is_served(job):
                 assert trainer.stdout.readline() == "starting after step 0\n"
                 assert trainer.stdout.readline().startswith("saved step 50,")
                 trainer.kill()
-            done = max(int(each.name.split("/")[1]) for each in job.entries("checkpoints/"))
+            done = max(int(x.name.split("/")[2]) for x in job.entries("raw-ids/checkpoints/"))
             printed = output(sys.executable, *trainer.args[1:-1], done + 200)
             assert printed.startswith(f"starting after step {done}\n")
             assert printed.endswith(f"saved step {done + 200}, with 5000 users\n")

@@ -74,14 +74,33 @@ def _has_values_of(rows: NDArray[Any], given: NDArray[Any]) -> bool:
     return not np.count_nonzero(_changes(rows, given))  # `any` imports, which a finalizer can't.
 
 
-def _changes(rows: NDArray[Any], given: NDArray[Any]) -> Any:
-    kind, given_kind = rows.dtype.kind, given.dtype.kind
-    if kind == "f" and given_kind == "c":
-        return given.imag
+def _as_meant(given: NDArray[Any], kind: str) -> NDArray[Any]:
+    """Text and times, as the numbers or times that they stand for in that kind."""
+    is_text = given.dtype.kind in "SU"
+    if kind in "mM" and is_text:
+        return given.astype(f"{kind}8")  # In the unit that they need.
+    if is_text and kind in "iu":
+        return np.array([*map(int, given.flat)], object).reshape(given.shape)
+    if kind in "fc" and (is_text or given.dtype.hasobject):
+        return given.astype(float if kind == "f" else complex)
+    return given.astype(np.int64) if given.dtype.kind in "mM" and kind in "biufc" else given
+
+
+def _changes(rows: NDArray[Any], source: NDArray[Any]) -> Any:
+    kind = rows.dtype.kind
     if kind in "SU":
-        return rows != given.astype(kind)
-    if kind in "biu" and given_kind in "biufc":  # Either way alone could wrap round, or round.
+        return rows != source.astype(kind)
+    given = _as_meant(source, kind)
+    given_kind = given.dtype.kind
+    if kind in "fc":
+        overflows = np.isinf(rows) & ~np.isinf(given)
+        return overflows | (given.imag != 0) if kind == "f" and given_kind == "c" else overflows
+    if kind in "biu" and given_kind in "biufcO":  # Either way alone could wrap round, or round.
         return (rows != given) | (rows.astype(given.dtype) != given)
     if kind in "mM" and given_kind == kind:
         return (rows.astype(given.dtype) != given) & ~np.isnat(given)
-    return False
+    if kind in "mM":  # A number is a count of its units.
+        return given_kind in "mM" or _changes(rows.astype(np.int64), given)
+    if kind == "V":  # Bytes that are cut off.
+        return given.itemsize > rows.itemsize
+    return True  # Such as text for a truth value: all but "" would be True.

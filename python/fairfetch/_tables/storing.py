@@ -80,8 +80,12 @@ def store_zeros(
     return region
 
 
+def is_chunks(source: object) -> bool:
+    return isinstance(source, Iterator) and not hasattr(source, "__array__")
+
+
 def store(create: Create, source: Any, is_padded: bool, report: Report) -> Region:
-    if isinstance(source, Iterator) and not hasattr(source, "__array__"):
+    if is_chunks(source):
         return _store_chunks(create, source, is_padded, report)
     values = exact_array(cast(ArrayLike, source))
     region = store_zeros(create, values.dtype, values.shape, is_padded)
