@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "daemon/machine_ids.h"
+#include "protocol/job_byte.h"
 #include "protocol/job_control.h"
 
 namespace ff {
@@ -18,10 +19,9 @@ namespace {
 constexpr off_t kBookings = off_t{1} << 60;
 constexpr off_t kLinks = kBookings / 2;
 constexpr off_t kRegions = off_t{1} << 61;
-constexpr off_t kJobs = off_t{1} << 62;
 
 off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region % kRegions); }
-off_t byte_of(const JobRef& job) { return kJobs + static_cast<off_t>(job.key % kRegions); }
+off_t byte_of(const JobRef& job) { return job_byte(job.key); }
 
 off_t byte_for_more(const Owner& process) {
   return kBookings + kLinks + static_cast<off_t>(process.link % kLinks);
@@ -37,6 +37,14 @@ flock range(short type, off_t byte, off_t count = 1) {
 void lock_byte(const FileDescriptor& file, off_t byte) {
   const flock lock = range(F_RDLCK, byte);
   check_system(fcntl(file.get(), F_OFD_SETLK, &lock), "can't lock the agent's roll");
+}
+
+std::mutex takeovers;  // Comes after a Roll's own.
+
+// For a byte that the process may have locked as an heir, and will now give up there.
+void take_over(const FileDescriptor& file, off_t byte) {
+  const std::lock_guard lock(takeovers);
+  lock_byte(file, byte);
 }
 
 // If this fails, the lock ends with the process.
@@ -99,8 +107,8 @@ FileId read_pid_space() {
 void Signature::own(FullRegionId region) const { lock_byte(file_, byte_of(region)); }
 
 void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(region)); }
-void Signature::join(const JobRef& job) const { lock_byte(file_, byte_of(job)); }
-void Signature::hold(RegionId region) const { lock_byte(file_, hold_byte(region)); }
+void Signature::join(const JobRef& job) const { take_over(file_, byte_of(job)); }
+void Signature::hold(RegionId region) const { take_over(file_, hold_byte(region)); }
 void Signature::let_go(RegionId region) const { unlock_byte(file_, hold_byte(region)); }
 void Signature::hold_more() const { lock_byte(file_, byte_for_more(owner_)); }
 
@@ -234,7 +242,12 @@ bool Roll::has_ended(const HiddenRegion& region) const {
   }
   const off_t held = hold_byte(static_cast<RegionId>(region.id));
   const off_t byte = region.lifetime == Lifetime::kJob ? byte_of(region.job) : held;
-  return !is_on_roll(path_of(region.tenant), byte) && !find_heirs(region.tenant, held);
+  // A fork passes a hold from the roll to the heirs, so they come second. An heir that joins passes
+  // it back, which must wait. A controller can't make it wait, and so looks at the roll again.
+  const std::lock_guard no_takeovers(takeovers);
+  const std::filesystem::path roll = path_of(region.tenant);
+  return !is_on_roll(roll, byte) && !find_heirs(region.tenant, held) &&
+         (byte == held || !find_heirs(region.tenant, byte)) && !may_be_locked(roll, byte);
 }
 
 bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {
@@ -261,10 +274,11 @@ bool Roll::shows_every_hold() const {
   return has_roll;
 }
 
-// RawForks come last, since one takes its lock while its parent still has its own.
+// It looks in the order that has_ended does.
 bool Roll::is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const {
   const off_t byte = hold_byte(region);
   const std::lock_guard lock(mutex_);
+  const std::lock_guard no_takeovers(takeovers);
   const bool is_open = is_on_roll(path_of(tenant), byte);
   const auto own = child_locks_files_.find(tenant);
   std::erase_if(processes, [&](const Owner& process) {

@@ -7,6 +7,7 @@
 #include "client/absences.h"
 #include "client/failures.h"
 #include "client/forks.h"
+#include "protocol/job_byte.h"
 
 namespace ff {
 namespace {
@@ -184,9 +185,20 @@ std::unique_ptr<AgentLink> AgentLink::inherit(const AgentLink& parents) {
   for (const auto& handle : link->handles_) {
     handle->is_owner = false;
     if (handle->kind == RegionKind::kShared || handle->is_closed) continue;
-    link->inherited_locks_[handle->number] = link->heirs_->lock(handle->id);
+    link->inherited_locks_[handle->number] = link->heirs_->lock(hold_byte(handle->id));
   }
+  constexpr HandleId kWholeJob = 0;
+  link->inherited_locks_[kWholeJob] = link->heirs_->lock(job_byte(link->identity_.attach.job.key));
   return link;
+}
+
+void AgentLink::secure_inheritance() {
+  {
+    const ForkGuard guard;
+    const auto is_held = [](const auto& lock) { return lock.second.data() != nullptr; };
+    if (std::ranges::all_of(inherited_locks_, is_held)) return;
+  }
+  std::ignore = attachment();
 }
 
 Nanos AgentLink::call_deadline() const { return clock_now() + identity_.call_timeout_ns(); }

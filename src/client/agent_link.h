@@ -22,6 +22,9 @@ class AgentLink {
   // In a forked child: takes over the parent's handles, and attaches when it is first needed.
   static std::unique_ptr<AgentLink> inherit(const AgentLink& parents);
 
+  // Follows `inherit`. A child that could not lock what it has inherited must join to keep that.
+  void secure_inheritance();
+
   [[nodiscard]] const JobIdentity& identity() const { return identity_; }
   // Of a public call that starts now, however often it must ask the agent.
   [[nodiscard]] Nanos call_deadline() const;

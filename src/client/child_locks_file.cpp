@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "protocol/job_control.h"
+#include "base/error.h"
 
 namespace ff {
 
@@ -17,13 +17,12 @@ bool ChildLocksFile::is_intact() const {
 }
 
 // The lock belongs to one opening of the file, which a mapping keeps alive.
-MemoryMap ChildLocksFile::lock(RegionId region) const {
+MemoryMap ChildLocksFile::lock(std::int64_t byte) const {
   if (!is_intact()) return {};
   const std::string path = fmt::format("/proc/thread-self/fd/{}", file_.get());
   const FileDescriptor own(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  const flock byte{
-      .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = hold_byte(region), .l_len = 1};
-  if (fcntl(own.get(), F_OFD_SETLK, &byte) != 0) return {};
+  const flock range{.l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+  if (fcntl(own.get(), F_OFD_SETLK, &range) != 0) return {};
   MemoryMap keeper = MemoryMap::of_file(own.get(), 1, PROT_NONE, MemoryMap::page_bytes());
   keeper.advise(MADV_DONTFORK);
   return keeper;

@@ -1,7 +1,7 @@
-// How a forked child holds the sealed and prolonged regions that it has inherited, before it joins.
+// How a forked child holds the job, and the sealed and prolonged regions, that it has inherited.
 //
-// It can't ask the agent, since ff_inherit never waits and most children never join. So it locks
-// the region's byte of an empty file, where each start of the agent looks before it lets one go.
+// It doesn't ask the agent, since ff_inherit should not wait and most children never join. It locks
+// a byte for each in an empty file, where each start of the agent looks before it lets one go.
 // That is the one descriptor of a job that stays open in a child, where it holds nothing by itself.
 #pragma once
 
@@ -19,7 +19,7 @@ class ChildLocksFile {
 
   // The lock lasts as long as the result, which takes no descriptor and goes to no child. Empty if
   // the file can't be reached. Needs a ForkGuard.
-  [[nodiscard]] MemoryMap lock(RegionId region) const;
+  [[nodiscard]] MemoryMap lock(std::int64_t byte) const;
 
  private:
   // A child may have closed the descriptor, and given its number to something else.

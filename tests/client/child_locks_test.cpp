@@ -27,6 +27,9 @@ class ChildLocksTest : public ClusterTest {
   bool comes_to_versions(int count) {
     return wait_until(kPatience, [&] { return cluster.status().at("regions") == count; });
   }
+  bool keeps_two_regions() {
+    return !wait_until(4 * kSecond, [&] { return cluster.status().at("regions") != 2; });
+  }
   // Gives the next one time to let the old version go.
   void restart_agent(const std::function<void()>& between) {
     ClusterConfig config = cluster.config();
@@ -44,6 +47,7 @@ class ChildLocksTest : public ClusterTest {
     const Signpost inherited;
     const Signpost replaced;
     Child worker([&] {
+      if (closes_descriptors) close_roll_of_heirs();
       job->inherit();
       inherited.reach();
       replaced.await();
@@ -58,6 +62,15 @@ class ChildLocksTest : public ClusterTest {
     EXPECT_TRUE(worker.passes());
   }
 
+  static void close_roll_of_heirs() {
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code gone;
+      if (read_symlink(entry, gone).parent_path().filename() != "heirs") continue;
+      close(std::stoi(entry.path().filename()));
+    }
+  }
+
+  bool closes_descriptors = false;
   std::optional<fairfetch::Job> job;
   std::optional<fairfetch::Region> region;
 };
@@ -93,6 +106,26 @@ TEST_F(ChildLocksTest, AChildThatDoesNotInheritHoldsNoVersion) {
   region.reset();
   publish(2000);
   EXPECT_TRUE(comes_to_versions(1));
+}
+
+TEST_F(ChildLocksTest, AWorkerThatHasClosedItsDescriptorsKeepsAVersionToo) {
+  closes_descriptors = true;
+  outlive_parent([&] { EXPECT_EQ(read(*region, 7), 1007); },
+                 [&] { EXPECT_TRUE(keeps_two_regions()); });
+}
+
+TEST_F(ChildLocksTest, AWorkerThatNeverJoinedKeepsItsJobAlive) {
+  region.reset();
+  const Signpost inherited;
+  const Child worker([&] {
+    job->inherit();
+    inherited.reach();
+    pause();
+  });
+  inherited.await();
+  ASSERT_EQ(ff_prolong(job->create("copy", {kBlockBytes, FF_REGION_PRIVATE}).get(), 1), FF_OK);
+  job.reset();
+  EXPECT_TRUE(keeps_two_regions());
 }
 
 TEST_F(ChildLocksTest, AWorkerMayHaveClosedItsDescriptors) {

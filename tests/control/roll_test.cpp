@@ -3,7 +3,11 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
+#include <thread>
+
 #include "base/scratch_directory.h"
+#include "protocol/job_control.h"
 
 namespace ff {
 namespace {
@@ -36,6 +40,32 @@ TEST(Roll, AnotherBootShowsAnEndOnlyOnItsOwnMachine) {
     EXPECT_TRUE(Roll(first.path(), 0).has_ended(elsewhere)) << "its machine has a new name";
     EXPECT_TRUE(roll.has_ended({7, {}, owner, 1, lifetime, roll.machine()}));
     EXPECT_TRUE(roll.has_ended({7, {}, owner, 1, lifetime})) << "an earlier release made it";
+  }
+}
+
+TEST(Roll, AHoldThatAnHeirBringsToTheRollIsNeverMissed) {
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  for (TenantId other = 2; other < 500; ++other) std::ignore = roll.sign(other, getpid(), 0);
+  const Signature worker = roll.sign(1, getpid(), 0);
+  std::ignore = roll.child_locks_file(1);
+  const FileDescriptor heir(open((host.path() / "heirs/agent-0.1").c_str(), O_RDONLY | O_CLOEXEC));
+  for (RegionId region = 1; region < 300; ++region) {
+    flock lock{.l_type = F_RDLCK, .l_start = hold_byte(region), .l_len = 1};
+    ASSERT_EQ(fcntl(heir.get(), F_OFD_SETLK, &lock), 0);
+    std::atomic<bool> has_joined = false;
+    const std::jthread joining([&] {
+      worker.hold(region);
+      lock.l_type = F_UNLCK;
+      fcntl(heir.get(), F_OFD_SETLK, &lock);
+      has_joined = true;
+    });
+    for (int look = 0; look < 20 && !has_joined; ++look) {
+      std::set<Owner> holders;
+      ASSERT_TRUE(region % 2 == 0
+                      ? roll.is_held(1, region, holders)
+                      : !roll.has_ended({region, {}, worker.owner(), 1, Lifetime::kHolders}));
+    }
   }
 }
 

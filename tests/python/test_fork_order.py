@@ -7,14 +7,15 @@ import pytest
 
 pytestmark = pytest.mark.timed
 PROGRAM = """
-import os, time
-os.register_at_fork(after_in_child=lambda: time.sleep(0.5))  # Runs before the package's hook.
+import os, sys, time
+delay = float(sys.argv[1])
+os.register_at_fork(after_in_child=lambda: time.sleep(delay))  # Runs before the package's hook.
 import fairfetch
 import numpy as np
 import pytest
 
 job = fairfetch.Job()
-fairfetch.Job().store("fork-order", np.ones((4, 4)))
+fairfetch.Job().store("fork-order", np.ones((4, 4)), replace=True)
 table = job.table("fork-order")
 reader, writer = os.pipe()
 if os.fork() == 0:
@@ -28,8 +29,9 @@ assert os.wait()[1] == 0
 """
 
 
-def test_a_worker_keeps_a_version_that_its_parent_closes_at_once() -> None:
-    subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
+@pytest.mark.parametrize("delay", ["0.5", "7"])  # The parent waits for 5 s.
+def test_a_worker_keeps_a_version_that_its_parent_closes_at_once(delay) -> None:
+    subprocess.run([sys.executable, "-c", PROGRAM, delay], check=True, timeout=60)
 
 
 INTERRUPTED = """

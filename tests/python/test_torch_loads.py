@@ -1,7 +1,9 @@
 """A load gives each table its own saved rows and state, at one moment, and undoes nothing else."""
 
 import copy
+import gc
 import io
+import pickle
 
 import numpy as np
 import pytest
@@ -199,3 +201,14 @@ def test_no_snapshot_is_taken_between_the_parts_of_a_write(job, monkeypatch, wri
             monkeypatch.setattr(kind, name, watched(getattr(kind, name)))
         write(model, optimizer)
     assert outcomes == [fairfetch.Status.TIMEOUT]
+
+
+def test_a_copied_models_state_lasts_as_long_as_its_table(job):  # noqa: F811
+    module = copy.deepcopy(far.Embedding(store(job, ONES)))
+    step(module, optimizer := far.Adagrad(module, lr=0.1), IDS)
+    sent = pickle.dumps((module, optimizer))
+    sums = optimizer.state_dict()["state"][0]["tables"][0]["rows"].clone()
+    del module, optimizer
+    gc.collect()
+    _, optimizer = pickle.loads(sent)
+    assert torch.equal(optimizer.state_dict()["state"][0]["tables"][0]["rows"], sums)

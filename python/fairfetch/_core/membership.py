@@ -53,8 +53,7 @@ def _join(token: bytes, credential: Optional[str], *_: object) -> Membership:
 
 def _inherit() -> None:
     try:
-        for membership in _all:
-            check(lib.ff_inherit(membership))
+        check(max(map(lib.ff_inherit, _all), default=0))  # One's failure must not stop the others.
     finally:
         answer_parent()
 

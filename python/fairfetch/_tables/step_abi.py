@@ -12,7 +12,7 @@ from fairfetch._core.abi import Handle, RowsPart, check, lib, text, unsigned
 from fairfetch._core.elements import element_of
 from fairfetch._core.layout import Layout
 from fairfetch._tables.kernels import LIBRARY, Ids, Rows
-from fairfetch.region import Region, region_options
+from fairfetch.region import Region, as_unsent_copy, region_options
 
 if TYPE_CHECKING:
     from fairfetch.table import Table
@@ -116,6 +116,8 @@ def open_state(table: "Table", method: Method, creates: bool = True) -> OpenStat
         ctypes.cast(handle.out(), ctypes.POINTER(c_void_p))[0] = found.region
     region = Region(f"state of {table.region.name}", handle)
     job.regions.add(region)
+    if region.kind == "private":  # It must last as long as a copy of a table does.
+        as_unsent_copy(region)
     return OpenState(region, found.first_byte, found.row_bytes, is_inline=found.first_byte == 0)
 
 
