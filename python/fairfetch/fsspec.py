@@ -33,6 +33,7 @@ from fairfetch._files.file_names import (
 )
 from fairfetch._files.new_file import NewFile, NewFiles, NewText, adapt_codecs
 from fairfetch._files.new_version import NewVersion
+from fairfetch._files.trained_tables import copy_with_states, has_states
 from fairfetch.file import File
 from fairfetch.job import Job
 from fairfetch.region import STEP_BYTES, Region
@@ -683,10 +684,29 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         if self._are_one_region(*self._strip_protocol([path1, path2])):
             raise shutil.SameFileError(f"'{path1}' and '{path2}' are the same file")
         with self.open(path1, by_url=False) as source:
-            if not self._intrans and not self._outer_transaction:
-                return self._new_version(self._strip_protocol(path2)).publish(source)
+            region, name = source.region, self._strip_protocol(path2)
+            is_deferred = self._intrans or self._outer_transaction
+            if region.kind != "sealed" and self._is_named(region, name):
+                raise shutil.SameFileError(f"'{path1}' and '{path2}' are the same file")
+            if has_states(self.job, region):
+                return self._copy_trained(region, name, bool(is_deferred))
+            if not is_deferred:
+                return self._new_version(name).publish(source)
             with self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, STEP_BYTES)
+
+    def _is_named(self, region: Region, name: str) -> bool:
+        with contextlib.suppress(FileNotFoundError), as_os_errors(name), self.job.open(name) as own:
+            return own._id == region._id
+        return False
+
+    def _copy_trained(self, table: Region, name: str, is_deferred: bool) -> None:
+        if is_deferred:
+            reason = "a transaction can't copy a table with its optimizers' states"
+            raise OSError(errno.ENOTSUP, reason, table.name)
+        with as_os_errors(name, is_new=True):
+            copy_with_states(table, name)
+        self._forget(name)
 
     def mv(
         self,

@@ -37,15 +37,16 @@ void put(const CopyArguments& arguments) {
   }
   const Input input(find_place(arguments.file, STDIN_FILENO));
   const ByteSource bytes = std::bind_front(&Input::read, &input);
+  const fairfetch::Job job = attach(arguments, "put");
+  require_no_state(job, arguments.region);
   if (const auto states = states_path(arguments.file); arguments.file != "-" && exists(states)) {
     check_states(arguments.file);
-    return put_with_states(attach(arguments, "put"), arguments.region,
-                           arguments.shape.options_for(input), bytes, states);
+    return put_with_states(job, arguments.region, arguments.shape.options_for(input), bytes,
+                           states);
   }
   const std::size_t row_bytes = arguments.shape.row_bytes_of(input);
   const fairfetch::Region region =
-      attach(arguments, "put")
-          .create_hidden(arguments.region, arguments.shape.options_for(input), row_bytes);
+      job.create_hidden(arguments.region, arguments.shape.options_for(input), row_bytes);
   load_region(region, bytes);
   arguments.shape.seals ? region.seal() : region.publish();
 }

@@ -247,6 +247,12 @@ std::vector<Entry> entries_to_get(const fairfetch::Job& job, const std::string& 
     if (!state_files.contains(entry.path)) return state_names.contains(entry.path);
     return !states_of(entry.id, states).empty() || is_file_of_states(job.open('/' + entry.path));
   });
+  std::erase_if(entries, [&](const Entry& entry) {
+    if (!prefix.empty() || !is_state(job, '/' + entry.path)) return false;
+    fmt::print(stderr, "fairfetch: '{}' is left out, as its table is another tenant's\n",
+               entry.path);
+    return true;
+  });
   return entries;
 }
 
@@ -268,7 +274,9 @@ bool has_folder(const fairfetch::Job& job, const std::string& name) {
 void put_folder(const fairfetch::Job& job, const std::string& name, const fs::path& folder,
                 const PutShape& shape) {
   if (name.empty()) fail(FF_INVALID, "a folder needs a name: '/' is the top one");
-  copy_all(job, local_items(name, folder), std::bind_front(put_batch, shape));
+  std::vector<Item> items = local_items(name, folder);
+  for (const Item& item : items) require_no_state(job, item.name);
+  copy_all(job, items, std::bind_front(put_batch, shape));
 }
 
 void get_folder(const fairfetch::Job& job, const std::string& name, const fs::path& folder) {

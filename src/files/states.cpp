@@ -272,6 +272,19 @@ void put_with_states(const fairfetch::Job& job, const std::string& name,
   publish_together(regions);
 }
 
+bool is_state(const fairfetch::Job& job, const std::string& name) try {
+  return is_state_name(name) && job.open(name).get()->handle->info().state_of != 0;
+} catch (const Error& error) {
+  if (error.status() != FF_NOT_FOUND) throw;
+  return false;
+}
+
+void require_no_state(const fairfetch::Job& job, const std::string& name) {
+  if (!is_state(job, name)) return;
+  fail(FF_INVALID, "'{}' is an optimizer's state, which no file can replace: leave that file out",
+       printable(name));
+}
+
 bool is_file_of_states(const fairfetch::Region& region) {
   return read_footer(bytes_of(region), region.info().size_bytes).has_value();
 }

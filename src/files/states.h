@@ -52,6 +52,11 @@ class StatesFile {
   std::uint64_t id_ = 0;
 };
 
+// Whether the tenant has a state of this name. Its bytes alone could never be put back.
+bool is_state(const fairfetch::Job& job, const std::string& name);
+// For a name that is about to get a plain region.
+void require_no_state(const fairfetch::Job& job, const std::string& name);
+
 bool is_file_of_states(const fairfetch::Region& region);
 
 // Gives a published table the states in a file, and replaces a sealed one if they need another

@@ -7,6 +7,7 @@ from harness import FAIRFETCH, attempt, output
 
 import fairfetch
 import fairfetch.torch as far
+from fairfetch.fsspec import FileSystem
 
 ROWS, WIDTH = 3000, 24  # Three extents, with padding.
 KINDS = far.Adam, far.RowWiseAdagrad
@@ -94,3 +95,34 @@ def test_a_table_that_is_put_by_itself_gets_the_states_beside_it(job, tmp_path):
     assert (train(job.table("copy")) == train(job.table("model/items"))).all()
     (tmp_path / "items").write_bytes(b"another")
     assert "or remove it" in attempt(FAIRFETCH, "put", "copy", tmp_path / "items").stderr
+
+
+def test_training_goes_on_from_fsspecs_copy(job):
+    files = FileSystem(job)
+    with pytest.raises(OSError, match="transaction"), files.transaction:
+        files.copy("model", "refused", recursive=True)
+    files.copy("model", "copy", recursive=True)
+    (table,) = job.snapshot({"writable": job.table("copy/items")}, writable=True)
+    assert (train(table) == train(job.table("model/items"))).all()
+
+
+def test_fsspec_does_not_replace_a_table_with_a_copy_of_itself(job):
+    with pytest.raises(OSError, match="same file"):
+        FileSystem(job).copy(["model/items"], "model/")
+    assert job.open("model/items").kind == "shared" and states(job) == len(KINDS)
+
+
+def test_no_copy_replaces_the_state_of_a_granted_table(job, tmp_path, monkeypatch):
+    guest = output(FAIRFETCH, "tenant", "add", f"{tmp_path.name}-guest").split()[-1]
+    monkeypatch.delenv("FAIRFETCH_CREDENTIAL")
+    output(FAIRFETCH, "region", "grant", f"{tmp_path.name}/model/items", f"{tmp_path.name}-guest",
+           "--write")
+    monkeypatch.setenv("FAIRFETCH_CREDENTIAL", guest)
+    with fairfetch.Job() as own:
+        own.store("own", [1])
+        train(table := own.table(f"{tmp_path.name}/model/items"))
+        for command in "get", "put":
+            output(FAIRFETCH, command, "/", tmp_path)
+        name = next(own.entries(".state/")).name
+        assert "state" in attempt(FAIRFETCH, "put", name, tmp_path / "own").stderr
+        train(table)
