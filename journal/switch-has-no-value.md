@@ -42,7 +42,7 @@ The first version broke three things, of which tests showed the first and the la
 | `stack_module_state` | It counted as PyTorch's own moving. Its stack now has no value either. To refuse the call would also stop programs that then leave the switch out. |
 | Assigns one module's switch to another | The tables stayed apart. It raises unless they are the same. |
 | Clips only the parameters of the dense optimizer | No difference: PyTorch too leaves another optimizer's weights unclipped. |
-| `torch.tensor(p)` | It raises, and so do `as_tensor`, `asarray` and `new_tensor`. They ask no `__torch_function__`, so a `__torch_dispatch__` refuses a copying operator whose caller is the program itself, and passes all else. The fear for DDP was a wrong guess: its tests passed unchanged. A switch from a pickle of 0.4 or earlier only changes its class, which PyTorch doesn't dispatch on, so that one still gives a zero. |
+| `torch.tensor(p)` | It raises, and so do `as_tensor`, `asarray` and `new_tensor`. They ask no `__torch_function__`, so a `__torch_dispatch__` refuses a copying operator whose caller is the program itself, and passes all else. The fear for DDP was a wrong guess: its tests passed unchanged. A switch from a pickle of 0.4 or earlier [was mended later](bugs/loops-passed-a-table-by.md). |
 | Picks weights by the name `weight` | Open, since the loop meets nothing. A `weight` that is the state would let any initialisation overwrite a shared table, and one that raises would break `hasattr` for frozen tables too. To rename the switch would break each program that leaves it out by name. None was built. |
 
 ## Freeing a lookup

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_pytorch_under_which_tables_would_learn_wrongly_is_refused`.
 
-**Cost.** Users of those releases must upgrade.
+**Cost.** Users of those releases must upgrade. Ten files of tests were run under 2.5, and no result was wrong. Three uses raise there: a conjugate of a state, a step by `lr` under `FlopCounterMode`, and `get_model_state_dict` of a collection.

@@ -15,11 +15,11 @@ Tracing raises, since a trace would keep the rows that it saw. So does setting `
 or a `table_switch` that doesn't stand for the same tables.
 
 Learning. A module that can learn has one parameter for its tables, `table_switch`. It has none of
-their values, is not saved, and counts as one number. Whatever reads or writes its values raises. To
-tie two modules, give them one table. An optimizer raises if its modules of one table differ in
-`requires_grad`. A sealed table or a read-only array can't learn, and an optimizer or an `lr`
-refuses it unless it is frozen, by `requires_grad_(False)` on that module itself or by a
-collection's `frozen`.
+their values, is not saved, and counts as one number. Whatever reads or writes its values raises,
+and so does any use of the module's `weight` or `reset_parameters`. To tie two modules, give them
+one table. An optimizer raises if its modules of one table differ in `requires_grad`. A sealed table
+or a read-only array can't learn, and an optimizer or an `lr` refuses it unless it is frozen, by
+`requires_grad_(False)` on that module itself or by a collection's `frozen`.
 
 With `lr`, a backward pass also raises before any step if GradScaler has scaled it or a gradient
 isn't finite. Scaling, clipping or measuring the gradient afterwards raises, since the step has been
@@ -60,6 +60,7 @@ from typing import Any, Iterable, Iterator, Mapping, Optional, Sequence
 
 import numpy as np
 import torch
+from torch.nn.utils._named_member_accessor import swap_tensor
 
 from fairfetch._core.calls import arguments_of
 from fairfetch._core.imports import once
@@ -80,7 +81,7 @@ from fairfetch._torch.clipping import clip_grad_norm_
 from fairfetch._torch.learning import Learner, check_training
 from fairfetch._torch.optimizers import SGD, Adagrad, Adam, RowWiseAdagrad
 from fairfetch._torch.pooling import Learning, Pooler, Pooling, checked_table
-from fairfetch._torch.switches import SHAPE, unwatched
+from fairfetch._torch.switches import AbsentWeight, become_switch, refuse_weight
 from fairfetch._torch.table_states import (
     Load, described, load_in_one_step, names_in_state, planned_load, state_tensors,
 )
@@ -91,6 +92,7 @@ __all__ = ["Embedding", "EmbeddingBag", "EmbeddingBagCollection", "as_array", "a
 __all__ += ["SGD", "Adagrad", "RowWiseAdagrad", "Adam", "clip_grad_norm_"]
 
 _PYTORCHS_OPTIONS = "max_norm", "scale_grad_by_freq"
+_NO_WEIGHT = "the weights are a table's: set `table`, and not `weight`"
 
 _modules: "WeakSet[_Tables]" = WeakSet()
 # A pickler holds them until it has finished, so all that share a region still do once loaded.
@@ -128,9 +130,10 @@ def _for_checkpoint(table: Table) -> Optional[SavedTable]:
     tables = (each for module in _modules for each in module._tables("").values())
     far = (each for each in tables if isinstance(each, Table))
     still_open = (each for each in far if each.region._open_handle is not None)
-    owned = next((each for each in still_open if each.region._id == table.region._id), None)
-    if owned is None:
+    if not (same := [each for each in still_open if each.region._id == table.region._id]):
         return None
+    # The pickle names a job, and must not have the credential of one that the model doesn't use.
+    owned = next((each for each in same if each.region._job is table.region._job), table)
     kind = SavedKeyedTable if isinstance(owned, KeyedTable) else SavedTable
     # The older format fills its tensors only after everything is unpickled.
     if save.get("_use_new_zipfile_serialization", True):
@@ -161,7 +164,17 @@ class _Tables(Learner):
         self._take(Pooler(tables, (), frozen))
         _modules.add(self)
 
+    def __getattr__(self, name: str) -> Any:
+        """Loops that initialise whatever has one of these two would pass a writable table by."""
+        if name in ("weight", "reset_parameters") and vars(self).get("_own_switch") is not None:
+            if name == "weight" and arguments_of(swap_tensor):  # As functional_call does.
+                raise RuntimeError(_NO_WEIGHT)
+            return AbsentWeight(self._is_thawed()) if name == "weight" else refuse_weight
+        return super().__getattr__(name)
+
     def register_parameter(self, name: str, param: Optional[torch.nn.Parameter]) -> None:
+        if name == "weight":
+            raise RuntimeError(_NO_WEIGHT)
         if name == "table_switch" and param is not None:
             self._require_same_tables(each for each in _modules if each._own_switch is param)
         super().register_parameter(name, param)
@@ -211,14 +224,15 @@ class _Tables(Learner):
         learns = state.pop("_learns", True)
         if "_stage" in state:  # Of releases 0.2 and 0.3.
             state["_pooler"] = Pooler([state.pop("_stage").table])
+        is_plain = type(state["_parameters"].get("table_switch")) is torch.nn.Parameter
+        if is_plain:  # Up to release 0.4.
+            become_switch(state["_parameters"]["table_switch"])
         super().__setstate__({"persistent": True} | state)
         if "table_switch" not in self._parameters:
             self._is_frozen, self._may_idle = not learns, True
             self._fit_switch()
         self._keep_switch()
-        if self.table_switch is not None and self.table_switch.shape != SHAPE:  # Up to release 0.4.
-            with unwatched():
-                self.table_switch.data = self.table_switch.new_zeros(SHAPE)
+        if is_plain:
             _trainers.separate_all()
         _modules.add(self)
 
@@ -246,8 +260,8 @@ class _Tables(Learner):
         """Each lookup begins with it."""
         if is_tracing():
             raise RuntimeError("a lookup can't be traced: the trace would keep the example's rows")
-        if "weight" in vars(self) or "weight" in self._parameters:
-            raise RuntimeError("the weights are a table's: set `table`, and not `weight`")
+        if "weight" in vars(self):
+            raise RuntimeError(_NO_WEIGHT)
         self._require_own_switch(_modules)
         for option in filter(vars(self).get, _PYTORCHS_OPTIONS):
             if type(self).__module__ == __name__:  # A subclass may apply it by itself.
@@ -273,8 +287,7 @@ class _Tables(Learner):
     def _fqn_modifiers(self) -> dict[str, str]:
         """torch.distributed.checkpoint follows each key of a state through attributes.
 
-        This tells it where they begin. A `weight` of the module's own would mislead all the loops
-        that initialise whatever has one.
+        This tells it where they begin.
         """
         return dict.fromkeys(vars(self._state_keys), "_state_keys")
 

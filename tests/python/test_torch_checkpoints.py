@@ -1,8 +1,10 @@
 """A checkpoint has all of a table: its header, its present length and its count of steps."""
 
 import io
+import os
 import pickle
 import weakref
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -33,6 +35,21 @@ def test_a_saved_model_has_the_rows_that_others_appended(job, module):  # noqa: 
     append_elsewhere(job, module)
     table = saved_and_loaded(module).table
     assert np.array_equal(table[:], ROWS) and table.append(ROWS[:1]) == range(15, 16)
+
+
+def test_a_hint_takes_the_rows_that_others_appended(job, module):  # noqa: F811
+    append_elsewhere(job, module)
+    module.requires_grad_(False).hint(torch.tensor([14]))
+    with pytest.raises(IndexError):
+        module.hint(torch.tensor([15]))
+
+
+def test_a_saved_model_names_no_job_but_its_own(job, module):  # noqa: F811
+    credential = (Path(os.environ["FAIRFETCH_DIR"]) / "credential").read_text().strip()
+    with fairfetch.Job(credential=credential) as other:
+        served = [far.Embedding(other.table(module.table.region.name)) for _ in range(200)]
+        torch.save(module, file := io.BytesIO())
+        assert served and credential.encode() not in file.getvalue()
 
 
 def test_a_snapshot_of_a_loaded_table_opens_by_name(job, module):  # noqa: F811

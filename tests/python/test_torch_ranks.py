@@ -66,6 +66,21 @@ def shared(weights):
     return job.table(name)
 
 
+def average_by_hand(rank):
+    module = Embedding(shared(torch.ones(4, 2)))
+    optimizer = fairfetch.torch.SGD(module, lr=1)
+    module(torch.tensor([1])).sum().backward()
+    with pytest.raises(RuntimeError, match="gradient of `table_switch`"):
+        for each in module.parameters():
+            distributed.all_reduce(each.grad)
+        optimizer.step()
+    assert (module.table[:] == 1).all()
+
+
+def test_ranks_that_average_gradients_themselves_are_refused_before_a_step(in_each_rank):
+    in_each_rank(average_by_hand)
+
+
 class Model(torch.nn.Module):
     def __init__(self, items, call=plainly):
         super().__init__()

@@ -202,16 +202,56 @@ def test_copies_of_the_parameters_are_refused_as_a_checkpoint(job):  # noqa: F81
         module.load_state_dict(kept, strict=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it meets nothing that could raise")
 @pytest.mark.parametrize("statement", [
-    "[init.zeros_(p) for name, p in module.named_parameters() if 'weight' in name]",
+    pytest.param(
+        "[init.zeros_(p) for name, p in module.named_parameters() if 'weight' in name]",
+        marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no name has that word"),
+    ),
     "module.apply(lambda each: hasattr(each, 'weight') and init.zeros_(each.weight))",
+    "module.apply(lambda each: hasattr(each, 'weight') and each.weight.data.zero_())",
+    "module.apply(lambda each: hasattr(each, 'weight') and setattr(each.weight, 'data', 0))",
+    "module.apply(lambda each: hasattr(each, 'reset_parameters') and each.reset_parameters())",
 ])
 def test_a_loop_that_picks_weights_by_name_reaches_a_table_or_raises(job, statement):  # noqa: F811
     module = far.Embedding(store(job, ONES))
     with contextlib.suppress(RuntimeError):
         exec(statement, {"init": torch.nn.init, "module": module})
         assert not module.table[:].any()
+
+
+def test_a_loop_by_class_misses_pytorchs_other_embeddings_too(job):  # noqa: F811
+    own = torch.nn.EmbeddingBag(4, 2), torch.ao.nn.quantized.Embedding(4, 2)
+    for module in *own, far.Embedding(store(job, ONES)):
+        assert not isinstance(module, torch.nn.Embedding)
+
+
+def test_a_step_in_backward_comes_before_clipping_in_pytorch_too(job):  # noqa: F811
+    near, ours = torch.nn.Embedding.from_pretrained(ONES.clone(), False), store(job, ONES)
+    optimizer = torch.optim.SGD(near.parameters(), lr=1)
+    near.weight.register_post_accumulate_grad_hook(lambda _: optimizer.step())
+    for module in near, far.Embedding(ours, lr=1):
+        (9 * module(IDS)).sum().backward()
+        with contextlib.nullcontext() if module is near else pytest.raises(RuntimeError):
+            torch.nn.utils.clip_grad_norm_(module.parameters(), 1)
+    assert np.array_equal(ours[:], near.weight.detach()) and ours[1][0] == -8
+
+
+class Constant(torch.nn.Module):
+    def __init__(self, rows):
+        super().__init__()
+        self.register_buffer("rows", rows)
+
+    def forward(self, ids):
+        return self.rows[ids]
+
+
+def test_a_sealed_table_is_no_parameter_to_a_functional_call_as_a_buffer_is_none(job):  # noqa: F811
+    for make in Constant, lambda rows: far.Embedding(job.store(next(names), rows)):
+        own, other = make(ONES), make(2 * ONES)
+        assert (torch.func.functional_call(own, dict(other.named_parameters()), IDS) == 1).all()
+    writable = far.Embedding(store(job, 2 * ONES))
+    with pytest.raises(RuntimeError, match="whatever parameters it is given"):
+        torch.func.functional_call(own, dict(writable.named_parameters()), IDS)
 
 
 def test_a_loop_that_needs_no_values_takes_the_switch_as_any_parameter(job):  # noqa: F811
@@ -292,6 +332,7 @@ class OfRelease040(pickle.Pickler):
         return NotImplemented
 
 
+@pytest.mark.filterwarnings("ignore:To copy construct")
 @pytest.mark.parametrize("order", [1, -1])
 def test_training_that_release_0_4_pickled_goes_on(job, order):  # noqa: F811
     bags = far.EmbeddingBagCollection([store(job, ONES), sealed(job)], frozen=[1])
@@ -311,6 +352,8 @@ def test_training_that_release_0_4_pickled_goes_on(job, order):  # noqa: F811
     assert learnt(model[0]) + learnt(model[1]) == [True, False, True]
     with pytest.raises(RuntimeError, match="`table_switch`"):
         torch.nn.init.xavier_uniform_(model[1].table_switch)
+    with pytest.raises(RuntimeError, match="`table_switch`"):
+        torch.tensor(model[1].table_switch)
 
 
 @pytest.mark.parametrize("kind", [far.Embedding, far.EmbeddingBag])

@@ -166,7 +166,12 @@ class Pooler:
         chosen = [each for each in zip(wanted, self._to_copy, inputs) if each[0]]
         sources = tuple(source for _, source, _ in chosen)
         ids = [unchecked_ids(source[0], ids_of(given)) for _, source, given in chosen]
-        _bags.hint(NUMPY_API, check, sources, ids, _POOLINGS[None], -1)
+        try:
+            _bags.hint(NUMPY_API, check, sources, ids, _POOLINGS[None], -1)
+        except IndexError:
+            for source, each in zip(sources, ids):
+                ids_within(source[0], each)  # It finds the rows that the table has gained.
+            _bags.hint(NUMPY_API, check, sources, ids, _POOLINGS[None], -1)
 
     def rows(
         self, inputs: Sequence[Any], padding: Optional[int], learning: Learning

@@ -6,7 +6,7 @@ See journal/switch-has-no-value.md.
 
 import re
 import sys
-from typing import Any, ClassVar, Optional
+from typing import Any, ClassVar, NoReturn, Optional
 
 import torch
 
@@ -143,6 +143,16 @@ class Switch(Valueless, torch.nn.Parameter):  # type: ignore[misc]
             return _loaded_switch, torch.nn.Parameter.__reduce_ex__(self, protocol)
 
 
+def become_switch(plain: torch.nn.Parameter) -> None:
+    """The object stays, since an optimizer may have it. But PyTorch dispatches by the tensor within
+    it, which a change of class would leave as it is.
+    """
+    with torch.inference_mode(False):
+        switch = Switch(torch.zeros(SHAPE), plain.requires_grad)
+    switch.__dict__.update(vars(plain))
+    torch.utils.swap_tensors(plain, switch)
+
+
 def _loaded_switch(rebuild: Any, arguments: tuple[Any, ...]) -> Any:
     """Pickles name it."""
     plain = rebuild(*arguments)
@@ -161,3 +171,29 @@ class SpentGradient(Valueless):
     )
     # A gradient that isn't finite would have raised.
     _also_allowed = frozenset("zero_ _foreach_zero_ isfinite isnan isinf".split())
+
+
+class AbsentWeight:
+    """What a loop finds that asks a module for its `weight`. Even its shape would be a lie."""
+
+    def __init__(self, requires_grad: bool) -> None:
+        self.__dict__["requires_grad"] = requires_grad
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        refuse_weight()
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        refuse_weight()
+
+    @classmethod
+    def __torch_function__(cls, *_: Any, **__: Any) -> NoReturn:
+        refuse_weight()
+
+
+def refuse_weight(*_: Any, **__: Any) -> NoReturn:
+    raise RuntimeError(
+        "this module's weights are a table, which others may share, so it has no `weight` to use "
+        "or to reset: leave the module out, and reach the rows through its state_dict() or `table`"
+    )
