@@ -10,6 +10,8 @@
 
 **Test.** tests/python/test_mount_cluster_locks.py, and in tests/python/test_frameworks_mounted_parquet.py `test_a_locks_holder_splices_and_maps_no_page_of_an_old_version` and `test_the_kernel_loses_the_pages_of_a_file_that_may_not_be_read`.
 
+**Missed at first.** An unlocking left a claim that another of the mount's threads was just looking at, so another node's lock that didn't wait could fail. One run under ThreadSanitizer showed it.
+
 **Cost.** Locks need a controller, and take commits. A locked file's mapped pages are fetched again.
 
 **Left.** If another node renames a file within 2 s of its first publication, a lock from before that may not follow it. A reader without the lock that has the same old version open can bring its pages back for the holder's mapping. A deleted file's pages stay for up to half a second, and for as long as the mount has no agent.

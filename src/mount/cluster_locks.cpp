@@ -209,17 +209,20 @@ std::shared_ptr<const Claim> ClusterLocks::try_take(const WantedClaim& wanted, c
 }
 
 void ClusterLocks::follow_new_files(bool asks_catalog) try {
-  std::vector<std::pair<std::shared_ptr<Claim>, WantedClaim>> of_new_files;
+  std::vector<std::pair<std::weak_ptr<Claim>, WantedClaim>> of_new_files;
   std::unique_lock lock(mutex_);
   for (const auto& [key, claim] : claims_) {
     if (claim->is_held && claim->of_new_file) of_new_files.emplace_back(claim, *claim->of_new_file);
   }
   lock.unlock();
-  for (const auto& [claim, wanted] : of_new_files) {
+  for (const auto& [known, wanted] : of_new_files) {
     const std::uint64_t id = asks_catalog ? present_id(wanted) : wanted.file_id();
     if (id == 0) continue;
     const Key key{folder_of_claims(wanted, id), wanted.is_exclusive};
-    const std::scoped_lock taking(claim->taking);
+    // An unlocking must not find the claim in use here, and leave it.
+    const std::scoped_lock not_given_back(giving_back_);
+    const std::shared_ptr<Claim> claim = known.lock();
+    if (!claim) continue;
     lock.lock();
     const bool has_it = std::ranges::any_of(
         claim->made_names, [key](const std::string& name) { return name.starts_with(key.first); });

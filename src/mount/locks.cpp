@@ -67,7 +67,7 @@ void Locks::admit_waiting(std::unique_lock<std::mutex> guard) {
 
 void Locks::set(Request request) {
   std::unique_lock guard(mutex_);
-  const Lock wanted = request.lock;
+  const Lock& wanted = request.lock;
   // flock(2) gives up the old lock first, so that two who both upgrade don't wait for each other.
   if (wanted.is_flock) apply({.file = wanted.file, .owner = wanted.owner, .is_flock = true});
   int error = 0;
@@ -81,16 +81,19 @@ void Locks::set(Request request) {
       return admit_waiting(std::move(guard));
     }
   }
+  request.lock.claim.reset();
   admit_waiting(std::move(guard));
   request.answer(error);
 }
 
 void Locks::interrupt(const void* id) {
-  const std::scoped_lock guard(mutex_);
+  std::unique_lock guard(mutex_);
   const auto found = std::ranges::find(waiting_, id, &Request::id);
   if (found == waiting_.end()) return;
-  found->answer(EINTR);
+  const auto answer = std::move(found->answer);
   waiting_.erase(found);
+  guard.unlock();
+  answer(EINTR);
 }
 
 std::optional<Lock> Locks::obstacle_to(const Lock& wanted) {

@@ -42,7 +42,7 @@ class Locks {
     Lock lock;
     const void* id = nullptr;
     std::function<int()> reason_not_to_wait;  // An errno, or 0.
-    std::function<void(int)> answer;          // Called once, with an errno or 0. It may wait.
+    std::function<void(int)> answer;  // Gets an errno or 0, once the request holds no claim.
   };
 
   // Locks or unlocks.

@@ -596,6 +596,7 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
   Served& all = served(request);  // A reply frees its request.
   // The holder's mappings and splices must come here, where an old version is refused.
   const auto answer = [request, inodes, &all](int error) {
+    all.cluster_locks.give_back();  // The lock may have been refused, or have weakened another.
     if (error == 0) {
       for (const InodeNumber each : inodes) all.parquet->drop_all(each);
     }
@@ -610,7 +611,6 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
     return fuse_req_interrupted(request) != 0 ? EINTR : 0;
   };
   all.locks.set({std::move(lock), request, reason_not_to_wait, answer});
-  all.cluster_locks.give_back();  // The lock may have been refused, or have weakened another.
 }
 
 void on_getlk(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info, struct flock* range) {

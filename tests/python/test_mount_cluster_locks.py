@@ -50,7 +50,7 @@ def test_shared_locks_keep_out_only_an_exclusive_one(here, there, lock):
     with open(here / "file", "r+b") as first, open(there / "file", "r+b") as second:
         lock(first, AT_ONCE)
         lock(first, SHARED_AT_ONCE)
-        lock(second, fcntl.LOCK_SH)
+        lock(second, SHARED_AT_ONCE)
         assert not is_granted(lock, second)
         first.close()
         lock(second, fcntl.LOCK_EX)
@@ -86,6 +86,13 @@ def test_a_new_file_cannot_be_locked_while_another_node_has_locked_one_of_its_na
         with open(there / "file", "rb") as holder:
             fcntl.flock(holder, SHARED_AT_ONCE)
             assert not is_granted(fcntl.flock, late)
+
+
+def test_a_new_files_lock_is_free_for_another_node_as_soon_as_it_ends(here, there):
+    with open(here / "file", "ab") as first, open(there / "file", "ab") as second:
+        for file in [first, second] * 100:
+            fcntl.flock(file, AT_ONCE)
+            fcntl.flock(file, fcntl.LOCK_UN)
 
 
 def test_locks_leave_no_name_behind_and_show_none(here):
