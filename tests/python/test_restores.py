@@ -254,14 +254,25 @@ def test_bare_rows_get_the_length_of_their_snapshot(job):
     assert np.array_equal(short[:], np.arange(4000))
 
 
+def leave_a_claim(table):
+    text, header = table._appends.read()
+    claimed = header._replace(claims={7: Claim(len(table), len(table) + 1, 100)})
+    table.region.compare_swap(0, text, claimed.text().ljust(len(text)))
+
+
 def test_the_append_that_a_copy_has_inherited_holds_no_restore_up(job):
     table = job.store("log", np.ones(10), writable=True)
-    text, header = table._appends.read()
-    claimed = header._replace(claims={7: Claim(10, 11, 100)})
-    table.region.compare_swap(0, text, claimed.text().ljust(len(text)))
+    leave_a_claim(table)
     copy = snapshot(job, table, writable=True)
     job.restore({copy: job.store("long", np.arange(20.0))})
     assert np.array_equal(copy[:], np.arange(20))
+
+
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="only an append ousts a claim")
+def test_the_append_of_a_killed_program_holds_no_restore_up(job):
+    table = job.store("log", np.ones(10), writable=True)
+    leave_a_claim(table)
+    job.restore({table: job.store("long", np.arange(20.0))})
 
 
 def test_no_snapshot_is_taken_until_a_restore_that_stopped_has_been_repeated(job, other):
