@@ -3,7 +3,8 @@
 include(CMakePackageConfigHelpers)
 
 # The library that programs link. It exports the C ABI alone.
-add_library(fairfetch_shared SHARED $<TARGET_OBJECTS:ff_client> $<TARGET_OBJECTS:ff_mapping>)
+add_library(fairfetch_shared SHARED
+  $<TARGET_OBJECTS:ff_client> $<TARGET_OBJECTS:ff_table> $<TARGET_OBJECTS:ff_mapping>)
 add_library(fairfetch::fairfetch ALIAS fairfetch_shared)
 target_link_libraries(fairfetch_shared PRIVATE ff_mapping)
 # It stays loaded after a dlclose, since it has code to run at each thread's end.

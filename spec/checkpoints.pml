@@ -7,7 +7,7 @@
  * on disks. No command ever fails for the quota. Each WITHOUT_ macro takes out one of the rules
  * below, and the check must then fail.
  *
- * The rules, as in src/cli/checkpoint_folder.cpp:
+ * The rules, as in src/table/checkpoint_folder.cpp:
  * 1. The list gets its name only once it and all the copies are on disks.
  * 2. A checkpoint counts only while it has its list and every copy.
  * 3. Older ones go only after that.

@@ -5,7 +5,7 @@
  * Checked: no snapshot succeeds with rows of two moments, and a restore that succeeds has left its
  * own rows. Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
- * The rules, as in src/client/restore_marks.h:
+ * The rules, as in src/table/restore_marks.h:
  * 1. A restore first makes a write that changes nothing. That opens a call, which lasts until the
  *    restore ends or is killed, and which no cut can pass.
  * 2. It then sets the table's mark to a value of its own, but only if that is still what it has

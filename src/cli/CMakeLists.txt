@@ -13,5 +13,5 @@ function(fairfetch_program name)
   fairfetch_batch(${name} 14)
 endfunction()
 
-fairfetch_program(fairfetch ff_client ff_mapping ff_mount ff_cluster)
+fairfetch_program(fairfetch ff_table ff_mapping ff_mount ff_cluster)
 add_dependencies(fairfetch fairfetch_preload fairfetch_lab)

@@ -8,8 +8,8 @@
 
 #include "base/clock.h"
 #include "base/error.h"
-#include "cli/checkpoint_folder.h"
 #include "cli/command.h"
+#include "table/checkpoint_folder.h"
 
 namespace ff {
 namespace {

@@ -1,1 +1,1 @@
-fairfetch_module(files ff_client ff_admin ff_controller)
+fairfetch_module(files ff_table ff_admin ff_controller)

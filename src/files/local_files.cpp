@@ -7,10 +7,10 @@
 #include "admin/crypto.h"
 #include "base/error.h"
 #include "base/files.h"
-#include "client/npy_header.h"
 #include "files/draft.h"
 #include "files/keyed_files.h"
 #include "files/whole_transfers.h"
+#include "table/npy_header.h"
 
 namespace ff {
 namespace {

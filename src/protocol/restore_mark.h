@@ -1,6 +1,6 @@
 // How others learn that a table may have rows of two moments. The mark is a part of the table's
 // record in the catalog, so it outlasts the program that restores, and every tenant sees it.
-// client/restore_marks.h says how it is used.
+// table/restore_marks.h says how it is used.
 #pragma once
 
 #include "protocol/region.h"

@@ -1,4 +1,4 @@
-fairfetch_tests(client ff_client ff_cluster)
+fairfetch_tests(client ff_table ff_cluster)
 add_dependencies(client_tests fairfetch)
 
 add_library(no_heap MODULE preloaded/no_heap.cpp)

@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "cli/checkpoint_list.h"
+#include "table/checkpoint_list.h"
 
 namespace ff {
 

@@ -1,10 +1,10 @@
-// Gives a keyed table the rows and states of a snapshot, key by key. See forgetting.h for why the
-// servers can't do it block by block.
+// Gives a keyed table the rows and states of a snapshot, key by key. See keyed/forgetting.h for why
+// the servers can't do it block by block.
 #pragma once
 
 #include "client/batch.h"
 #include "client/keyed/table.h"
-#include "client/restored_state.h"
+#include "table/restored_state.h"
 
 namespace ff::keyed {
 

@@ -1,8 +1,8 @@
-#include "client/restore.h"
+#include "table/restore.h"
 
 #include <set>
 
-#include "client/table_reading.h"
+#include "table/table_reading.h"
 
 namespace ff {
 namespace {

@@ -6,11 +6,11 @@
 #include <deque>
 
 #include "client/cut_calls.h"
-#include "client/keyed/rebuilding.h"
-#include "client/keyed/restoring.h"
-#include "client/npy_header.h"
 #include "fairfetch/snapshots.h"
 #include "fairfetch/steps.h"
+#include "table/keyed_rebuilding.h"
+#include "table/keyed_restoring.h"
+#include "table/npy_header.h"
 
 namespace ff {
 

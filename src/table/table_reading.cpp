@@ -1,4 +1,4 @@
-#include "client/table_reading.h"
+#include "table/table_reading.h"
 
 namespace ff {
 
@@ -34,7 +34,7 @@ std::size_t npy_header_bytes(ff_region& region) {
 }
 
 ff_status probe(ff_region& region, std::uint64_t end, Probing probing) {
-  constexpr std::size_t kBlocksAtOnce = 16384;
+  constexpr std::size_t kProbesAtOnce = 16384;
   const RegionInfo& info = region.handle->info();
   const std::uint64_t blocks = info.layout().blocks_for(std::min(end, info.size_bytes));
   const auto next_after = [&](std::uint64_t block) {
@@ -44,7 +44,7 @@ ff_status probe(ff_region& region, std::uint64_t end, Probing probing) {
   };
   std::vector<std::uint64_t> starts;
   for (std::uint64_t block = 0; block < blocks; starts.clear()) {
-    for (; block < blocks && starts.size() < kBlocksAtOnce; block = next_after(block))
+    for (; block < blocks && starts.size() < kProbesAtOnce; block = next_after(block))
       starts.push_back(info.layout().start_of(block));
     std::vector<std::byte> bytes(starts.size());
     const ff_status status = ff_gather(&region, starts.data(), starts.size(), 1, bytes.data());

@@ -1,4 +1,4 @@
-#include "client/keyed/restoring.h"
+#include "table/keyed_restoring.h"
 
 #include "client/c_api_rows.h"
 #include "client/keyed/calls.h"

@@ -1,8 +1,8 @@
-#include "cli/checkpoint_folder.h"
+#include "table/checkpoint_folder.h"
 
 #include "client/c_api_sync.h"
-#include "client/restore.h"
 #include "protocol/checkpoint_names.h"
+#include "table/restore.h"
 
 namespace ff {
 namespace {

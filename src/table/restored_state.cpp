@@ -1,7 +1,7 @@
 // One step sets a row and one of its states, so several take a step each. A trainer's step that
 // comes between two of those would stay in the first state, and be gone from the row. It shows when
 // that state is read again, and such rows are then set once more.
-#include "client/restored_state.h"
+#include "table/restored_state.h"
 
 #include <numeric>
 

@@ -1,4 +1,4 @@
-#include "client/npy_header.h"
+#include "table/npy_header.h"
 
 #include <algorithm>
 #include <charconv>

@@ -1,9 +1,9 @@
-#include "client/restore_plan.h"
+#include "table/restore_plan.h"
 
 #include <set>
 
 #include "client/state_names.h"
-#include "client/table_reading.h"
+#include "table/table_reading.h"
 
 namespace ff {
 

@@ -5,9 +5,9 @@
 
 #include <thread>
 
-#include "client/remade_tables.h"
-#include "client/restore_marks.h"
-#include "client/restore_plan.h"
+#include "table/remade_tables.h"
+#include "table/restore_marks.h"
+#include "table/restore_plan.h"
 
 namespace ff {
 

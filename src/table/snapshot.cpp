@@ -1,4 +1,4 @@
-#include "client/snapshot.h"
+#include "table/snapshot.h"
 
 #include <set>
 

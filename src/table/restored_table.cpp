@@ -1,13 +1,13 @@
-#include "client/restored_table.h"
+#include "table/restored_table.h"
 
 #include <numeric>
 
 #include "client/inline_states.h"
 #include "client/state_names.h"
 #include "client/step_terms_of.h"
-#include "client/table_reading.h"
 #include "protocol/restore_plan.h"
 #include "protocol/state_layout.h"
+#include "table/table_reading.h"
 
 namespace ff {
 namespace {

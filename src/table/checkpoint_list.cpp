@@ -1,11 +1,11 @@
-#include "cli/checkpoint_list.h"
+#include "table/checkpoint_list.h"
 
 #include <set>
 
 #include "base/pack.h"
 #include "client/state_names.h"
-#include "client/table_reading.h"
 #include "protocol/checkpoint_names.h"
+#include "table/table_reading.h"
 
 namespace ff {
 namespace {

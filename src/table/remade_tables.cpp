@@ -1,8 +1,8 @@
-#include "client/remade_tables.h"
+#include "table/remade_tables.h"
 
 #include "client/keyed/table.h"
-#include "client/table_reading.h"
 #include "protocol/state_layout.h"
+#include "table/table_reading.h"
 
 namespace ff {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "client/restored_table.h"
+#include "table/restored_table.h"
 
 namespace ff {
 

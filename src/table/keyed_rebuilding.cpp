@@ -1,6 +1,6 @@
-#include "client/keyed/rebuilding.h"
+#include "table/keyed_rebuilding.h"
 
-#include "client/table_reading.h"
+#include "table/table_reading.h"
 
 namespace ff::keyed {
 namespace {

@@ -2,7 +2,7 @@
 // until nothing else can refuse the restore.
 #pragma once
 
-#include "client/snapshot.h"
+#include "table/snapshot.h"
 
 namespace ff {
 

@@ -1,6 +1,6 @@
 // The C ABI's restores.
-#include "client/c_api_snapshots.h"
-#include "client/restore.h"
+#include "table/c_api_snapshots.h"
+#include "table/restore.h"
 
 struct ff_restoring : ff::Restore {
   using Restore::Restore;

@@ -1,4 +1,4 @@
-#include "client/restore_marks.h"
+#include "table/restore_marks.h"
 
 #include <random>
 

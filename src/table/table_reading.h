@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/cut_calls.h"
-#include "client/npy_header.h"
+#include "table/npy_header.h"
 
 namespace ff {
 

@@ -1,7 +1,7 @@
-// The C ABI's snapshots and steps.
-#include "client/c_api_snapshots.h"
+// The C ABI's snapshots.
+#include "table/c_api_snapshots.h"
 
-#include "client/snapshot.h"
+#include "table/snapshot.h"
 
 struct ff_snapshotting : ff::TableSnapshot {
   ff_snapshotting(std::vector<Copy> copies, bool writable, std::size_t copies_count)
@@ -70,21 +70,5 @@ ff_status ff_snapshot(ff_region* const* regions, const char* const* names, size_
     ff::OwnedRegions made = snapshot->take_copies();
     ff::publish_all(snapshot->with_states(ff::joined({}, made)));
     hand_over_copies(std::move(made), copies);
-  });
-}
-
-ff_status ff_begin_step(ff_job* job) {
-  return ff::guarded([&] {
-    ff::require(job);
-    job->client.cursor().call().begin();
-  });
-}
-
-ff_status ff_end_step(ff_job* job) {
-  return ff::guarded([&] {
-    ff::require(job);
-    ff::Cursor& cursor = job->client.cursor();
-    if (!cursor.call().is_open()) ff::fail(FF_INVALID, "this thread has begun no step");
-    cursor.end_call(ff::CallEnd::kStep);
   });
 }

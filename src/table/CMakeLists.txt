@@ -1,0 +1,1 @@
+fairfetch_module(table ff_client)
