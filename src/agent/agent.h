@@ -170,6 +170,7 @@ class Agent final : public Machine {
   JobId last_job_ = 0;
   Nanos next_heartbeat_ = 0;
   Epoch enforced_ = 0;
+  Nanos strays_end_ = 0;  // Of what had been given up by the last map that took a right away.
   bool is_ousted_ = false;
   Sequence heard_ = node_.catalog->heard();
   bool may_have_suspended_ = false;

@@ -72,6 +72,7 @@ void Agent::cut_off(Job& job, RegionId region, Status refusal, Nanos now) {
   if (current == refusal || current == FF_NOT_FOUND) return;
   current = refusal;
   job.regions.at(region).is_suspended = false;
+  snapshots_.end_using(job, region);
   entitle(job, region);
   job.cache.bar(region);
   prefetches_.cancel(job, region, now);
@@ -97,6 +98,7 @@ void Agent::close(Job& job, RegionId region, Nanos now) {
 
 void Agent::cancel(Job& job, RegionId region, Nanos now) {
   gate_.let_go(job, now);
+  snapshots_.end_using(job, region);
   prefetches_.cancel(job, region, now);
   job.pages.drop_region(job.stamps, region);
   job.pages.unpin(region);
@@ -130,6 +132,9 @@ Epoch Agent::end_loading(Job& job, RegionId region) const {
   if (open.info.kind != RegionKind::kSealed) return node_.maps.epoch();
   if (open.writes_pending != 0) {
     fail(FF_INVALID, "can't seal a region while {} writes to it are pending", open.writes_pending);
+  }
+  if (snapshots_.is_filling(job, region)) {
+    fail(FF_INVALID, "can't seal a region while a snapshot is being copied into it");
   }
   if (open.has_unknown_write) {
     fail(FF_WRITE_UNKNOWN,

@@ -68,6 +68,7 @@ void Agent::on_map(const MapPtr& map, Nanos now) {
   take_recalls(*old, now);
   if (map->tenant_horizon != old->tenant_horizon || map->losses != old->losses) {
     for (auto& [id, job] : node_.jobs) apply_losses(job, now);
+    strays_end_ = std::max(writes_.strays_end(), snapshots_.strays_end());
   }
   confirm_map(*old, now);
   retry_blocked(now);

@@ -35,6 +35,7 @@ void Agent::apply_losses(Job& job, OpenRegion& open, Nanos now) {
   entitle(job, region);
   if (!is_in_doubt) return retry_blocked(now);
   may_have_suspended_ = true;
+  snapshots_.end_using(job, region);
   job.cache.bar(region);
   restart_reads(job, region, now);
 }
@@ -98,6 +99,7 @@ void Agent::end_suspension(const Suspension& asked, Status status, const RegionI
 // A write that a server may yet apply would outlast the right under which it was sent.
 void Agent::confirm_rights(Nanos now) {
   if (enforced_ == node_.maps.epoch() || writes_.has_forbidden()) return;
+  if (now < strays_end_) return void(next_heartbeat_ = std::min(next_heartbeat_, strays_end_));
   if (heard_ < node_.map().catalog_floor) return;
   enforced_ = node_.maps.epoch();
   next_heartbeat_ = now;

@@ -15,8 +15,9 @@ class JobRequestBuffers {
 
   // See RequestBuffers. Only the simulator has shorter blocks.
   JobRequestBuffers(int file, WorkerCounts worker_counts, RequestBuffers::Ring ring,
-                    HasRoom room_check, std::size_t block_bytes = kBlockBytes)
-      : request_buffers(file, worker_counts, std::move(ring)),
+                    HasRoom room_check, std::size_t block_bytes = kBlockBytes,
+                    RequestBuffers::Array::Allow allow = {})
+      : request_buffers(file, worker_counts, std::move(ring), std::move(allow)),
         has_room(std::move(room_check)),
         scale_(static_cast<std::uint32_t>(kBlockBytes / block_bytes)) {}
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "agent/call_gate.h"
+#include "base/error.h"
 
 namespace ff {
 namespace {
@@ -11,6 +12,10 @@ namespace {
 constexpr Nanos kFirstHoldNs = kLongestHoldNs / 8;
 constexpr Nanos kAsksPerLease = 4;
 constexpr Nanos kUnwantedAfterNs = 30 * kSecond;
+// A tenant's cuts count for their marks and copies, and for a few more each. That is about 1,000
+// snapshots of one table at once, or four of the most regions that a process can have open.
+constexpr std::size_t kMostPlacesPerTenant = 1 << 15;
+constexpr std::size_t kPlacesPerCut = 32;
 
 std::string explain(ff_status status, ServerId server) {
   if (status == FF_NOT_FOUND) return "one of its regions has been deleted";
@@ -39,15 +44,26 @@ std::vector<ShardId> shards_in(std::span<const RegionInfo> regions, std::size_t 
   return shards;
 }
 
-CutId Snapshots::mark(TenantId tenant, std::vector<RegionId> regions,
+bool Snapshots::has_room(TenantId tenant, std::size_t regions) const {
+  std::size_t places = kPlacesPerCut + regions;
+  for (const auto& [id, each] : snapshots_) {
+    const Cut& order = each.order;
+    if (order.tenant == tenant) places += kPlacesPerCut + order.marked.size() + order.copies.size();
+  }
+  return places <= kMostPlacesPerTenant;
+}
+
+CutId Snapshots::mark(const Job& job, std::vector<RegionId> regions,
                       std::span<const ShardId> shards, Nanos now) {
   const CutId id =
       CutId{node_.options.id} << 52 ^ CutId { node_.options.incarnation } << 32 ^ ++last_number_;
   std::ranges::sort(regions);
   regions.erase(std::unique(regions.begin(), regions.end()), regions.end());
   Snapshot& snapshot = snapshots_[id];
+  snapshot.job = job.id;
+  snapshot.regions = {regions.begin(), regions.end()};
   snapshot.order = {.id = id, .step = CutStep::kMark, .marked = std::move(regions)};
-  snapshot.order.tenant = tenant;
+  snapshot.order.tenant = job.tenant;
   snapshot.marked_shards.assign(shards.begin(), shards.end());
   snapshot.wanted_at = now;
   if (shards.empty()) {
@@ -69,34 +85,55 @@ void Snapshots::mark_again(CutId cut, Nanos now) {
 void Snapshots::keep(CutId cut) { tell_all(snapshots_.at(cut), CutStep::kKeep); }
 
 void Snapshots::copy(CutId cut, const std::vector<RegionCopy>& copies,
-                     std::span<const ShardId> changing, std::span<const ShardId> all, Nanos now) {
+                     std::span<const ShardId> changing, std::span<const ShardId> all, Nanos now,
+                     const std::set<RegionId>& sealed) {
   Snapshot& snapshot = snapshots_.at(cut);
   if (snapshot.stage != Stage::kMarked) return;
+  std::set<RegionId> targets;
+  for (const RegionCopy& each : copies) {
+    // A server would copy any other as it is by then.
+    if (!sealed.contains(each.source) &&
+        !std::ranges::binary_search(snapshot.order.marked, each.source)) {
+      fail(FF_INVALID, "a snapshot copies only regions that it has marked, or that are sealed");
+    }
+    if (!targets.insert(each.target.id).second) fail(FF_INVALID, "a copy is named twice");
+  }
   if (!std::ranges::includes(snapshot.marked_shards, changing)) {
     return end(snapshot, FF_UNAVAILABLE, "its regions keep growing");
   }
   keep(cut);
-  if (!divide(snapshot, all, now)) return;
+  begin_copies(snapshot, copies, all, now);
+}
+
+void Snapshots::begin_copies(Snapshot& snapshot, const std::vector<RegionCopy>& copies,
+                             std::span<const ShardId> shards, Nanos now) {
+  if (!divide(snapshot, shards, now)) return;
   if (snapshot.parts.empty()) return end(snapshot, FF_OK, {});
   snapshot.stage = Stage::kCopying;
   snapshot.order.step = CutStep::kCopy;
   snapshot.order.copies = copies;
+  for (const auto& [source, target, pass] : copies) {
+    snapshot.regions.insert({source, target.id});
+    if (pass) snapshot.regions.insert({pass->source_state, pass->state.id});
+  }
   begin_turn(snapshot, now);
 }
 
 // The primaries only read the blocks that are right already. As for any read, the leases that
 // `divide` requires show that they have every write which ended before this.
-CutId Snapshots::restore(TenantId tenant, const std::vector<RegionCopy>& copies,
+CutId Snapshots::restore(const Job& job, const std::vector<RegionCopy>& copies,
                          std::span<const ShardId> shards, Nanos awaited_until, Nanos now) {
-  const CutId cut = mark(tenant, {}, {}, std::min(now, awaited_until));
+  const CutId cut = mark(job, {}, {}, std::min(now, awaited_until));
   snapshots_.at(cut).is_restore = true;
-  copy(cut, copies, {}, shards, now);
+  begin_copies(snapshots_.at(cut), copies, shards, now);
   return cut;
 }
 
 Nanos Snapshots::expiry_at(const Snapshot& snapshot, ServerId server) const {
   if (!snapshot.is_restore) return kNever;
-  return node_.servers.by_clock_of(server, snapshot.wanted_at + kRestoreTermNs);
+  const Nanos permit_end = node_.servers.leases().permit_end();
+  return node_.servers.by_clock_of(server,
+                                   std::min(snapshot.wanted_at + kRestoreTermNs, permit_end));
 }
 
 Nanos Snapshots::ask_period_ns(const Snapshot& snapshot) const {
@@ -191,7 +228,22 @@ void Snapshots::tell_all(const Snapshot& snapshot, CutStep step) {
   }
 }
 
+// A server may not hear of the end before it has written more.
+void Snapshots::note_strays(const Snapshot& snapshot) {
+  if (snapshot.is_restore) {
+    strays_end_ = std::max(strays_end_, snapshot.wanted_at + kRestoreTermNs);
+    return;
+  }
+  const auto job = node_.jobs.find(snapshot.job);
+  if (job == node_.jobs.end()) return;
+  for (const RegionCopy& copy : snapshot.order.copies) {
+    if (OpenRegion* open = job->second.region_of({copy.target.id, 0}))
+      open->has_unknown_write = true;
+  }
+}
+
 void Snapshots::end(Snapshot& snapshot, ff_status status, std::string reason) {
+  if (snapshot.stage == Stage::kCopying && status != FF_OK) note_strays(snapshot);
   tell_all(snapshot, CutStep::kDrop);
   snapshot.parts.clear();
   snapshot.stage = Stage::kEnded;
@@ -202,7 +254,7 @@ void Snapshots::end(Snapshot& snapshot, ff_status status, std::string reason) {
 
 SnapshotProgress Snapshots::progress(CutId cut, Nanos now, Nanos awaited_until) {
   Snapshot& snapshot = snapshots_.at(cut);
-  snapshot.wanted_at = std::min(now, awaited_until);
+  snapshot.wanted_at = std::max(snapshot.wanted_at, std::min(now, awaited_until));
   SnapshotProgress progress = snapshot.outcome;
   progress.cut = cut;
   if (snapshot.stage == Stage::kMarked) progress.status = FF_OK;
@@ -221,8 +273,25 @@ SnapshotProgress Snapshots::progress(CutId cut, Nanos now, Nanos awaited_until) 
 }
 
 void Snapshots::drop(CutId cut) {
-  tell_all(snapshots_.at(cut), CutStep::kDrop);
+  end(snapshots_.at(cut), FF_UNAVAILABLE, {});
   snapshots_.erase(cut);
+}
+
+void Snapshots::end_using(const Job& job, RegionId region) {
+  for (auto& [id, each] : snapshots_) {
+    if (each.job != job.id || each.stage == Stage::kEnded || !each.regions.contains(region))
+      continue;
+    end(each, FF_UNAVAILABLE, "one of its regions was closed or deleted, or a grant has ended");
+  }
+}
+
+bool Snapshots::is_filling(const Job& job, RegionId region) const {
+  return std::ranges::any_of(snapshots_, [&](const auto& entry) {
+    const Snapshot& each = entry.second;
+    return each.job == job.id && each.stage == Stage::kCopying &&
+           std::ranges::any_of(each.order.copies,
+                               [&](const RegionCopy& copy) { return copy.target.id == region; });
+  });
 }
 
 void Snapshots::on_closed(LinkId link) {

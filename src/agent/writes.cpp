@@ -462,7 +462,7 @@ void Writes::cancel(Job& job, RegionId region) {
       ++write;
       continue;
     }
-    abandon(write->second);
+    strays_end_ = abandon(write->second).value_or(strays_end_);
     job.port.cut_short(write->second.operation.token);
     write = give_up(write, Node::why_cancelled(job, region));
   }

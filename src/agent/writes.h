@@ -39,6 +39,8 @@ class Writes {
   void cancel(Job& job, RegionId region);
   // Whether any write has yet to end whose job may not make it now.
   [[nodiscard]] bool has_forbidden() const;
+  // Until then, servers may apply writes that have been cancelled.
+  [[nodiscard]] Nanos strays_end() const { return strays_end_; }
 
   // Tells the servers which calls have ended.
   void report_ended(Nanos now);
@@ -165,6 +167,7 @@ class Writes {
   SentVectors sent_vectors_;
   Nanos next_check_ = kNever;
   Nanos next_resend_ = kNever;
+  Nanos strays_end_ = 0;
   // So that the servers forget finished writes.
   std::size_t unreported_blocks_ = 0;
   std::uint64_t reports_through_ = 0;  // It reports until this one has ended.

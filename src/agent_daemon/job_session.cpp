@@ -226,7 +226,7 @@ class JobSession {
   bool discard_leftovers() {
     std::set<FullRegionId> known;
     for (const auto& [id, each] : handles_) known.insert(each.full_id);
-    return node_.claims.discard_leftovers(name_, signature_.owner(), known);
+    return node_.claims.discard_leftovers(tenant_.id, name_, signature_.owner(), known);
   }
 
   Replies ask_about_disks(Calls calls, std::uint64_t up_to) {
@@ -234,10 +234,11 @@ class JobSession {
     for (const JobCall& call : calls) {
       const RegionId region =
           regions.emplace_back(call.handle != 0 ? handle(call.handle).region : 0);
-      if (region != 0 && handle(call.handle).is_owner) {  // This seals it.
-        job_.threads->locked(
-            [&](Agent& agent, Nanos /*now*/) { agent.end_loading(state_, region); });
-      }
+      if (region == 0) continue;
+      job_.threads->locked([&](Agent& agent, Nanos /*now*/) {
+        // A sync seals a hidden region, whichever of the job's handles asks for it.
+        if (!state_.regions.at(region).is_sealed()) agent.end_loading(state_, region);
+      });
     }
     Replies replies;
     for (auto& [outcome, sync] : node_.catalog.sync(tenant_.id, regions, up_to)) {
@@ -256,9 +257,10 @@ class JobSession {
     if (calls[0].verb == JobVerb::kSync) return ask_about_disks(calls, whole.sync_up_to);
     if (calls[0].verb == JobVerb::kRefresh) return refresh(calls);
     Replies replies;
-    for (auto& [status, refusal, region, is_replaced] : answer_each(calls, whole)) {
-      replies.push_back(status == FF_OK ? describe(std::move(region))
-                                        : JobReply{status, refusal.substr(0, 2 * kMaxTextBytes)});
+    for (RegionAnswer& each : answer_each(calls, whole)) {
+      replies.push_back(each.status == FF_OK
+                            ? describe(std::move(each.region))
+                            : JobReply{each.status, each.refusal.substr(0, 2 * kMaxTextBytes)});
     }
     node_.holds.settle();
     return replies;
@@ -380,9 +382,13 @@ class JobSession {
         all[at] = {FF_NOT_FOUND, "a restore has undone the region's growth"};
         continue;
       }
+      // After a publication in doubt, an honest program too claims a region that has its name.
+      const Authorship made = asked.is_owner ? all[at].authorship : Authorship::kAnothers;
+      const bool is_owner = made == Authorship::kHidden;
       // Whoever seals a region must know of every write to it, also after a restart.
-      region.writable &= asked.writable && (asked.is_owner || region.kind != RegionKind::kSealed);
-      opened(asked.handle, region, asked.is_owner, opening);
+      region.writable &= asked.writable && (is_owner || region.kind != RegionKind::kSealed);
+      opened(asked.handle, region, is_owner, opening);
+      handle(asked.handle).has_published = made == Authorship::kPublished;
     }
     secure_replaced(wanted, all);
     return all;
@@ -421,11 +427,7 @@ class JobSession {
     for (const Restoration& each : wanted) {
       if (each.served.is_undone_in(*map)) undone.insert(each.region);
     }
-    if (undone.empty()) return;
-    for (const HiddenRegion& region : node_.catalog.hidden_regions(false)) {
-      if (undone.contains(region.id))
-        node_.catalog.discard({{name_, static_cast<RegionId>(region.id), Lifetime::kJob}});
-    }
+    if (!undone.empty()) node_.claims.discard_undone(tenant_.id, name_, undone);
   }
 
   JobReply restore(const std::vector<Restoration>& wanted) {
@@ -434,6 +436,7 @@ class JobSession {
     for (const Restoration& each : wanted) {
       check_room(each.handle, wanted.size());
       if (!seen.insert(each.handle).second) fail(FF_INVALID, "the handle is in use");
+      // Before the catalog is asked, or a sweep could take it meanwhile. The roll is the tenant's.
       if (each.is_owner) signature_.own(each.region);
     }
     discard_if_undone(wanted);
@@ -441,6 +444,8 @@ class JobSession {
     for (const RegionAnswer& found : reopen(wanted)) {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
+      if (asked.is_owner && found.authorship != Authorship::kHidden)
+        signature_.disown(asked.region);
       if (found.status != FF_OK) continue;
       restored.writable = found.region.writable;
       handle(asked.handle).is_returning = true;

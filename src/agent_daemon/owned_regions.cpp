@@ -25,16 +25,16 @@ RegionAnswers OwnedRegions::create(TenantId tenant, const JobRef& job,
     lock.lock();
     creating_.erase(creating);
     is_unsure_ |= is_in_doubt;
-    for (const auto& [status, refusal, info, is_replaced] : made) {
-      if (status != FF_OK) continue;
-      process.disown(info.full_id());
-      discards_.push_back({job, info.id});
+    for (const RegionAnswer& each : made) {
+      if (each.status != FF_OK) continue;
+      process.disown(each.region.full_id());
+      discards_.push_back({job, each.region.id});
     }
   };
   try {
     made = catalog_.create(tenant, job, regions, deadline);
-    for (const auto& [status, refusal, info, is_replaced] : made) {
-      if (status == FF_OK) process.own(info.full_id());
+    for (const RegionAnswer& each : made) {
+      if (each.status == FF_OK) process.own(each.region.full_id());
     }
   } catch (const Error& error) {
     give_up(made.empty() && error.status() == FF_UNAVAILABLE);
@@ -63,12 +63,27 @@ void OwnedRegions::prolong(const JobRef& job, RegionId region, Lifetime lifetime
   throw;
 }
 
+std::vector<HiddenRegion> OwnedRegions::made_by(TenantId tenant, const JobRef& job) const {
+  std::vector<HiddenRegion> regions = catalog_.hidden_regions(false);
+  std::erase_if(regions,
+                [&](const HiddenRegion& each) { return each.tenant != tenant || each.job != job; });
+  return regions;
+}
+
+void OwnedRegions::discard_undone(TenantId tenant, const JobRef& job,
+                                  const std::set<FullRegionId>& regions) {
+  for (const HiddenRegion& region : made_by(tenant, job)) {
+    if (regions.contains(region.id))
+      catalog_.discard({{job, static_cast<RegionId>(region.id), Lifetime::kJob}});
+  }
+}
+
 // No earlier start's create takes effect any more, and the process makes one call at a time.
-bool OwnedRegions::discard_leftovers(const JobRef& job, const Owner& process,
+bool OwnedRegions::discard_leftovers(TenantId tenant, const JobRef& job, const Owner& process,
                                      const std::set<FullRegionId>& knows) {
   bool has_found = false;
-  for (const HiddenRegion& region : catalog_.hidden_regions(false)) {
-    const bool is_its = region.job == job && process.link != 0 && region.owner.link == process.link;
+  for (const HiddenRegion& region : made_by(tenant, job)) {
+    const bool is_its = process.link != 0 && region.owner.link == process.link;
     if (!is_its || region.lifetime != Lifetime::kCreator || knows.contains(region.id)) continue;
     catalog_.discard({{job, static_cast<RegionId>(region.id)}});
     has_found = true;

@@ -32,8 +32,10 @@ class OwnedRegions {
 
   // Deletes the job's hidden regions that the process made and never heard of: all but those that
   // it `knows`. Returns whether there were any.
-  bool discard_leftovers(const JobRef& job, const Owner& process,
+  bool discard_leftovers(TenantId tenant, const JobRef& job, const Owner& process,
                          const std::set<FullRegionId>& knows);
+  // Deletes those of these that are the job's hidden regions, whatever their lifetimes.
+  void discard_undone(TenantId tenant, const JobRef& job, const std::set<FullRegionId>& regions);
 
   // Has it deleted once its owner has ended: the agent has lost touch with that.
   void watch(const HiddenRegion& region);
@@ -57,6 +59,8 @@ class OwnedRegions {
     std::uint64_t creations = 0;  // So many had begun when it was first seen.
   };
 
+  // Any tenant can attach under a job's name.
+  [[nodiscard]] std::vector<HiddenRegion> made_by(TenantId tenant, const JobRef& job) const;
   void note_hidden(const HiddenRegion& region);
   void list_hidden();
   // Whether the call that made it may be under way, so that it is not on the roll yet.

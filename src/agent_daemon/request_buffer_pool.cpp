@@ -12,8 +12,10 @@ constexpr MemberId kSweeper = kAbandoned - 1;
 }  // namespace
 
 RequestBufferPool::RequestBufferPool(WorkerCounts worker_counts, Charge& charge,
-                                     RequestBuffers::Ring ring)
-    : request_buffers_(file_.get(), worker_counts, std::move(ring), [this] { return audit(); }),
+                                     RequestBuffers::Ring ring, RequestBuffers::Array::Allow allow)
+    : request_buffers_(
+          file_.get(), worker_counts, std::move(ring), [this] { return audit(); }, kBlockBytes,
+          std::move(allow)),
       charge_(charge) {
   while (bells_.size() < worker_counts.size()) {
     bells_.emplace_back(check_system(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"));

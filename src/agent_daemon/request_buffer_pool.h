@@ -15,7 +15,8 @@ namespace ff {
 class RequestBufferPool {
  public:
   // The charge must outlive this. `ring` is for an I/O worker that passes a request to another.
-  RequestBufferPool(WorkerCounts worker_counts, Charge& charge, RequestBuffers::Ring ring);
+  RequestBufferPool(WorkerCounts worker_counts, Charge& charge, RequestBuffers::Ring ring,
+                    RequestBuffers::Array::Allow allow = {});
 
   [[nodiscard]] JobRequestBuffers& request_buffers() { return request_buffers_; }
   [[nodiscard]] int file() const { return file_.get(); }

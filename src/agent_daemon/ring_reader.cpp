@@ -131,9 +131,9 @@ void RingReader::abandon(MemberId member) {
 }
 
 bool RingReader::vacate(MemberId member) {
-  channels_.cover(rings().channels_used);
+  const std::uint32_t channels = channels_.try_to_cover(rings().channels_used);
   bool is_done = true;
-  for (std::uint32_t number = 0; number < channels_.size(); ++number) {
+  for (std::uint32_t number = 0; number < channels; ++number) {
     if (rings().owners[number] != member) continue;
     Channel& channel = channels_[number];
     const std::uint32_t answered = requests_answered_[number];

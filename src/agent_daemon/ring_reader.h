@@ -36,7 +36,8 @@ struct RingEvents {
 class RingReader {
  public:
   // Of a file from ChannelTable::make_file, which must stay open.
-  explicit RingReader(int file) : channels_(file) {}
+  explicit RingReader(int file, ChannelTable::Allow allow = {})
+      : channels_(file, std::move(allow)) {}
 
   [[nodiscard]] bool has_request() const;
   // Takes the channels in turn.

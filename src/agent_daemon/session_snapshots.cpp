@@ -8,13 +8,15 @@ namespace {
 constexpr std::size_t kMostCuts = 64;
 
 // False if the catalog has yet to say.
-bool may_read_all(const Agent& agent, const Job& job, std::span<const RegionInfo> regions,
-                  Nanos now) {
-  return agent.has_permit(now) && std::ranges::all_of(regions, [&](const RegionInfo& region) {
-           const OpenRegion& open = job.regions.at(region.id);
-           if (open.refusal == FF_OK) return open.is_in_use();
-           fail(open.refusal, "a region of the snapshot was deleted, or is granted no more");
-         });
+bool may_use_all(const Job& job, std::span<const RegionInfo> regions, bool writes) {
+  return std::ranges::all_of(regions, [&](const RegionInfo& region) {
+    const OpenRegion& open = job.regions.at(region.id);
+    if (open.refusal != FF_OK) {
+      fail(open.refusal, "a region of the snapshot was deleted, or is granted no more");
+    }
+    if (writes && !open.info.writable) fail(FF_READ_ONLY, "a target can be written no more");
+    return open.is_in_use();
+  });
 }
 
 // A step claims only its table, so a state alone has no moment. And no listing shows a private
@@ -44,37 +46,52 @@ SessionSnapshots::~SessionSnapshots() {
 SnapshotProgress SessionSnapshots::answer(const SnapshotCall& call,
                                           std::span<const RegionId> source_ids,
                                           std::span<const RegionId> target_ids, Nanos deadline) {
-  std::vector<RegionInfo> sources;
-  std::vector<RegionInfo> targets;
-  const bool may_read = job_.threads->locked([&](Agent& agent, Nanos now) {
-    for (const RegionId id : source_ids) sources.push_back(job_.state->regions.at(id).info);
-    for (const RegionId id : target_ids) targets.push_back(job_.state->regions.at(id).info);
-    if (call.step == CutStep::kMark) require_tables_with_states(*job_.state, source_ids);
-    return may_read_all(agent, *job_.state, sources, now);
-  });
-  if (!may_read && !sources.empty()) {
-    return {call.cut, FF_UNAVAILABLE, "the node is cut off from the cluster"};
-  }
-  CutId cut = call.cut;
-  if (cut == 0 && cuts_.size() == kMostCuts) {
+  const bool begins =
+      call.cut == 0 && (call.step == CutStep::kMark || call.step == CutStep::kRestore);
+  if (begins && cuts_.size() == kMostCuts) {
     fail(FF_LIMIT, "a process takes {} snapshots at once", kMostCuts);
   }
-  if (cut == 0 && call.step == CutStep::kMark) cut = mark(sources);
-  if (cut == 0 && call.step == CutStep::kRestore) cut = restore(call, sources, targets, deadline);
-  if (call.step == CutStep::kDrop && cuts_.contains(cut)) drop(cut);
-  if (!cuts_.contains(cut)) return {0, FF_UNAVAILABLE, "the agent has started again"};
-  if (call.step == CutStep::kCopy) copy(cut, sources, targets);
+  if (call.step == CutStep::kDrop && cuts_.contains(call.cut)) drop(call.cut);
+  if (!begins && !cuts_.contains(call.cut)) {
+    return {0, FF_UNAVAILABLE, "the agent has started again"};
+  }
+  Regions regions;
+  job_.threads->locked([&](Agent& /*agent*/, Nanos /*now*/) {
+    const Job& job = *job_.state;
+    for (const RegionId id : source_ids) regions.sources.push_back(job.regions.at(id).info);
+    for (const RegionId id : target_ids) regions.targets.push_back(job.regions.at(id).info);
+    if (call.step == CutStep::kMark) require_tables_with_states(job, source_ids);
+  });
+  if (begins && call.step == CutStep::kMark) return mark(regions, deadline);
+  if (begins) return restore(call.restores, regions, deadline);
+  if (call.step == CutStep::kCopy) return copy(call.cut, regions, deadline);
   return job_.threads->locked([&](Agent& agent, Nanos now) {
-    if (call.step == CutStep::kMark && call.cut != 0) agent.snapshots().mark_again(cut, now);
-    if (call.step == CutStep::kKeep) agent.snapshots().keep(cut);
-    return agent.snapshots().progress(cut, now, deadline);
+    if (call.step == CutStep::kMark) agent.snapshots().mark_again(call.cut, now);
+    if (call.step == CutStep::kKeep) agent.snapshots().keep(call.cut);
+    return agent.snapshots().progress(call.cut, now, deadline);
   });
 }
 
-CutId SessionSnapshots::mark(std::span<const RegionInfo> sources) {
+// The rights are checked in the same hold of the lock. Once it has begun, their end ends the cut.
+SnapshotProgress SessionSnapshots::begin(CutId cut, const Regions& regions, std::size_t places,
+                                         Nanos deadline, const Step& step) {
+  return job_.threads->locked([&](Agent& agent, Nanos now) -> SnapshotProgress {
+    if (!may_use_all(*job_.state, regions.sources, /*writes=*/false) ||
+        !may_use_all(*job_.state, regions.targets, /*writes=*/true) || !agent.has_permit(now)) {
+      return {cut, FF_UNAVAILABLE, "the node is cut off from the cluster"};
+    }
+    if (!agent.snapshots().has_room(job_.tenant, places)) {
+      return {cut, FF_UNAVAILABLE, "its tenant has too many others under way on this node"};
+    }
+    const CutId begun = *cuts_.insert(step(agent.snapshots(), now)).first;
+    return agent.snapshots().progress(begun, now, deadline);
+  });
+}
+
+SnapshotProgress SessionSnapshots::mark(const Regions& regions, Nanos deadline) {
   std::vector<RegionInfo> changing;
   std::vector<RegionId> ids;
-  for (const RegionInfo& source : sources) {
+  for (const RegionInfo& source : regions.sources) {
     if (source.sealed_epoch != 0) continue;
     if (source.kind == RegionKind::kSealed) {
       fail(FF_INVALID, "a region that is still being loaded can't be in a snapshot: seal it first");
@@ -83,39 +100,42 @@ CutId SessionSnapshots::mark(std::span<const RegionInfo> sources) {
     ids.push_back(source.id);
   }
   const std::vector<ShardId> shards = shards_of(changing);
-  const CutId cut = job_.threads->locked([&](Agent& agent, Nanos now) {
-    return agent.snapshots().mark(job_.tenant, std::move(ids), shards, now);
+  return begin(0, regions, ids.size(), deadline, [&](Snapshots& snapshots, Nanos now) {
+    return snapshots.mark(*job_.state, ids, shards, now);
   });
-  cuts_.insert(cut);
-  return cut;
 }
 
-void SessionSnapshots::copy(CutId cut, std::span<const RegionInfo> sources,
-                            std::span<const RegionInfo> targets) {
+SnapshotProgress SessionSnapshots::copy(CutId cut, const Regions& regions, Nanos deadline) {
+  const auto& sources = regions.sources;
+  const auto& targets = regions.targets;
   if (sources.size() != targets.size()) fail(FF_INVALID, "each region needs one copy");
   std::vector<RegionCopy> copies;
   std::vector<RegionInfo> changing;
+  std::set<RegionId> sealed;
   for (std::size_t at = 0; at < sources.size(); ++at) {
     copies.push_back({sources[at].id, targets[at]});
-    if (sources[at].sealed_epoch == 0) changing.push_back(targets[at]);
+    if (sources[at].sealed_epoch == 0) {
+      changing.push_back(targets[at]);
+    } else {
+      sealed.insert(sources[at].id);
+    }
   }
   const std::vector<ShardId> changing_shards = shards_of(changing);
   const std::vector<ShardId> all_shards = shards_of(targets);
-  job_.threads->locked([&](Agent& agent, Nanos now) {
-    agent.snapshots().copy(cut, copies, changing_shards, all_shards, now);
+  return begin(cut, regions, copies.size(), deadline, [&](Snapshots& snapshots, Nanos now) {
+    snapshots.copy(cut, copies, changing_shards, all_shards, now, sealed);
+    return cut;
   });
 }
 
-CutId SessionSnapshots::restore(const SnapshotCall& call, std::span<const RegionInfo> sources,
-                                std::span<const RegionInfo> targets, Nanos deadline) {
+SnapshotProgress SessionSnapshots::restore(std::span<const TableRestore> tables,
+                                           const Regions& regions, Nanos deadline) {
   const std::vector<RegionCopy> copies =
-      plan_restore(call.restores, sources, targets, shard_count());
-  const std::vector<ShardId> shards = shards_of(targets);
-  const CutId cut = job_.threads->locked([&](Agent& agent, Nanos now) {
-    return agent.snapshots().restore(job_.tenant, copies, shards, deadline, now);
+      plan_restore(tables, regions.sources, regions.targets, shard_count());
+  const std::vector<ShardId> shards = shards_of(regions.targets);
+  return begin(0, regions, copies.size(), deadline, [&](Snapshots& snapshots, Nanos now) {
+    return snapshots.restore(*job_.state, copies, shards, deadline, now);
   });
-  cuts_.insert(cut);
-  return cut;
 }
 
 void SessionSnapshots::drop(CutId cut) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <functional>
 
 #include "base/shared_memory.h"
 
@@ -23,8 +24,13 @@ class SteppedArray {
  public:
   static constexpr std::size_t kBytes = kItems * sizeof(Item);
 
+  // Gives how many of so many items may be touched.
+  using Allow = std::function<std::uint32_t(std::uint32_t count)>;
+
   // The array lies at the start of the file, whose descriptor must stay open until `forget_file`.
-  explicit SteppedArray(int file) : file_(file) { cover(1); }
+  explicit SteppedArray(int file, Allow allow = {}) : file_(file), allow_(std::move(allow)) {
+    cover(1);
+  }
 
   // Items that are covered from now on are this process's alone. No thread may be in `cover`.
   void forget_file() { file_ = kNoFile; }
@@ -47,12 +53,14 @@ class SteppedArray {
   }
   // The same for a count that a program gives. Returns how many of those can be used.
   std::uint32_t try_to_cover(std::uint32_t count) {
+    count = std::min(count, kItems);
+    if (count > kStarts[1] && allow_) count = std::max(allow_(count), kStarts[1]);
     try {
-      if (std::min(count, kItems) > size()) cover(count);
+      if (count > size()) cover(count);
     } catch (const Error&) {  // Whoever uses the others times out.
       return size();
     }
-    return std::min(count, kItems);
+    return count;
   }
   Item& operator[](std::uint32_t index) const {
     std::size_t step = 0;
@@ -65,6 +73,7 @@ class SteppedArray {
   static constexpr std::array<std::uint32_t, 4> kStarts{0, 16, 256, kItems};
 
   int file_;
+  const Allow allow_;
   std::array<std::atomic<Item*>, 3> steps_{};
   std::atomic<std::uint32_t> size_ = 0;
   std::array<MemoryMap, 3> memory_;

@@ -112,6 +112,9 @@ struct Publication {
   std::optional<FullRegionId> predecessor;
 };
 
+// Whether a job has made a region, and if so whether that has got its name since.
+enum class Authorship : std::uint8_t { kAnothers, kHidden, kPublished };
+
 enum class Permission : std::uint8_t { kNone, kRead, kWrite };
 
 struct RegionGrant {
@@ -362,6 +365,10 @@ class Catalog {
   [[nodiscard]] RegionInfo open(TenantId tenant, const std::string& name) const;
   // For a job that had the region open: it may be the job's own and unpublished, or replaced.
   [[nodiscard]] RegionInfo reopen(TenantId tenant, const JobRef& job, FullRegionId id) const;
+  // Any tenant can attach under a job's name, so the name alone proves nothing.
+  [[nodiscard]] Authorship authorship(TenantId tenant, const JobRef& job, RegionId id) const;
+  // Throws unless the region exists, and is the tenant's or granted to it.
+  void require_readable(TenantId tenant, RegionId id) const;
   // The owner's first such names, as many as fit in `bytes`.
   [[nodiscard]] ListPage list(TenantId owner, const ListQuery& query, std::size_t bytes) const;
   // What to remove or rename. Only its owner may.

@@ -78,12 +78,28 @@ RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, FullRegionId i
     fail(FF_NOT_FOUND, "the region has been deleted");
   }
   const RegionRecord& region = found->second;
-  const Permission allowed = permission(tenant_id, region.tenant, region.spec.name);
-  const bool is_own = region.tenant == tenant_id && region.creator == job;
-  if (region.published ? allowed == Permission::kNone : !is_own) {
+  if (!region.published && authorship(tenant_id, job, region.info.id) == Authorship::kAnothers) {
     fail(FF_DENIED, "tenant '{}' has no grant for the region", own_name);
   }
+  require_readable(tenant_id, region.info.id);
   return as_seen_by(tenant_id, region);
+}
+
+Authorship Catalog::authorship(TenantId tenant_id, const JobRef& job, RegionId id) const {
+  const RegionRecord* made = made_by(job, id);
+  if (made == nullptr || made->tenant != tenant_id) return Authorship::kAnothers;
+  return made->published ? Authorship::kPublished : Authorship::kHidden;
+}
+
+void Catalog::require_readable(TenantId tenant_id, RegionId id) const {
+  const auto found = regions_.find(id);
+  if (found == regions_.end() || is_orphan(found->second)) {
+    fail(FF_NOT_FOUND, "the region has been deleted");
+  }
+  const RegionRecord& region = found->second;
+  if (permission(tenant_id, region.tenant, region.spec.name) == Permission::kNone) {
+    fail(FF_DENIED, "tenant '{}' has no grant for the region", tenant(tenant_id).name);
+  }
 }
 
 bool Catalog::is_orphan(const RegionRecord& region) const {

@@ -135,12 +135,14 @@ Json open_region(const Json& request, const State& state, Edit& edit) {
 
 Json reopen_regions(const Json& request, const State& state, Edit& edit) {
   const auto job = packed<JobRef>(request, "job");
+  const TenantId tenant = request.at("tenant");
   std::vector<RegionAnswer> all;
   for (const FullRegionId id : request.at("ids")) {
     try {
-      const RegionInfo region = state.catalog.reopen(request.at("tenant"), job, id);
+      const RegionInfo region = state.catalog.reopen(tenant, job, id);
       all.push_back({.region = leased(region, request, state, edit),
-                     .is_replaced = state.catalog.is_replaced(region.id)});
+                     .is_replaced = state.catalog.is_replaced(region.id),
+                     .authorship = state.catalog.authorship(tenant, job, region.id)});
     } catch (const Error& error) {
       all.push_back({error.status(), error.what()});
     }

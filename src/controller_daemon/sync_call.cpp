@@ -92,6 +92,7 @@ SyncState sync_all(TenantId tenant, SealNumber up_to, bool despite_losses, const
 
 Json sync_state(const Json& request, const State& state, Edit& edit) {
   if (const RegionId only = request.value("region", RegionId{0}); only != 0) {
+    if (request.contains("tenant")) state.catalog.require_readable(request.at("tenant"), only);
     return pack(sync_one(only, state, edit));
   }
   SealNumber up_to = request.value("up_to", SealNumber{0});

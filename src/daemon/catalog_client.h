@@ -46,9 +46,10 @@ struct RegionAnswer {
   Status status = FF_OK;
   std::string refusal;
   RegionInfo region;
-  bool is_replaced = false;
+  bool is_replaced = false;  // Only a reopening gives these two.
+  Authorship authorship = Authorship::kAnothers;
 
-  FF_FIELDS(status, refusal, region, is_replaced)
+  FF_FIELDS(status, refusal, region, is_replaced, authorship)
   // Throws its refusal.
   void check() const {
     if (status != FF_OK) throw Error(status, refusal);

@@ -14,8 +14,9 @@ class ChannelTable : public SteppedArray<Channel, kMaxChannels> {
   }
 
   // The descriptor must stay open.
-  explicit ChannelTable(int file)
-      : SteppedArray(file), rest_(map_shared(file, Sharing::kReadWrite, kBytes)) {}
+  explicit ChannelTable(int file, Allow allow = {})
+      : SteppedArray(file, std::move(allow)),
+        rest_(map_shared(file, Sharing::kReadWrite, kBytes)) {}
 
   [[nodiscard]] JobRings& rings() const { return *reinterpret_cast<JobRings*>(rest_.data()); }
 

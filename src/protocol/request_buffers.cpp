@@ -26,8 +26,8 @@ JobCounters& RequestBuffers::counters() const {
   return reinterpret_cast<AfterRequestBuffers*>(index_.data())->counters;
 }
 
-RequestBuffers::RequestBuffers(int file, WorkerCounts worker_counts, Ring ring)
-    : request_buffers_(file),
+RequestBuffers::RequestBuffers(int file, WorkerCounts worker_counts, Ring ring, Array::Allow allow)
+    : request_buffers_(file, std::move(allow)),
       index_(map_part(file, Array::kBytes, sizeof(AfterRequestBuffers))),
       worker_counts_(worker_counts),
       ring_(std::move(ring)) {}

@@ -16,10 +16,12 @@ class RequestBuffers {
   // Wakes an I/O worker that is not polling the job.
   using Ring = std::function<void(std::uint32_t io_worker)>;
 
+  using Array = SteppedArray<RequestBuffer, kMaxRequestBuffers>;
+
   static FileDescriptor make_file();
 
   // The descriptor must stay open until `forget_file`. It may be kNoFile.
-  RequestBuffers(int file, WorkerCounts worker_counts, Ring ring);
+  RequestBuffers(int file, WorkerCounts worker_counts, Ring ring, Array::Allow allow = {});
   void forget_file() { request_buffers_.forget_file(); }
 
   RequestBuffer& operator[](std::uint32_t request_buffer) const {
@@ -31,7 +33,7 @@ class RequestBuffers {
   [[nodiscard]] JobCounters& counters() const;
   [[nodiscard]] ReadCounts& counts() const { return index().counts; }
   [[nodiscard]] const WorkerCounts& worker_counts() const { return worker_counts_; }
-  // How many have ever been taken, as far as they can be mapped.
+  // How many have ever been taken, as far as they are allowed and can be mapped.
   std::uint32_t used() {
     return request_buffers_.try_to_cover(
         index().request_buffers_used.load(std::memory_order_acquire));
@@ -67,8 +69,6 @@ class RequestBuffers {
   void cancel(std::uint32_t request_buffer, std::uint32_t request) const;
 
  private:
-  using Array = SteppedArray<RequestBuffer, kMaxRequestBuffers>;
-
   bool try_take(std::uint32_t request_buffer, MemberId member) const;
   // False if it has been sent, and now has the flag, or if it has ended.
   bool take_back_or_flag(std::uint32_t request_buffer, std::uint32_t request,

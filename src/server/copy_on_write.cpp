@@ -3,9 +3,13 @@
 namespace ff {
 namespace {
 
-// All but the first few sectors lie on huge pages, which need fewer faults.
+// Later sectors lie on huge pages, which need fewer faults. Each piece of memory is twice as long
+// as the last, so a mark never has much over twice what it uses.
 constexpr std::size_t kFirstBytes = std::size_t{256} << 10;
-constexpr std::size_t kLaterBytes = std::size_t{32} << 20;
+constexpr std::size_t kMostDoublings = 7;
+// No quota bounds the marks that have no copy yet. So where a tenant has several cuts, those count
+// for their spare memory too, and leave half of the room alone.
+constexpr std::uint64_t kWeightWithoutCopy = 4;
 
 }  // namespace
 
@@ -18,7 +22,7 @@ void CopyOnWrite::Mark::keep(Undo& undo, Bytes present, SectorSums::Sectors sect
   for (sectors &= ~std::exchange(undo.kept, undo.kept | sectors); sectors != 0;
        sectors &= sectors - 1) {
     if (unused.size() < sizeof(Sector)) {
-      unused = memory.emplace_back(memory.empty() ? kFirstBytes : kLaterBytes).bytes();
+      unused = memory.emplace_back(kFirstBytes << std::min(memory.size(), kMostDoublings)).bytes();
       memory.back().advise(MADV_HUGEPAGE);
     }
     auto* sector = new (unused.data()) Sector{undo.last, std::countr_zero(sectors) * kSectorBytes};
@@ -54,17 +58,55 @@ void CopyOnWrite::before_change(ShardId shard, BlockKey key, const Block& block,
     if (!mark.keeps_images || key.block < mark.copied_below || mark.images.contains(key.block)) {
       continue;
     }
-    // Each stands for a block of the copy, which would find no room either.
-    if (mark.images.size() + mark.undos.size() >= room) {
-      mark.has_missed_one = true;
-      continue;
-    }
+    const std::uint64_t kept_before = mark.kept_blocks();
     if (block.written()) {
       const Undo first{.crc = block.crc, .was_doubtful = block.doubtful};
       mark.keep(mark.undos.try_emplace(key.block, first).first->second, present, touched);
     } else {
       mark.images[key.block] = {};
     }
+    most_weight_ += (mark.kept_blocks() - kept_before) * kWeightWithoutCopy;
+    if (most_weight_ > room) fit(room);
+  }
+}
+
+void CopyOnWrite::fit(std::uint64_t room) {
+  struct Load {
+    std::uint64_t blocks = 0;
+    std::uint64_t weight = 0;
+  };
+  while (true) {
+    std::map<TenantId, std::map<CutId, Load>> tenants;
+    for (const auto& [name, mark] : marks_) {
+      if (mark.kept_blocks() == 0) continue;
+      Load& cut = tenants[mark.tenant][name.second];
+      cut.blocks += mark.kept_blocks();
+      cut.weight += mark.kept_blocks() * (mark.has_copy ? 1 : kWeightWithoutCopy);
+    }
+    most_weight_ = 0;
+    std::pair<std::uint64_t, CutId> heaviest;
+    for (const auto& [tenant, cuts] : tenants) {
+      std::uint64_t weight = 0;
+      std::pair<std::uint64_t, CutId> largest;
+      for (const auto& [id, cut] : cuts) {
+        weight += cuts.size() == 1 ? cut.blocks : cut.weight;
+        largest = std::max(largest, {cut.weight, id});
+      }
+      most_weight_ += weight;
+      heaviest = std::max(heaviest, {weight, largest.second});
+    }
+    if (most_weight_ <= room) return;
+    give_up(heaviest.second);
+  }
+}
+
+void CopyOnWrite::give_up(CutId cut) {
+  for (auto& [name, mark] : marks_) {
+    if (name.second != cut) continue;
+    mark = {.shards = mark.shards,
+            .changes = mark.changes,
+            .tenant = mark.tenant,
+            .has_missed_one = true};
   }
 }
 

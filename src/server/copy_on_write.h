@@ -1,4 +1,7 @@
 // Keeps a marked region's blocks as they were, by copying each sector before its first change.
+//
+// Each block that is kept stands for one of the copy, so all marks together keep no more than the
+// store has room for. If they would, the tenant that keeps the most loses its largest cut.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -32,6 +35,8 @@ class CopyOnWrite {
   struct Mark {
     std::vector<ShardId> shards;  // Sorted. It leaves out those that the server only backs.
     std::uint64_t changes = 0;
+    TenantId tenant = 0;
+    bool has_copy = false;  // Which its tenant's quota has been charged for.
     bool keeps_images = false;
     bool has_missed_one = false;  // For want of room.
     std::uint64_t copied_below = 0;
@@ -41,6 +46,7 @@ class CopyOnWrite {
     std::vector<MemoryMap> memory;
     std::span<std::byte> unused;
 
+    [[nodiscard]] std::uint64_t kept_blocks() const { return images.size() + undos.size(); }
     void keep(Undo& undo, Bytes present, SectorSums::Sectors sectors);
     // Turns the block's Undo, if it has one, into its image.
     void undo(std::uint32_t block, Bytes present);
@@ -57,8 +63,13 @@ class CopyOnWrite {
 
   void before_change(ShardId shard, BlockKey key, const Block& block, Bytes present,
                      SectorSums::Sectors touched, std::uint64_t room);
+  // Gives cuts up until the rest fit in so many blocks.
+  void fit(std::uint64_t room);
 
  private:
+  void give_up(CutId cut);
+
+  std::uint64_t most_weight_ = 0;  // That the marks can have reached since they were last weighed.
   std::map<std::pair<RegionId, CutId>, Mark> marks_;
 };
 

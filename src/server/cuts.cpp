@@ -33,10 +33,10 @@ void Cuts::on_cut(LinkId link, const Cut& order, Nanos now) {
   const bool is_new_round = std::exchange(cut.order, order).round.number != order.round.number;
   if (order.step == CutStep::kMark) return begin_mark(cut, is_new_round, now);
   for (const RegionCopy& copy : order.copies) {
-    if (std::ranges::binary_search(order.marked, copy.source) &&
-        !pay_into_images(copy, replica_.store.marks().at(copy.source, order.id))) {
-      return void(end(entry, FF_CORRUPT, now));
-    }
+    if (!std::ranges::binary_search(order.marked, copy.source)) continue;
+    CopyOnWrite::Mark& mark = replica_.store.marks().at(copy.source, order.id);
+    mark.has_copy = true;
+    if (!pay_into_images(copy, mark)) return void(end(entry, FF_CORRUPT, now));
   }
   copier_.start(order, now);
 }
@@ -52,7 +52,7 @@ bool Cuts::leads_all(const Cut& order, Nanos now) const {
 void Cuts::begin_mark(State& cut, bool is_new_round, Nanos now) {
   for (const RegionId region : cut.order.marked) {
     CopyOnWrite::Mark& mark = replica_.store.marks().at(region, cut.order.id);
-    mark = {cut.order.shards, mark.changes};
+    mark = {cut.order.shards, mark.changes, cut.order.tenant};
   }
   cut.is_marking = cut.holds_writers = true;
   if (is_new_round) {
@@ -190,6 +190,7 @@ void Cuts::on_map(Nanos now) {
 
 void Cuts::review(Nanos now) {
   replica_.store.log().claims().review(replica_.map(), now);
+  replica_.store.marks().fit(replica_.store.room());
   const Nanos forsaken_since = now - kLeasesUntilForsaken * replica_.options.timing.lease_ns;
   for (auto cut = cuts_.begin(); cut != cuts_.end();) {
     cut = cut->second.asked_at < forsaken_since ? end(cut, FF_UNAVAILABLE, now) : std::next(cut);

@@ -1,11 +1,12 @@
 // No tenant can take all that a node has.
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <future>
 #include <latch>
 
 #include "admin/wait_until.h"
-#include "agent_daemon/memory_charge.h"
+#include "agent_daemon/attached_job.h"
 #include "client/child.h"
 #include "client/cluster_fixture.h"
 
@@ -88,6 +89,22 @@ TEST(Limits, AJobGetsTheCacheOfOneThatHasJustDetached) {
     const std::string token = node.attach(kMost).token();
     fairfetch::Job::join(token);
   }
+}
+
+TEST(MemoryCharge, LetsTheAgentLookOnlyAtChannelsThatArePaidFor) {
+  Allowance buffers(ItemCharge::kItemsAtOnce * ItemCharge::kBlocksPerItem, 1);
+  Allowance caches(0, 1);
+  AttachedJob job({.cache_blocks = 16}, {}, std::make_unique<MemoryCharge>(buffers, caches, 1));
+  JobRings& rings = job.rings.rings();
+  RequestBuffers& request_buffers = job.request_buffer_pool.request_buffers().request_buffers;
+  rings.channels_used = request_buffers.index().request_buffers_used = UINT32_MAX;
+  for (std::uint32_t channel = 0; channel < kMaxChannels; ++channel) rings.requests.add(channel);
+  EXPECT_FALSE(job.rings.has_request());
+  struct stat file {};
+  ASSERT_EQ(fstat(job.ring_file.get(), &file), 0);
+  EXPECT_LE(file.st_blocks * S_BLKSIZE / kBlockBytes, 2 * ItemCharge::kFreeItems);
+  EXPECT_EQ(buffers.held(1), buffers.total());
+  EXPECT_EQ(request_buffers.used(), ItemCharge::kFreeItems);
 }
 
 TEST(MemoryCharge, TakesRoomForBuffersThenWhatCachesLeaveAndGivesBackAll) {

@@ -11,14 +11,15 @@ constexpr RegionId kCopy = 3;
 
 class Cutting : public testing::Test, protected LoneServer {
  protected:
-  void order(CutStep step) {
+  void order(CutStep step, CutId id = 1, TenantId tenant = 0) {
     const RegionInfo copy{.id = kCopy, .size_bytes = 2 * kBlockBytes, .hashed_shards = 1};
-    tell(kWriter, Cut{.id = 1,
+    tell(kWriter, Cut{.id = id,
                       .step = step,
-                      .turn = ++turn_,
+                      .turn = ++turns_[id],
                       .map_epoch = 1,
                       .shards = {0},
                       .marked = {kCutTable, kCutState},
+                      .tenant = tenant,
                       .copies = {{kCutState, copy}}});
     run_for();
   }
@@ -30,7 +31,7 @@ class Cutting : public testing::Test, protected LoneServer {
   }
 
  private:
-  std::uint32_t turn_ = 0;
+  std::map<CutId, std::uint32_t> turns_;
 };
 
 TEST_F(Cutting, CopiesABlockAsItWasAtTheLastMark) {
@@ -43,6 +44,20 @@ TEST_F(Cutting, CopiesABlockAsItWasAtTheLastMark) {
   order(CutStep::kCopy);
   EXPECT_EQ(copied(0)[0], std::byte{2});
   EXPECT_EQ(copied(1)[0], std::byte{0});
+}
+
+TEST_F(Cutting, ManyMarksKeepNoMoreThanTheFreeRoomAndTheirTenantAloneLosesSome) {
+  constexpr std::uint32_t kBlocks = 64;
+  for (std::uint32_t block = 0; block < kBlocks; ++block) write({kCutState, block}, 1);
+  order(CutStep::kMark, 1, /*tenant=*/1);
+  for (CutId cut = 2; cut < 20; ++cut) order(CutStep::kMark, cut, /*tenant=*/2);
+  for (std::uint32_t block = 0; block < kBlocks; ++block) write({kCutState, block}, 2);
+  std::uint64_t kept = 0;
+  auto& marks = const_cast<BlockStore&>(server.store()).marks();
+  for (CutId cut = 1; cut < 20; ++cut) kept += marks.at(kCutState, cut).undos.size();
+  EXPECT_LE(kept, server.store().room());
+  order(CutStep::kCopy, 1, /*tenant=*/1);
+  EXPECT_EQ(copied(1)[0], std::byte{1});
 }
 
 class Sharing : public Cutting {

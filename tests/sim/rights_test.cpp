@@ -468,6 +468,37 @@ TEST(Rights, ANodeConfirmsOnlyOnceItsWritesCanNoLongerLand) {
   EXPECT_EQ(scene.counter(), 0);
 }
 
+TEST(Rights, ANodeConfirmsOnlyOnceTheWritesOfAClosedRegionCanNoLongerLand) {
+  Scene scene({.shards = 1});
+  scene.wait(kSecond);
+  Host& primary = scene.cluster.servers[scene.cluster.map().shards[0].primary].host();
+  primary.stall(scene.node().id(), Lane::kDemand);
+  scene.guest.add(scene.shared.id);
+  Attachment& job = scene.guest.job();
+  job.agent().close(job.job(), scene.shared.id, scene.node().clock());
+  scene.take_away(Loss::kGrant);
+  ASSERT_LT(scene.time_command(), 2 * kSecond);
+  primary.release(scene.node().id(), Lane::kDemand);
+  scene.wait(kSecond);
+  EXPECT_EQ(scene.counter(), 0);
+}
+
+TEST(Rights, ASnapshotEndsWithItsRight) {
+  for (const Loss loss : {Loss::kGrant, Loss::kCredential, Loss::kRegions}) {
+    Scene scene({.shards = 1});
+    scene.wait(kSecond);
+    Attachment& job = scene.guest.job();
+    Snapshots& snapshots = job.agent().snapshots();
+    const CutId cut = snapshots.mark(job.job(), {scene.shared.id}, std::array<ShardId, 1>{},
+                                     scene.node().clock());
+    scene.wait(kSecond);
+    ASSERT_EQ(snapshots.progress(cut, scene.node().clock()).status, FF_OK);
+    scene.take_away(loss);
+    ASSERT_LT(scene.time_command(), kSecond);
+    EXPECT_EQ(snapshots.progress(cut, scene.node().clock()).status, FF_UNAVAILABLE);
+  }
+}
+
 // The node and both copies go on with their leases, as a minority.
 TEST(Rights, AWriteThatIsHeldUpEndsWithItsPermit) {
   Scene scene({.servers = 5, .shards = 1});

@@ -209,7 +209,7 @@ class Photographer final : public SourceUser {
     const std::vector<ShardId> shards = shards_in(sources_, stage_.cluster.map().shards.size());
     if (cut_ == 0) {
       picture_ = {now};
-      cut_ = snapshots.mark(1, {sources_[0].id, sources_[1].id}, shards, clock);
+      cut_ = snapshots.mark(job_->job(), {sources_[0].id, sources_[1].id}, shards, clock);
     }
     const std::uint32_t status = snapshots.progress(cut_, clock).status;
     if (status == FF_PENDING || unread_ != 0) return;

@@ -22,8 +22,9 @@ ff_status await_cut(Cluster& cluster, NodeHost& node, Agent& agent, CutId cut) {
 }
 
 // Of regions that nobody is writing, by node 0.
-std::vector<RegionInfo> take_sealed_copies(Cluster& cluster, Agent& agent,
+std::vector<RegionInfo> take_sealed_copies(Cluster& cluster, Attachment& job,
                                            std::span<const RegionInfo> regions) {
+  Agent& agent = job.agent();
   std::vector<RegionId> ids;
   std::vector<RegionCopy> copies;
   std::vector<RegionInfo> sealed;
@@ -37,7 +38,7 @@ std::vector<RegionInfo> take_sealed_copies(Cluster& cluster, Agent& agent,
   }
   NodeHost& node = cluster.nodes[0];
   const std::vector<ShardId> shards = shards_in(regions, cluster.map().shards.size());
-  const CutId cut = agent.snapshots().mark(1, ids, shards, node.host().clock());
+  const CutId cut = agent.snapshots().mark(job.job(), ids, shards, node.host().clock());
   EXPECT_EQ(await_cut(cluster, node, agent, cut), FF_OK);
   agent.snapshots().copy(cut, copies, shards, shards, node.host().clock());
   EXPECT_EQ(await_cut(cluster, node, agent, cut), FF_OK);
@@ -46,15 +47,16 @@ std::vector<RegionInfo> take_sealed_copies(Cluster& cluster, Agent& agent,
 }
 
 // The second of each is a state that lies apart.
-CutId begin_restore(Cluster& cluster, Agent& agent, std::span<const RegionInfo> saved,
+CutId begin_restore(Cluster& cluster, Attachment& job, std::span<const RegionInfo> saved,
                     std::span<const RegionInfo> regions, Nanos clock) {
   const auto end = static_cast<std::uint32_t>(regions[0].blocks());
   TableRestore table{.blocks = {1, end, end}, .terms = StepLedger::kTerms};
   table.terms.sets_state = StepTerms::kRowAndState;
   if (regions.size() == 2 && !regions[1].inline_states) table.source_state = table.target_state = 1;
   const std::size_t shard_count = cluster.map().shards.size();
-  return agent.snapshots().restore(1, plan_restore({&table, 1}, saved, regions, shard_count),
-                                   shards_in(regions, shard_count), kNever, clock);
+  return job.agent().snapshots().restore(job.job(),
+                                         plan_restore({&table, 1}, saved, regions, shard_count),
+                                         shards_in(regions, shard_count), kNever, clock);
 }
 
 // Steps are as in StepLedger, so a row's weight and its state each tell how many it has had.
@@ -108,6 +110,7 @@ class Trainer final : public SourceUser {
   Trainer(Stage& stage, std::size_t node, Model& model, std::uint64_t seed)
       : SourceUser(stage, stage.cluster.nodes[node], model.regions, seed), model_(model) {}
 
+  Attachment& job() { return *job_; }
   Agent& agent() { return job_->agent(); }
   [[nodiscard]] bool is_idle() const { return task_ == Task::kNone; }
 
@@ -187,7 +190,7 @@ class Trainer final : public SourceUser {
   // As the library does.
   void go_on_restoring(Nanos now, Nanos clock) {
     if (!agent().map()) return;
-    if (cut_ == 0) cut_ = begin_restore(stage_.cluster, agent(), model_.saved, sources_, clock);
+    if (cut_ == 0) cut_ = begin_restore(stage_.cluster, *job_, model_.saved, sources_, clock);
     const std::uint32_t status = agent().snapshots().progress(cut_, clock).status;
     if (status == FF_PENDING && now < stops_at_) return;
     agent().snapshots().drop(std::exchange(cut_, 0));
@@ -252,7 +255,7 @@ void run_restore_trial(std::uint64_t seed, Marks& marks) {
   first.rests = true;
   cluster.run_until([&] { return first.is_idle(); }, kMillisecond, 5 * kSecond);
   if (model.kept != model.begun) return;  // A straggler has failed a step.
-  model.saved = take_sealed_copies(cluster, first.agent(), model.regions);
+  model.saved = take_sealed_copies(cluster, first.job(), model.regions);
   model.saved_steps = std::exchange(model.kept, {});
   model.undone = model.ended;
   first.rests = false;
@@ -290,14 +293,16 @@ class RestoredBlock : public testing::Test {
  protected:
   RestoredBlock() {
     EXPECT_EQ(writer.write(1, {1}), FF_OK);
-    saved = take_sealed_copies(cluster, agent(), {&region, 1});
+    saved = take_sealed_copies(cluster, restorer.attachment(), {&region, 1});
   }
 
   Agent& agent() { return restorer.attachment().agent(); }
   Host& host_of(std::size_t node) { return cluster.nodes[node].host(); }
   Host& primary() { return cluster.servers[cluster.map().shards[0].primary].host(); }
   Host& backup() { return cluster.servers[cluster.map().shards[0].backup].host(); }
-  CutId begin() { return begin_restore(cluster, agent(), saved, {&region, 1}, host_of(0).clock()); }
+  CutId begin() {
+    return begin_restore(cluster, restorer.attachment(), saved, {&region, 1}, host_of(0).clock());
+  }
   ff_status restore() {
     const CutId cut = begin();
     const ff_status status = await_cut(cluster, cluster.nodes[0], agent(), cut);
@@ -376,6 +381,24 @@ TEST_F(RestoredBlock, IsNotWrittenOnceItsProgramHasStoppedAsking) {
   begin();
   cluster.wait(kStraysNs);
   EXPECT_EQ(writer.write(1, {2}), FF_OK);
+  primary().release(host_of(0).id(), Lane::kDemand);
+  cluster.wait(kSecond);
+  EXPECT_EQ(reader.read(1).row[0], 2);
+}
+
+TEST_F(RestoredBlock, IsNotWrittenOnceANewCredentialIsInForce) {
+  EXPECT_EQ(writer.write(1, {2}), FF_OK);
+  agent().note_credential(restorer.attachment().job(), 0, host_of(0).clock());
+  cluster.wait(kSecond);
+  primary().stall(host_of(0).id(), Lane::kDemand);
+  begin();
+  cluster.control.edit([](ClusterMap& map) {
+    map.tenant_horizon = 2;
+    map.losses = {{1, /*credentials=*/1}};
+  });
+  ASSERT_TRUE(cluster.await([&, epoch = cluster.map().epoch] {
+    return cluster.control.host(0).clock() >= cluster.control.reach(epoch).in_force_at;
+  }));
   primary().release(host_of(0).id(), Lane::kDemand);
   cluster.wait(kSecond);
   EXPECT_EQ(reader.read(1).row[0], 2);
