@@ -1,10 +1,10 @@
 /*
- * One block, and the overwrite of a program that may be killed at any time. Other programs overwrite
+ * One block, and the overwrite or add of a program that may be killed at any time. Other programs overwrite
  * the block or add to it, and a write of theirs may wait at the primary after it has arrived. The
  * shard's primary may change once. Any message may be held up for any time.
  *
- * Checked: the overwrite is never applied after a write that began after its program's end, and its
- * agent is asked twice at most.
+ * Checked: that write is never applied after one that began after its program's end, unless both
+ * are adds, and its agent is asked twice at most.
  * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * There is one clock, since the agent's estimate of the server's is never ahead. A write's start and
@@ -25,8 +25,9 @@
  * 3. Otherwise it asks the agent whether the program still lives, and applies the overwrite only if
  *    it does. Until then the overwrite *holds* the block: other programs' overwrites that arrive
  *    after the question wait, and ask their own agents meanwhile.
- * 4. Adds and steps replace nothing, so nobody asks about them, and they pass a hold. The overwrite
- *    then asks a second time, and that hold stops them too.
+ * 4. Adds and steps replace nothing, so they pass a hold. The overwrite then asks a second time, and
+ *    that hold stops them too. The same rules keep a killed program's add off a later overwrite,
+ *    such as a restore's. For it, only overwrites count, and only they are held.
  * 5. A hold ends with its write: at once if the link closes, and about a lease after the agent has
  *    fallen silent.
  */
@@ -37,7 +38,7 @@ byte now = 1;
 bool is_alive = true;
 
 byte sent_to, alive_at;             /* The overwrite. Primaries count from 1. */
-bool has_ended;
+bool has_ended, is_add;
 
 byte primary = 1, led_since, changed_at, next_task = 1;
 bool has_successor;                 /* The block has a write that began after the end. */
@@ -47,6 +48,7 @@ bool holds_adds, was_passed;
 byte asked, answered, outlived;     /* Each is the `first_held` of a question. */
 
 active proctype environment() {
+  if :: d_step { next_task == 1 && sent_to == 0 -> is_add = true } :: skip fi;
 end:
   do
   :: d_step { now < LAST_TICK -> now++ }
@@ -78,6 +80,8 @@ inline ask() { first_held = next_task; asked = next_task; questions++; assert(qu
 
 #ifdef WITHOUT_ASKING
 #define MAY_BE_LATE false
+#elif defined(WITHOUT_ASKING_ABOUT_ADDS)
+#define MAY_BE_LATE (!is_add && (changed_at >= alive_at || led_since >= alive_at))
 #elif defined(WITHOUT_ASKING_AFTER_A_NEW_EPOCH)
 #define MAY_BE_LATE (changed_at >= alive_at)
 #else
@@ -112,7 +116,7 @@ active [OTHERS] proctype other() {
   bool adds, is_successor;
   byte task, arrived_at;
   atomic {
-    if :: adds = true :: skip fi;
+    if :: !is_add -> adds = true :: skip fi;
     is_successor = !is_alive; arrived_at = now; task = next_task; next_task++
   };
 #define IS_BEHIND (first_held != 0 && task >= first_held)

@@ -1,6 +1,6 @@
 /*
  * A restore of one row and its optimizer's state, on two copies that may swap their roles twice.
- * The snapshot has had no step. One step begins before the restore, and is acknowledged, or fails, or
+ * The snapshot has had no step. One step begins before the restore, perhaps before the snapshot, and is acknowledged, or fails, or
  * is still on its way when its program is killed. Another begins at any time. The restore may be
  * given up or tried again, and a node caches the row. The state lies in the row's block or apart
  * from it, and steps may be too small to change the row's bytes.
@@ -17,11 +17,12 @@
  *    lies apart, they are steps that set the row and make the state its debt. No step can be taken
  *    on a lost block, so lost blocks of the state are first written whole, and then those of the
  *    table.
- * 3. It leaves alone what has the right bytes, unless the block is doubtful or has debts. Nor may
- *    the shard's epoch have changed since both the block's last write and the snapshot, since an
- *    earlier primary might have an unfinished write.
+ * 3. It leaves alone what has the right bytes, unless the block is doubtful or has debts. Its last
+ *    write must also be of the shard's present epoch, however new the snapshot is, since an earlier
+ *    primary might have an unfinished write. A restore that passes through the node overwrites all.
  * 4. Of any write that was made before the restore began and comes later, the primary asks whether
- *    its program lives, also if it only adds or steps.
+ *    its program lives, also if it only adds or steps. It knows of a restore that passes through the
+ *    node only by its overwrite of the block: see late_writes.pml.
  * 5. The primary's writes have a term, which ends 0.5 s after the program last asked about them.
  *    After a try that has failed, the call waits out that term before it returns. So no write of it
  *    replaces a later one.
@@ -34,7 +35,8 @@
 #define STATE(at) (debt[at] != NONE -> debt[at] : state[at])
 #define IS_SETTLED (!is_doubtful[primary] && debt[primary] == NONE)
 
-bool lies_apart, has_small_steps;
+bool lies_apart, has_small_steps, passes_node;
+byte saved_in = NONE;               /* The epoch of a snapshot that came after the first step. */
 bit primary;
 byte epoch, made_in[2], sequence[2];
 byte row[2], state[2];              /* A bit for each step that it has had. */
@@ -103,6 +105,9 @@ active proctype servers() {
       :: !has_term
 #endif
       :: else ->
+#ifndef WITHOUT_NOTING_OVERWRITES
+        was_noted = true;
+#endif
 #ifdef WITHOUT_SETTING_THE_STATE_BY_A_DEBT
         state[primary] = 0; make_version(0); debt[primary] = NONE
 #else
@@ -118,6 +123,7 @@ active proctype first_trainer() {
   atomic {
     if :: lies_apart = true :: skip fi;
     if :: has_small_steps = lies_apart :: skip fi;
+    if :: passes_node = true :: skip fi;
     is_on_its_way = true
   }
   atomic {
@@ -135,14 +141,16 @@ active proctype second_trainer() {
 
 inline stage_unless_right() {
   if
-  :: ((has_small_steps || row[primary] == 0) && state[primary] == 0
+  :: (!passes_node && (has_small_steps || row[primary] == 0) && state[primary] == 0
 #ifndef WITHOUT_WRITING_DOUBTFUL_BLOCKS
      && !is_doubtful[primary]
 #endif
 #ifndef WITHOUT_WRITING_DEBTORS
      && debt[primary] == NONE
 #endif
-#ifndef WITHOUT_WRITING_BLOCKS_OF_EARLIER_EPOCHS
+#ifdef WITHOUT_WRITING_BLOCKS_OF_THE_SNAPSHOTS_EPOCH
+     && (made_in[primary] == epoch || saved_in == epoch)
+#elif !defined(WITHOUT_WRITING_BLOCKS_OF_EARLIER_EPOCHS)
      && made_in[primary] == epoch
 #endif
      ) -> has_written = false
@@ -154,9 +162,10 @@ active proctype restorer() {
   bool has_written, is_done, has_strays;
   byte tries, tried_in;
   has_first_ended;
+  if :: d_step { IS_SETTLED && row[primary] == 0 -> saved_in = epoch } :: skip fi;
   do
   :: d_step { tries < 2 && !is_done ->
-      tries++; tried_in = epoch; was_noted = true; has_term = true; stage_unless_right() };
+      tries++; tried_in = epoch; was_noted = was_noted || !passes_node; has_term = true; stage_unless_right() };
     if
     :: d_step { tried_in == epoch && (!has_written || (!is_staged && IS_SETTLED)) -> is_done = true }
     :: has_strays = true

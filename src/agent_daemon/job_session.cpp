@@ -418,8 +418,8 @@ class JobSession {
     }
   }
 
-  // See controller/restores.h.
-  void discard_if_undone(const std::vector<Restoration>& wanted) {
+  // Those whose map a restore from a backup has undone. See controller/restores.h.
+  [[nodiscard]] std::set<FullRegionId> undone_among(const std::vector<Restoration>& wanted) const {
     const auto is_current = [&] { return node_.runtime.epoch() >= node_.registration.map.epoch; };
     if (!wait_until(kSecond, is_current)) fail(FF_UNAVAILABLE, "the agent has no current map yet");
     const MapPtr map = node_.runtime.map();
@@ -427,7 +427,7 @@ class JobSession {
     for (const Restoration& each : wanted) {
       if (each.served.is_undone_in(*map)) undone.insert(each.region);
     }
-    if (!undone.empty()) node_.claims.discard_undone(tenant_.id, name_, undone);
+    return undone;
   }
 
   JobReply restore(const std::vector<Restoration>& wanted) {
@@ -439,11 +439,13 @@ class JobSession {
       // Before the catalog is asked, or a sweep could take it meanwhile. The roll is the tenant's.
       if (each.is_owner) signature_.own(each.region);
     }
-    discard_if_undone(wanted);
+    const std::set<FullRegionId> undone = undone_among(wanted);
+    if (!undone.empty()) node_.claims.discard_undone(tenant_.id, name_, undone);
     JobReply reply;
     for (const RegionAnswer& found : reopen(wanted)) {
       const Restoration& asked = wanted.at(reply.restored.size());
       Restored& restored = reply.restored.emplace_back(Restored{found.status});
+      restored.was_rolled_back = undone.contains(asked.region);
       if (asked.is_owner && found.authorship != Authorship::kHidden)
         signature_.disown(asked.region);
       if (found.status != FF_OK) continue;

@@ -22,6 +22,7 @@ Attachment::Attachment(std::unique_ptr<AgentSocket> socket, const AttachCall& ca
       cache_blocks_(call.cache_blocks),
       timeout_ns_(call.timeout_ms * kMillisecond),
       policy_(static_cast<ff_prefetch>(call.prefetch)),
+      rollbacks_(earlier != nullptr ? earlier->rollbacks_ : 0),
       files_(std::move(files)),
       heirs_(std::make_shared<ChildLocksFile>(std::move(files_[kChildLocksFile]))),
       leases_(map_shared(files_[kLeasesFile].get(), Sharing::kReadOnly)),

@@ -25,6 +25,10 @@ class Attachment {
   [[nodiscard]] JobName job_name() const { return job_name_; }
   [[nodiscard]] MemberId member() const { return member_; }
   [[nodiscard]] bool is_lost() const;
+  // Rises from one attachment to the next if the cluster has been restored from a backup.
+  [[nodiscard]] std::uint32_t rollbacks() const { return rollbacks_; }
+  // Before any thread uses it.
+  void note_rollback() { ++rollbacks_; }
 
   // It then reads as zeros or as a later attachment's, so whoever copies from it must check
   // has_dropped_cache afterwards.
@@ -98,6 +102,7 @@ class Attachment {
   std::size_t cache_blocks_;
   Nanos timeout_ns_;
   ff_prefetch policy_;
+  std::uint32_t rollbacks_;
   std::atomic<bool> has_dropped_cache_ = false;
   std::atomic<bool> is_retired_ = false;
   std::vector<FileDescriptor> files_;

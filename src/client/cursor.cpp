@@ -246,6 +246,11 @@ void Cursor::submit_write(ff_ticket ticket, Nanos now) {
     channel_->given_up &= ~(std::uint64_t{1} << ticket);
   }
   details.harmless_at = 0;
+  if (details.kind != RequestKind::kEndCall &&
+      (call_.is_undone() || agent_->rollbacks() > most_rollbacks_)) {
+    details.was_rolled_back = true;
+    return channel_->tickets[ticket].store(FF_WRITE_UNKNOWN);
+  }
   details.sent_at = now;
   details.moves = moves_;
   clock_.check(now);

@@ -37,6 +37,22 @@ class Cursor {
     std::atomic<std::uint64_t> dropped_hint_bytes = 0;  // The agent never heard of them.
   };
 
+  // For writes whose places follow from what the thread has read so far. While this lasts, none is
+  // sent to a cluster that has since been restored from a backup: it gives FF_WRITE_UNKNOWN.
+  class SameHistory {
+   public:
+    explicit SameHistory(Cursor& cursor) : cursor_(cursor), outer_(cursor.most_rollbacks_) {
+      cursor.most_rollbacks_ = std::min(outer_, cursor.agent_->rollbacks());
+    }
+    SameHistory(const SameHistory&) = delete;
+    SameHistory& operator=(const SameHistory&) = delete;
+    ~SameHistory() { cursor_.most_rollbacks_ = outer_; }
+
+   private:
+    Cursor& cursor_;
+    const std::uint32_t outer_;
+  };
+
   Cursor(AgentLink& link, RowPrefetcher& prefetcher, IndexHints& indexes,
          std::shared_ptr<Attachment> agent, TraceRecorder* trace);
   Cursor(const Cursor&) = delete;
@@ -187,6 +203,7 @@ class Cursor {
     std::uint32_t position = 0;  // Of its request.
     bool was_stranded = false;   // Its agent went without doing it.
     bool was_extended = false;
+    bool was_rolled_back = false;  // So it was not sent.
     // When that request was made, and after how many moves.
     Nanos sent_at = 0;
     std::uint32_t moves = 0;
@@ -246,6 +263,7 @@ class Cursor {
   bool follow(Nanos until);
   void enter_limbo();
   void move_to(std::shared_ptr<Attachment> next);
+  [[nodiscard]] bool may_call_have_written() const;
   void change_channel(Channel& next);
   // What is certain of a ticket whose agent has gone.
   Status withdraw(ff_ticket ticket);
@@ -262,6 +280,7 @@ class Cursor {
   Stalls stalls_;
   OpenCall call_;
   std::uint32_t moves_ = 0;
+  std::uint32_t most_rollbacks_ = UINT32_MAX;  // See SameHistory.
   std::shared_ptr<RegionHandle> no_region_;
   Nanos call_deadline_ = kNever;
   Nanos fence_ = kNever;

@@ -32,6 +32,9 @@ void Cursor::end_call(CallEnd how) {
       is_in_doubt = how == CallEnd::kStep;  // The agent ends any other with the thread's next.
     }
   }
+  if (how != CallEnd::kFailed && call_.is_undone()) {
+    fail(FF_WRITE_UNKNOWN, "the cluster was restored from a backup during the call");
+  }
   if (how != CallEnd::kFailed && (is_in_doubt || call_.may_be_divided(clock_now()))) {
     fail(
         FF_WRITE_UNKNOWN,

@@ -54,9 +54,19 @@ void Cursor::enter_limbo() {
   limbo_ = std::move(memory);
 }
 
+bool Cursor::may_call_have_written() const {
+  for (ff_ticket ticket = 0; call_.is_open() && ticket < kTickets; ++ticket) {
+    if (tickets_[ticket].is_submitted() && channel_->tickets[ticket] != FF_UNAVAILABLE) return true;
+  }
+  return call_.has_written();
+}
+
 void Cursor::move_to(std::shared_ptr<Attachment> next) {
   number_ = next->take_channel();
   change_channel(next->channel(number_));
+  if (agent_ && next->rollbacks() != agent_->rollbacks() && may_call_have_written()) {
+    call_.note_undone();
+  }
   limbo_.reset();
   agent_ = std::move(next);
   call_counts_.write_with(CountWriter::of_channel(agent_->request_buffers().counters(), number_));

@@ -225,6 +225,10 @@ void Cursor::finish(ff_ticket ticket, Status status) {
     }
     return call_.note_success(details.moves, details.sent_at + longest_unheard_ns(timeout_ns()));
   }
+  if (details.was_rolled_back) {
+    fail(status, "can't write region '{}': the cluster was restored from a backup during the call",
+         details.region->name);
+  }
   for (const auto& region : details.regions) {
     const auto blamed = read_head<RegionId>(channel_->blocks[ticket]);
     if (static_cast<RegionId>(region->full_id) == blamed) details.region = region;

@@ -38,6 +38,10 @@ class OpenCall {
   }
   // An agent fails such a call if its grant ends, and the next agent would not know.
   void note_write_by_grant() { is_grantees_ = is_grantees_ || has_parts_; }
+  [[nodiscard]] bool has_written() const { return claimed_until_ != 0; }
+  // A restore from a backup has taken back some of its writes, so it may make no more.
+  void note_undone() { is_undone_ = true; }
+  [[nodiscard]] bool is_undone() const { return is_undone_; }
   // Whether a snapshot may have stopped waiting for it, since its first agent has long been gone.
   [[nodiscard]] bool may_be_divided(Nanos now) const {
     return has_changed_agents_ && (is_grantees_ || now > claimed_until_);
@@ -51,6 +55,7 @@ class OpenCall {
   bool has_repeats_ = false;
   bool has_changed_agents_ = false;
   bool is_grantees_ = false;
+  bool is_undone_ = false;
   std::uint32_t first_agent_ = 0;
   Nanos claimed_until_ = 0;
 };

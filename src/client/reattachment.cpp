@@ -78,7 +78,8 @@ bool Reattachment::take(const Step& step, Nanos until) {
   }
   for (std::size_t at = 0; at < step.handles.size(); ++at) {
     RegionHandle& handle = *step.handles[at];
-    const auto [status, writable] = reply->restored.at(at);
+    const auto [status, writable, was_rolled_back] = reply->restored.at(at);
+    if (was_rolled_back) attachment_->note_rollback();
     if (status == FF_OK) {
       handle.writable = writable;
       handle.id = static_cast<RegionId>(handle.full_id);

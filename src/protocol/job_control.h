@@ -122,8 +122,9 @@ struct Restoration {
 struct Restored {
   std::uint32_t status = FF_OK;  // Or FF_NOT_FOUND, or FF_DENIED.
   bool writable = false;
+  bool was_rolled_back = false;  // A restore from a backup has undone its `served` map.
 
-  FF_FIELDS(status, writable)
+  FF_FIELDS(status, writable, was_rolled_back)
 };
 
 struct JobCall {

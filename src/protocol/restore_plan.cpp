@@ -52,7 +52,7 @@ std::vector<RegionCopy> plan_restore(std::span<const TableRestore> tables,
     const RegionInfo& source = region_at(sources, each.source);
     require_pair(source, table, shard_count);
     require_fit(each.blocks.saved_end <= source.blocks());
-    RestorePass pass{kBlocks, each.blocks, source.sealed_epoch};
+    RestorePass pass{kBlocks, each.blocks};
     if (!each.target_state) {
       copies.push_back({source.id, table, pass});
       continue;
@@ -75,8 +75,7 @@ std::vector<RegionCopy> plan_restore(std::span<const TableRestore> tables,
     pass.kind = kUnusableBlocks;
     copies.push_back({source.id, table, pass});
     copies.push_back({source.id, table,
-                      RestorePass{kRows, each.blocks, source.sealed_epoch, terms, state,
-                                  source_state.id, state_end}});
+                      RestorePass{kRows, each.blocks, terms, state, source_state.id, state_end}});
   }
   return copies;
 }

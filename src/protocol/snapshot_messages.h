@@ -17,13 +17,12 @@ struct RestorePass {
 
   Kind kind = Kind::kBlocks;
   RestoredBlocks blocks;
-  Epoch sealed_epoch = 0;  // The source's.
-  StepTerms terms;         // The rest is for kRows.
+  StepTerms terms;  // The rest is for kRows.
   RegionInfo state;
   RegionId source_state = 0;
   std::uint64_t source_state_blocks = 0;  // Any later ones count as zeros.
 
-  FF_FIELDS(kind, blocks, sealed_epoch, terms, state, source_state, source_state_blocks)
+  FF_FIELDS(kind, blocks, terms, state, source_state, source_state_blocks)
 };
 
 struct RegionCopy {

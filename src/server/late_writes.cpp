@@ -6,20 +6,25 @@ namespace {
 constexpr std::size_t kRegionSets = 256;
 // A region's overwrites ask needlessly once in so long at most.
 constexpr Nanos kLatelyNs = 100 * kMillisecond;
-// 4 bytes for each block, and 4 MiB at most. That is room for 131,072 blocks, which is far more
-// than a server changes while one write is on its way.
+// For each of two tables: 4 bytes a block, and 4 MiB at most. That is room for 131,072 blocks,
+// which is far more than a server changes while one write is on its way.
 constexpr std::uint64_t kBlocksPerSet = 32;
 constexpr std::uint64_t kMostBlockSets = 1 << 15;
+
+std::size_t block_sets_for(std::uint64_t capacity_blocks) {
+  return std::clamp<std::uint64_t>(capacity_blocks / kBlocksPerSet, 1, kMostBlockSets);
+}
 
 }  // namespace
 
 LateWrites::LateWrites(std::uint64_t capacity_blocks, Wake wake)
     : wake_(std::move(wake)),
-      regions_(kRegionSets),
+      added_(kRegionSets),
       overwritten_(kRegionSets),
       covered_(kRegionSets),
       restored_(kRegionSets),
-      blocks_(std::clamp<std::uint64_t>(capacity_blocks / kBlocksPerSet, 1, kMostBlockSets)) {}
+      added_blocks_(block_sets_for(capacity_blocks)),
+      overwritten_blocks_(block_sets_for(capacity_blocks)) {}
 
 LateWrites::Writer LateWrites::writer_of(std::uint64_t task, LinkId link, const Write& write,
                                          Nanos now) {
@@ -48,16 +53,18 @@ void LateWrites::on_map(const ClusterMap& old, const ClusterMap& map, Nanos now)
 
 void LateWrites::begin(Writer& writer) {
   const BlockKey key{writer.region, 0};
-  writer.has_company = regions_.last_of_others(key, writer.program) >= writer.alive_at;
-  regions_.note(key, writer.program, writer.arrived_at);
+  const auto follows = [&](const Arrivals& regions) {
+    return regions.last_of_others(key, writer.program) >= writer.alive_at;
+  };
   const Nanos restored_at = restored_.last(key);
-  const bool precedes_restore = restored_at != 0 && restored_at >= writer.alive_at;
-  writer.overwrites = writer.overwrites || precedes_restore;
+  writer.precedes_restore = restored_at != 0 && restored_at >= writer.alive_at;
+  writer.follows_overwrite = follows(overwritten_);
   if (writer.overwrites) {
-    writer.is_covered =
-        precedes_restore || covered_.last_of_others(key, writer.program) >= writer.alive_at;
+    writer.follows_add = follows(added_);
+    writer.is_covered = follows(covered_);
     return overwritten_.note(key, writer.program, writer.arrived_at);
   }
+  added_.note(key, writer.program, writer.arrived_at);
   writer.notes_blocks = overwritten_.last(key) + kLatelyNs > writer.arrived_at;
   if (!writer.notes_blocks) covered_.note(key, writer.program, writer.arrived_at);
 }
@@ -70,8 +77,8 @@ bool LateWrites::awaits_turn(Writer& writer, const BlockHead& head, std::uint64_
   const bool is_behind = enqueues(writer, holds);
   auto own = std::ranges::find(holds, writer.task, &Hold::task);
   if (own == holds.end()) {
-    if (!writer.overwrites || (!is_behind && !may_be_late(writer, head))) return is_behind;
-    holds.push_back({writer.task, writer.program, next_task});
+    if (!may_be_late(writer, head) && !(is_behind && writer.overwrites)) return is_behind;
+    holds.push_back({writer.task, writer.program, next_task, writer.overwrites});
     ++writer.holds;
     return writer.has_question = true;
   }
@@ -79,7 +86,10 @@ bool LateWrites::awaits_turn(Writer& writer, const BlockHead& head, std::uint64_
     own->first_held = next_task;
     own->holds_adds = writer.has_question = true;
   }
-  return is_behind || writer.outlived < own->first_held;
+  const bool is_answered = writer.outlived >= own->first_held;
+  // No hold stops a restore at the server, so the answer may be from before one.
+  if (is_answered && writer.precedes_restore) return writer.has_question = true;
+  return is_behind || !is_answered;
 }
 
 // It waits only for messages that came before it, so no two wait for each other.
@@ -89,7 +99,7 @@ bool LateWrites::enqueues(const Writer& writer, std::vector<Hold>& holds) {
     Hold& hold = *each;
     if (writer.task < hold.first_held || writer.program == hold.program) continue;
     if (!writer.overwrites && !hold.holds_adds) {
-      hold.was_passed = true;
+      hold.was_passed = hold.overwrites;
       continue;
     }
     if (std::ranges::count(hold.waiting, writer.task) == 0) hold.waiting.push_back(writer.task);

@@ -1,11 +1,11 @@
-// Keeps the overwrite of a program that has ended from replacing a write that began after its end.
+// Keeps the write of a program that has ended from landing on one that began after its end, unless
+// both are adds or steps, which replace nothing.
 //
-// A write says when its program was last known to be alive. It can replace no such write unless
+// A write says when its program was last known to be alive. It can land on no such write unless
 // another program's has come for the same block since then. If one has, the primary asks the
-// agent whether the program still lives. Meanwhile the overwrite holds the block against the writes
-// that come after the question, so that the answer stays good. Adds and steps replace nothing, and
-// are never asked about. They pass a first hold too, and so wait only for an overwrite that they
-// have already made ask twice.
+// agent whether the program still lives. Meanwhile the write holds the block against those that
+// come after the question, so that the answer stays good. Adds and steps pass each other's holds.
+// They pass an overwrite's first hold too, and so wait only for one that they have made ask twice.
 //
 // A note for each block costs a wait for memory. So in a region that nobody has overwritten lately,
 // adds and steps are noted for the region as a whole, and the next overwrite may ask needlessly.
@@ -29,8 +29,11 @@ class LateWrites {
     std::uint64_t outlived = 0;  // By its agent's answers: all messages below this number.
     RegionId region = 0;
     bool overwrites = false;
-    bool has_company = false;  // Another program has written the region since `alive_at`.
-    bool is_covered = false;   // One of those writes counts for all the region's blocks.
+    // These four say what has come for the region since `alive_at`, and matters to this message.
+    bool follows_overwrite = false;  // Another program's.
+    bool follows_add = false;
+    bool is_covered = false;  // One of those adds counts for all the region's blocks.
+    bool precedes_restore = false;
     bool notes_blocks = true;
     bool has_question = false;  // One that has yet to be sent.
     std::uint32_t holds = 0;
@@ -45,14 +48,15 @@ class LateWrites {
   // A shard's last primary may have taken any write until now.
   void on_map(const ClusterMap& old, const ClusterMap& map, Nanos now);
 
-  // A restore of the region begins. It is to undo every write that was made before, however late
-  // that comes, so those that add or step are asked about too.
+  // The server begins to restore the region, which counts as overwriting all its blocks.
   void note_restore(RegionId region, Nanos now) { restored_.note({region, 0}, 0, now); }
 
   // Comes before each run of the next calls.
   void begin(Writer& writer);
   void expect(const Writer& writer, std::uint32_t block) const {
-    if (writer.notes_blocks) blocks_.expect({writer.region, block});
+    const BlockKey key{writer.region, block};
+    if (writer.overwrites || writer.follows_overwrite) overwritten_blocks_.expect(key);
+    if (writer.overwrites ? writer.follows_add : writer.notes_blocks) added_blocks_.expect(key);
   }
   // If so, its agent's answer or `wake` follows. `next_task` is the next message's number.
   bool must_wait(Writer& writer, const BlockHead& head, std::uint64_t next_task) {
@@ -60,8 +64,9 @@ class LateWrites {
     return !is_clear && awaits_turn(writer, head, next_task);
   }
   void note_change(const Writer& writer, std::uint32_t block) {
-    if (writer.notes_blocks)
-      blocks_.note({writer.region, block}, writer.program, writer.arrived_at);
+    if (!writer.notes_blocks) return;
+    Arrivals& blocks = writer.overwrites ? overwritten_blocks_ : added_blocks_;
+    blocks.note({writer.region, block}, writer.program, writer.arrived_at);
   }
   // The block has been patched or refused.
   void release(Writer& writer, std::uint32_t block) {
@@ -73,16 +78,20 @@ class LateWrites {
     std::uint64_t task = 0;
     std::uint64_t program = 0;
     std::uint64_t first_held = 0;  // The first message to come after its question.
+    bool overwrites = false;
     bool holds_adds = false;
     bool was_passed = false;  // By an add or a step.
     std::vector<std::uint64_t> waiting;
   };
 
   [[nodiscard]] bool may_be_late(const Writer& writer, const BlockHead& head) const {
-    return writer.overwrites &&
-           (writer.is_covered || led_since_[head.shard] >= writer.alive_at ||
-            (writer.has_company && blocks_.last_of_others({writer.region, head.block},
-                                                          writer.program) >= writer.alive_at));
+    const auto follows = [&](const Arrivals& blocks) {
+      return blocks.last_of_others({writer.region, head.block}, writer.program) >= writer.alive_at;
+    };
+    return writer.is_covered || writer.precedes_restore ||
+           led_since_[head.shard] >= writer.alive_at ||
+           (writer.follows_overwrite && follows(overwritten_blocks_)) ||
+           (writer.follows_add && follows(added_blocks_));
   }
   bool awaits_turn(Writer& writer, const BlockHead& head, std::uint64_t next_task);
   // Whether it must wait for one of these holds.
@@ -92,11 +101,12 @@ class LateWrites {
   Wake wake_;
   std::vector<Nanos> led_since_;  // By shard: when its epoch last changed here.
   // These four have each region under its first block.
-  Arrivals regions_;
+  Arrivals added_;
   Arrivals overwritten_;
-  Arrivals covered_;  // By writes that have no notes in `blocks_`.
+  Arrivals covered_;  // By adds and steps that have no notes in `added_blocks_`.
   Arrivals restored_;
-  Arrivals blocks_;
+  Arrivals added_blocks_;
+  Arrivals overwritten_blocks_;
   absl::flat_hash_map<BlockKey, std::vector<Hold>> holds_;  // Oldest first.
 };
 

@@ -32,13 +32,11 @@ bool RestorePacker::is_usable(ShardId shard, BlockKey key, const Block* block) c
                                               : !replica_.map().is_lost(shard, key);
 }
 
-// An earlier primary may have an unfinished write, which only a version of this epoch outranks. But
-// one from before the snapshot could have shown after the snapshot's moment just as well.
-bool RestorePacker::is_final(const RestorePass& pass, ShardId shard, BlockKey key,
-                             const Block* block) const {
-  if (!is_usable(shard, key, block) || (block != nullptr && block->doubtful)) return false;
-  const Epoch epoch = replica_.map().shards[shard].epoch;
-  return epoch <= pass.sealed_epoch || (block != nullptr && block->epoch == epoch);
+// An earlier primary may have an unfinished write of any age, even to a block that is unwritten
+// here. Only a version of this epoch outranks that.
+bool RestorePacker::is_final(ShardId shard, const Block* block) const {
+  if (block == nullptr || !block->written() || block->is_damaged || block->doubtful) return false;
+  return block->epoch == replica_.map().shards[shard].epoch;
 }
 
 // The checksums spare it a look at most blocks that differ, and the frames at most that don't.
@@ -68,7 +66,7 @@ std::optional<Reason> RestorePacker::pack(const RegionCopy& copy, ShardId shard,
   if (saved.refusal) return saved.refusal;
   const BlockHead head{number, replica_.map().shards[shard].epoch, shard};
   if (pass.kind == RestorePass::Kind::kRows) return pack_rows(copy, head, saved, batch, now);
-  if (is_final(pass, shard, key, block) && are_equal(saved, key, block, batch)) return std::nullopt;
+  if (is_final(shard, block) && are_equal(saved, key, block, batch)) return std::nullopt;
   if (saved.block == nullptr) {
     const BlockCopy zeros = replica_.blank(key);
     batch.add_copy(key.region, head, zeros.data, zeros.crc);
@@ -122,8 +120,8 @@ std::optional<Reason> RestorePacker::pack_rows(const RegionCopy& copy, BlockHead
   const Block* block = replica_.store.find(head.shard, key);
   const Bytes wanted = bytes_of(key.region, saved.block);
   const Bytes present = bytes_of(key.region, block);
-  const bool may_leave = is_final(pass, head.shard, key, block) && are_states_usable_ &&
-                         replica_.store.debts().of(key).empty();
+  const bool may_leave =
+      is_final(head.shard, block) && are_states_usable_ && replica_.store.debts().of(key).empty();
   if (wanted.data() != present.data()) ++batch.compared_blocks;
   std::vector<std::byte>& patches = batch.patches;
   const std::size_t start = patches.size();

@@ -31,8 +31,7 @@ class RestorePacker {
   [[nodiscard]] Bytes bytes_of(RegionId region, const Block* block) const;
   [[nodiscard]] bool is_usable(ShardId shard, BlockKey key, const Block* block) const;
   // Whether its present bytes will stay until another write begins.
-  [[nodiscard]] bool is_final(const RestorePass& pass, ShardId shard, BlockKey key,
-                              const Block* block) const;
+  [[nodiscard]] bool is_final(ShardId shard, const Block* block) const;
   [[nodiscard]] bool are_equal(const Saved& saved, BlockKey key, const Block* block,
                                CopyBatch& batch) const;
   std::optional<Reason> pack_rows(const RegionCopy& copy, BlockHead head, const Saved& saved,

@@ -86,6 +86,30 @@ TEST_F(EndedProgram, ItsWriteReplacesNoLaterAddInARegionThatWasJustOverwritten) 
   EXPECT_GE(value_after_a_later_add(), 10);
 }
 
+TEST_F(EndedProgram, ItsAddLandsOnNoLaterOverwrite) {
+  hold_up();
+  first.start_add({0}, 1);
+  cluster.wait(kMillisecond);
+  first.is_killed = true;
+  EXPECT_EQ(successor.write(0, {2}), FF_OK);
+  let_arrive();
+  cluster.wait(kSecond);
+  EXPECT_EQ(successor.read(0).row[0], 2);
+}
+
+TEST_F(EndedProgram, ALiveOnesAddIsAskedAboutOnlyAfterAnOverwriteOfItsBlock) {
+  for (const std::uint32_t block : {1, 0}) {
+    hold_up();
+    const auto add = first.start_add({0}, 1);
+    EXPECT_EQ(successor.add(0, 1), FF_OK);
+    EXPECT_EQ(successor.write(block, {10}), FF_OK);
+    let_arrive();
+    EXPECT_EQ(first.await(add).status, FF_OK);
+    EXPECT_EQ(questions(), 1 - block);
+  }
+  EXPECT_EQ(successor.read(0).row[0], 11);
+}
+
 // It was taking a lock, which its successor then frees. So the swap finds what it expects.
 TEST_F(EndedProgram, ItsSwapReplacesNoLaterWrite) {
   const std::array<std::uint64_t, 2> free_and_taken{0, 1};

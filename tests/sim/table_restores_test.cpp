@@ -365,6 +365,47 @@ TEST_F(RestoredBlock, OutranksAnUnfinishedWriteAtAnEarlierPrimary) {
   EXPECT_EQ(reader.read(1).row[0], 1);
 }
 
+TEST_F(RestoredBlock, OutranksAnUnfinishedWriteFromBeforeTheSnapshotEvenIfItIsUnwritten) {
+  for (const std::uint64_t value : {1, 0}) {
+    region = ScriptedJob::shared_region(cluster, 2);
+    ScriptedJob trainer{cluster, 1, region};
+    if (value != 0) {
+      EXPECT_EQ(trainer.write(1, {value}), FF_OK);
+    }
+    EXPECT_EQ(trainer.read(0).status, FF_OK);
+    Host& first = primary();
+    Host& second = backup();
+    second.stall(first.id(), Lane::kDemand);
+    trainer.timeout_ns = 10 * kMillisecond;
+    EXPECT_EQ(trainer.write(1, {2}), FF_WRITE_UNKNOWN);
+    swap_copies();
+    second.release(first.id(), Lane::kDemand);
+    saved = take_sealed_copies(cluster, restorer.attachment(), {&region, 1});
+    EXPECT_EQ(restore(), FF_OK);
+    swap_copies();
+    trainer.timeout_ns = 10 * kSecond;
+    EXPECT_EQ(trainer.read(1).row[0], value);
+  }
+}
+
+TEST_F(RestoredBlock, TakesNoWriteWhoseProgramWasKilledAfterItsAgentHadAnswered) {
+  const HostId node = host_of(1).id();
+  primary().stall(node, Lane::kDemand);
+  writer.start_write({1}, {5});
+  EXPECT_EQ(reader.write(1, {2}), FF_OK);
+  host_of(1).stall(primary().id(), Lane::kDemand);
+  primary().release(node, Lane::kDemand);
+  cluster.wait(kMillisecond);
+  primary().stall(node, Lane::kDemand);
+  host_of(1).release(primary().id(), Lane::kDemand);
+  cluster.wait(kMillisecond);
+  writer.is_killed = true;
+  EXPECT_EQ(restore(), FF_OK);
+  primary().release(node, Lane::kDemand);
+  cluster.wait(kSecond);
+  EXPECT_EQ(reader.read(1).row[0], 1);
+}
+
 TEST_F(RestoredBlock, TakesNoLateAddOfAProgramThatWasKilledBefore) {
   primary().stall(host_of(1).id(), Lane::kDemand);
   writer.start_add({1}, 5);

@@ -237,6 +237,7 @@ void write_rows(std::span<const ff_rows> parts,
   try {
     numbering.complete();
     if (!numbering.missing().empty()) fail(FF_READ_ONLY, "the right to write has ended");
+    const Cursor::SameHistory history(job->client.cursor());
     write(numbering.parts());
   } catch (const std::exception&) {
     if (makes_rows) std::ignore = ff_end_step(job);

@@ -1,5 +1,6 @@
 #include "client/keyed/forgetting.h"
 
+#include "client/keyed/eras.h"
 #include "client/keyed/search.h"
 #include "client/step_terms_of.h"
 #include "protocol/state_layout.h"
@@ -38,16 +39,21 @@ std::vector<std::uint64_t> numbers_of(std::span<const Entry> entries) {
 // and then the marks, so it lists its keys again.
 void forget(Table& table, std::span<const Entry> entries,
             absl::FunctionRef<void(Numbers, Bytes)> write) {
-  if (entries.empty()) return;
+  const Cursor::SameHistory history(table.cursor());
+  const std::optional<Header> header = read_header(table.numbered);
+  if (entries.empty() && !(header && Header::is_unsettled(header->era))) return;
   table.numbered.handle->check_writable();
   for (bool is_marked = false; !is_marked;) {
     Knowledge& knowledge = table.knowledge();
     Search search(knowledge.layout, keys_of(entries), Search::Goal::kForget);
-    is_marked = run({{&table, &knowledge, &search}});
+    Unsettling marking(search, fresh_seed());
+    is_marked = run({{&table, &knowledge, &marking}});
   }
-  const std::uint64_t era = fresh_seed();
-  const std::uint64_t offset = offsetof(Header, era);
-  require_ok(ff_scatter(&table.numbered, &offset, 1, sizeof era, &era));
+  for (bool is_settled = false; !is_settled;) {
+    Knowledge& knowledge = table.knowledge();
+    Settling settling(knowledge.layout, fresh_seed());
+    is_settled = run({{&table, &knowledge, &settling}});
+  }
   const std::size_t row_bytes = table.header.row_bytes();
   while (!entries.empty()) {
     const auto some = first_batch(table, entries);
@@ -66,6 +72,7 @@ void write_values(Table& table, Numbers numbers, Bytes rows) {
 }
 
 void clear_states(Table& table, const ff_step& step, std::span<const Entry> entries) {
+  const Cursor::SameHistory history(table.cursor());
   while (!entries.empty()) {
     const std::vector<std::uint64_t> numbers = numbers_of(first_batch(table, entries));
     ff_step own = step;

@@ -71,9 +71,13 @@ struct Header {
   std::uint64_t salt = 0;  // Random, so that no set of keys is bad for every table.
   // A table that keeps its optimizer's states in its blocks has less room there for rows.
   std::uint64_t block_bytes = 0;
-  std::uint64_t era = 0;         // A new random number after keys have been forgotten.
-  std::uint64_t generation = 0;  // The same after lost blocks have come back: see rebuilding.h.
+  // A new random number whenever keys are about to be forgotten, which is an *unsettled* one, and
+  // again once they have been. See eras.h.
+  std::uint64_t era = 0;
+  std::uint64_t generation = 0;  // A new one after lost blocks have come back: see rebuilding.h.
 
+  static constexpr std::uint64_t kUnsettledEra = std::uint64_t{0xffff} << 48;  // Their first bits.
+  static bool is_unsettled(std::uint64_t era) { return era >= kUnsettledEra; }
   [[nodiscard]] std::size_t row_bytes() const { return rows.columns * sizeof(float); }
   [[nodiscard]] bool is_sound() const;
 };

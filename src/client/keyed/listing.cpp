@@ -24,7 +24,8 @@ Accesses Listing::advance() {
       return {{Access::kRead, std::move(offsets), sizeof(Place), places_.data()}};
     case Next::kBuckets:
       for (std::size_t at = 0; at < active_.size(); ++at) {
-        const Place place = active_[at].place != 0 ? active_[at].place : places_[at];
+        Place& place = active_[at].place;
+        if (place == 0) place = places_[at];
         layout_.require_sound(place != 0);
         offsets.push_back(layout_.offset_of_bucket(place));
       }
@@ -40,6 +41,7 @@ void Listing::take_buckets() {
     const Bucket& bucket = buckets_[at];
     const std::uint32_t number = active_[at].number;
     layout_.check(bucket, number);
+    place_ = active_[at].place;
     visit_(bucket);
     for (std::uint32_t bit = std::bit_width(number); bit < bucket.depth; ++bit) {
       waiting_.push_back({number | 1U << bit, bit + 1 == bucket.depth ? bucket.child : 0});

@@ -17,6 +17,8 @@ class Listing : public Task {
       : layout_(layout), visit_(std::move(visit)), waiting_{{0, layout.first_bucket()}} {}
 
   Accesses advance() override;
+  // Of the bucket that is being visited.
+  [[nodiscard]] Place place() const { return place_; }
 
  private:
   enum class Next : std::uint8_t { kSpace, kDirectory, kBuckets };
@@ -32,6 +34,7 @@ class Listing : public Task {
   Next next_ = Next::kSpace;
   std::vector<Found> waiting_;
   std::vector<Found> active_;
+  Place place_ = 0;
   Space space_;
   std::vector<Place> places_;
   std::vector<Bucket> buckets_;

@@ -49,7 +49,12 @@ void Numbering::recall() {
     read_eras();
     is_complete_ = true;
     for (Keyed& each : keyed_) {
-      each.knows_all = each.knowledge->keys.find(each.keys, each.numbers);
+      if (each.trusts_knowledge()) {
+        each.knows_all = each.knowledge->keys.find(each.keys, each.numbers);
+      } else {
+        std::fill_n(each.numbers, each.keys.size(), 0);
+        each.knows_all = each.keys.empty();
+      }
       is_complete_ = is_complete_ && each.knows_all;
     }
   } while (!still_holds());
@@ -90,7 +95,8 @@ bool Numbering::still_holds_after_reading() const {
 bool Numbering::still_holds_for_writes() {
   const auto before = keyed_;
   read_eras();
-  return std::ranges::equal(before, keyed_, {}, &Keyed::knowledge, &Keyed::knowledge);
+  return std::ranges::equal(before, keyed_, {}, &Keyed::knowledge, &Keyed::knowledge) &&
+         std::ranges::all_of(keyed_, &Keyed::trusts_knowledge);
 }
 
 void Numbering::complete() {

@@ -54,6 +54,10 @@ class Numbering {
     std::uint64_t* numbers = nullptr;
     Knowledge* knowledge = nullptr;
     bool knows_all = false;
+
+    [[nodiscard]] bool trusts_knowledge() const {
+      return need == Need::kValues || !Header::is_unsettled(knowledge->era);
+    }
   };
 
   void recall();

@@ -61,10 +61,11 @@ Table::Table(const ff_region& region, const Header& read)
     : numbered{region.job, region.handle},
       header(read),
       known_bytes_(bytes_for_known_keys(*region.job)) {
-  renew(read.era, read.generation);
+  renew(Header::is_unsettled(read.era) ? Header::kUnsettledEra : read.era, read.generation);
 }
 
 Knowledge& Table::knowledge_in(std::uint64_t era) {
+  if (Header::is_unsettled(era)) era = Header::kUnsettledEra;
   Knowledge& present = knowledge();
   return present.era == era ? present : renew(era, present.generation);
 }
@@ -181,8 +182,11 @@ bool run(std::vector<Running> tasks) {
     return each.knowledge->reopenings != each.table->numbered.handle->reopenings ||
            each.knowledge->generation != each.table->knowledge().generation;
   };
-  for (bool has_more = true; has_more;) {
-    const ff_status status = guarded([&] { has_more = advance_all(tasks); });
+  for (bool has_more = !tasks.empty(); has_more;) {
+    const ff_status status = guarded([&] {
+      const Cursor::SameHistory history(tables[0]->cursor());
+      has_more = advance_all(tasks);
+    });
     if (status == FF_OK || status == FF_CORRUPT || status == FF_OUT_OF_RANGE)
       read_generations(tables);
     if (std::ranges::any_of(tasks, is_outdated)) return false;

@@ -12,7 +12,8 @@ namespace ff::keyed {
 
 // What a process has learned of an index. All of it goes when a later agent opens the region, since
 // the cluster may have been restored from a backup, and when a writer finds a new era, since a key
-// that is known here is taken to be listed. So it does when anyone finds a new generation.
+// that is known here is taken to be listed, unless the era is an unsettled one. So it does when
+// anyone finds a new generation.
 struct Knowledge {
   const std::uint64_t reopenings;
   const std::uint64_t era;
@@ -40,6 +41,8 @@ class Table {
   // Each thread that makes rows takes all of these, and gives back what is left.
   Spares take_spares(const Knowledge& knowledge);
   void keep(const Spares& spares, const Knowledge& knowledge);
+
+  [[nodiscard]] Cursor& cursor() const { return numbered.job->client.cursor(); }
 
   // A part of a call on rows, whose ids are rows' numbers.
   ff_rows part(std::span<const std::uint64_t> numbers, void* data = nullptr) {
