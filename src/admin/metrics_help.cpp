@@ -105,7 +105,7 @@ constexpr auto kHelp = std::to_array<Help>({
     {"controller_shards_without_room", "Degraded shards for whose second copy no server has room."},
     {"controller_suspicions_total", "Times that it saw a server marked down."},
     {"controller_tenants_checkpoint_age_seconds",
-     "The age of the folder's latest checkpoint that is whole on disks."},
+     "The age of the folder's latest whole checkpoint on disks, for a tenant's 256 oldest."},
     {"controller_tenants_quota_bytes",
      "The most that the tenant's regions may reserve. 0 is no limit."},
     {"controller_tenants_used_bytes", "Room that the tenant's regions have reserved."},

@@ -182,6 +182,14 @@ enum class Syncing : std::uint8_t {
   kBegun,  // It was sealed for that while it was hidden, when no other sync covers a region.
 };
 
+// The most that a grant on all its owner's regions gives one tenant of a copy.
+struct Withholding {
+  TenantId grantee = 0;
+  Permission most = Permission::kNone;
+
+  FF_FIELDS(grantee, most)
+};
+
 // The renamings of folders are counted from 1.
 using MoveNumber = std::uint64_t;
 
@@ -206,9 +214,12 @@ struct RegionRecord {
   MoveNumber named_at = 0;  // Only later moves of a folder change this name.
   // The first move that has changed the name since the record was stored, or 0. It is not stored.
   MoveNumber lags_since = 0;
+  // For a snapshot: the exceptions that its source had when it was made. They stay with the copy,
+  // since the source may be deleted, and no operator can know the copy's name beforehand.
+  std::vector<Withholding> withheld;
 
   FF_FIELDS(info, spec, tenant, creator, request, published, replaced, lineage, lifetime,
-            renamed_by, is_unlinked, seal_count, syncing, inherited_count, named_at)
+            renamed_by, is_unlinked, seal_count, syncing, inherited_count, named_at, withheld)
   [[nodiscard]] std::uint32_t first_seal_count() const {
     return std::min(seal_count, inherited_count);
   }
@@ -347,6 +358,7 @@ class Catalog {
 
   [[nodiscard]] Permission permission(TenantId tenant, TenantId owner,
                                       const std::string& name) const;
+  [[nodiscard]] Permission permission(TenantId tenant, const RegionRecord& region) const;
 
   // ---- Regions ----
 
@@ -378,6 +390,7 @@ class Catalog {
   }
   [[nodiscard]] std::vector<RegionId> replaced_versions() const;
   // When the latest whole checkpoint in each folder was taken: see protocol/checkpoint_names.h.
+  // It gives only the oldest few hundred.
   [[nodiscard]] std::map<std::string, Nanos> checkpoint_times(
       TenantId owner, const std::function<bool(const RegionInfo&)>& has_lost_blocks) const;
   // Every region that there has ever been has a lower id.
@@ -534,6 +547,7 @@ class Catalog {
   void review_version(RegionId id);
   // One that the job has made, or null.
   [[nodiscard]] const RegionRecord* made_by(const JobRef& job, RegionId id) const;
+  [[nodiscard]] std::vector<Withholding> withheld_from_copy(const RegionRecord& draft) const;
   // Gives shards to a draft that has its size.
   void place(RegionRecord& draft, const ClusterMap& map) const;
   void take_room(RegionRecord& draft, const ClusterMap& map, Edit& edit) const;

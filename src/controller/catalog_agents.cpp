@@ -256,9 +256,8 @@ std::set<RegionId> Catalog::unreadable_versions() const {
       for (const RegionId id : holder.regions) {
         if (!is_replaced(id)) continue;
         const RegionRecord& region = regions_.at(id);
-        const bool may_read =
-            !is_orphan(region) && tenants_.contains(holder.tenant) &&
-            permission(holder.tenant, region.tenant, region.spec.name) != Permission::kNone;
+        const bool may_read = !is_orphan(region) && tenants_.contains(holder.tenant) &&
+                              permission(holder.tenant, region) != Permission::kNone;
         (may_read ? wanted : denied).insert(id);
       }
     }

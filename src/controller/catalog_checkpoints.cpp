@@ -4,13 +4,19 @@
 #include "protocol/checkpoint_names.h"
 
 namespace ff {
+namespace {
+
+// Each is a series of the metrics, which costs a controller many times what its mark does.
+constexpr std::size_t kMostCheckpointTimes = 256;
+
+}  // namespace
 
 void Catalog::swap_restore_mark(TenantId tenant_id, const MarkSwap& swap, Edit& edit) const {
   const auto found = regions_.find(static_cast<RegionId>(swap.table));
   if (found == regions_.end() || found->second.info.full_id() != swap.table)
     fail(FF_NOT_FOUND, "the region has been deleted");
   RegionRecord table = found->second;
-  if (permission(tenant_id, table.tenant, table.spec.name) != Permission::kWrite)
+  if (permission(tenant_id, table) != Permission::kWrite)
     fail(FF_DENIED, "tenant '{}' has no grant to write the region", tenant(tenant_id).name);
   if (table.info.kind != RegionKind::kShared) fail(FF_INVALID, "only a shared region has a mark");
   const RestoreMark present = restore_mark_of(table.info);
@@ -25,7 +31,7 @@ bool Catalog::has_others_states(TenantId tenant_id, const RegionRecord& table) c
   return std::ranges::any_of(optimizer_states(table.info.id), [&](RegionId state) {
     const TenantId trainer = regions_.at(state).tenant;
     return trainer != tenant_id && tenants_.contains(trainer) &&
-           permission(trainer, table.tenant, table.spec.name) == Permission::kWrite;
+           permission(trainer, table) == Permission::kWrite;
   });
 }
 
@@ -57,19 +63,26 @@ std::map<std::string, Nanos> Catalog::checkpoint_times(
     return is_whole && tables != 0 ? std::optional(taken_at) : std::nullopt;
   };
   // The latest first, as a restore goes.
-  std::map<std::string, std::multimap<std::uint64_t, const RegionRecord*, std::greater<>>> marks;
+  std::map<std::string_view, std::multimap<std::uint64_t, const RegionRecord*, std::greater<>>>
+      marks;
   for (auto each = whole_marks_.lower_bound({owner, 0});
        each != whole_marks_.end() && each->first == owner; ++each) {
     const RegionRecord& mark = regions_.at(each->second);
     if (const auto place = place_of_whole_mark(mark.spec.name))
-      marks[std::string(place->folder)].emplace(place->number, &mark);
+      marks[place->folder].emplace(place->number, &mark);
+  }
+  std::set<std::pair<Nanos, std::string_view>> oldest;
+  for (const auto& [folder, numbered] : marks) {
+    for (const auto& [number, mark] : numbered) {
+      const auto taken_at = time_of(*mark);
+      if (!taken_at) continue;
+      oldest.emplace(*taken_at, folder);
+      break;
+    }
+    if (oldest.size() > kMostCheckpointTimes) oldest.erase(std::prev(oldest.end()));
   }
   std::map<std::string, Nanos> times;
-  for (const auto& [folder, numbered] : marks) {
-    for (auto each = numbered.begin(); each != numbered.end() && !times.contains(folder); ++each) {
-      if (const auto taken_at = time_of(*each->second)) times[folder] = *taken_at;
-    }
-  }
+  for (const auto& [taken_at, folder] : oldest) times.emplace(folder, taken_at);
   return times;
 }
 

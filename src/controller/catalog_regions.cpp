@@ -61,14 +61,45 @@ bool follow(std::vector<RegionGrant> grants, TenantRecord& owner) {
 
 Permission Catalog::permission(TenantId tenant_id, TenantId owner, const std::string& name) const {
   if (tenant_id == owner) return Permission::kWrite;
+  if (const RegionRecord* region = named(owner, name)) return permission(tenant_id, *region);
   const RegionGrant* best = grant_on(name, tenant_id, tenant(owner));
-  if (best == nullptr) return Permission::kNone;
-  // An optimizer's state is part of its table, so a grant on all regions gives no more of it.
-  const RegionRecord* region = best->region == kEveryRegion ? named(owner, name) : nullptr;
-  const auto table = regions_.find(region != nullptr ? region->info.state_of : 0);
-  if (table == regions_.end() || table->second.tenant != owner) return best->permission;
-  return std::min(best->permission,
-                  grant_on(table->second.spec.name, tenant_id, tenant(owner))->permission);
+  return best != nullptr ? best->permission : Permission::kNone;
+}
+
+// An optimizer's state is part of its table, so a grant on all regions gives no more of it.
+Permission Catalog::permission(TenantId tenant_id, const RegionRecord& region) const {
+  if (tenant_id == region.tenant) return Permission::kWrite;
+  const auto table = regions_.find(region.info.state_of);
+  const bool is_state = table != regions_.end() && table->second.tenant == region.tenant;
+  Permission allowed = Permission::kWrite;
+  for (const RegionRecord* each : {&region, is_state ? &table->second : &region}) {
+    const RegionGrant* best = grant_on(each->spec.name, tenant_id, tenant(region.tenant));
+    allowed = std::min(allowed, best != nullptr ? best->permission : Permission::kNone);
+    if (best == nullptr || best->region != kEveryRegion) break;
+    const auto exception = std::ranges::find(each->withheld, tenant_id, &Withholding::grantee);
+    if (exception != each->withheld.end()) allowed = std::min(allowed, exception->most);
+  }
+  return allowed;
+}
+
+// A state, and a state's copy, follow their tables instead.
+std::vector<Withholding> Catalog::withheld_from_copy(const RegionRecord& draft) const {
+  const auto found = regions_.find(static_cast<RegionId>(draft.spec.like.region));
+  if (found == regions_.end() || found->second.tenant != draft.tenant || draft.info.state_of != 0) {
+    return {};
+  }
+  const RegionRecord& source = found->second;
+  std::map<TenantId, Permission> exceptions;
+  for (const auto& [grantee, most] : source.withheld) exceptions[grantee] = most;
+  for (const RegionGrant& grant : tenant(draft.tenant).grants) {
+    if (grant.region == source.spec.name) exceptions[grant.grantee] = grant.permission;
+  }
+  std::vector<Withholding> withheld;
+  for (const auto& [grantee, most] : exceptions) {
+    if (most != Permission::kWrite && tenants_.contains(grantee))
+      withheld.push_back({grantee, most});
+  }
+  return withheld;
 }
 
 RegionInfo Catalog::reopen(TenantId tenant_id, const JobRef& job, FullRegionId id) const {
@@ -97,7 +128,7 @@ void Catalog::require_readable(TenantId tenant_id, RegionId id) const {
     fail(FF_NOT_FOUND, "the region has been deleted");
   }
   const RegionRecord& region = found->second;
-  if (permission(tenant_id, region.tenant, region.spec.name) == Permission::kNone) {
+  if (permission(tenant_id, region) == Permission::kNone) {
     fail(FF_DENIED, "tenant '{}' has no grant for the region", tenant(tenant_id).name);
   }
 }
@@ -142,6 +173,7 @@ RegionInfo Catalog::create(RegionRecord draft, const ClusterMap& map, Edit& edit
   draft.info.first_block_bytes = spec.first_block_bytes;
   draft.info.inline_states = spec.inline_states;
   take_room(draft, map, edit);
+  draft.withheld = withheld_from_copy(draft);
   edit[region_key(draft.info.id)] = pack(draft);
   edit[std::string(kCountersKey)] = pack(counters);
   return draft.info;

@@ -181,8 +181,7 @@ RegionInfo Catalog::as_seen_by(TenantId tenant_id, const RegionRecord& region) c
   RegionInfo info = region.info;
   info.has_others_states = has_others_states(tenant_id, region);
   if (tenant_id == region.tenant) return info;
-  const bool may_write =
-      permission(tenant_id, region.tenant, region.spec.name) == Permission::kWrite;
+  const bool may_write = permission(tenant_id, region) == Permission::kWrite;
   info.writable &= may_write;
   info.grant = GrantSeen{losses(tenant_id).grants, may_write};
   return info;

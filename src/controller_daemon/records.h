@@ -6,7 +6,7 @@
 //
 // A value is a MessagePack array of the members that FF_FIELDS lists. The keys:
 // - `head`: `[[history, sequence, token, digest, seal, each controller's last sequence, the
-//   controllers' addresses, the number of adoptions], format]`. The format is 7, and a controller
+//   controllers' addresses, the number of adoptions], format]`. The format is 8, and a controller
 //   refuses a later one. Formats 1 and 2 have only the inner array. Every commit rewrites it, on
 //   condition that it is unchanged. The digest is the sum of a hash of each other record. The seal
 //   is an HMAC of the history, keyed with the secret.

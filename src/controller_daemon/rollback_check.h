@@ -43,7 +43,7 @@ struct Head {
 };
 
 // Of all the records. Raise it whenever an earlier release would misread them.
-inline constexpr std::uint32_t kRecordsFormat = 7;
+inline constexpr std::uint32_t kRecordsFormat = 8;
 
 std::string seal_of(std::uint64_t history, const std::string& secret);
 

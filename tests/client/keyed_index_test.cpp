@@ -7,8 +7,8 @@
 #include <set>
 #include <thread>
 
+#include "client/keyed/eras.h"
 #include "client/keyed/known_keys.h"
-#include "client/keyed/listing.h"
 #include "client/keyed/search.h"
 
 namespace ff::keyed {
@@ -34,6 +34,7 @@ struct Process {
   Spares spares;
   std::unique_ptr<Task> task;
   Search* search = nullptr;  // Null for a listing.
+  bool is_checked = true;
   Goal goal = Goal::kFind;
   std::vector<Key> keys;
   std::size_t due = 0;  // So many rows were known when its task began.
@@ -96,8 +97,10 @@ class World {
   void apply(const Move& move) {
     if (move.kind == Access::kGrow) return memory.resize(std::max(memory.size(), move.length));
     const std::size_t block = header_.block_bytes;
-    ASSERT_TRUE(move.offset >= kHeaderBytes && move.offset < memory.size());
-    ASSERT_LE((move.offset - kHeaderBytes) % block + move.length, block);
+    if (move.offset != offsetof(Header, era)) {
+      ASSERT_TRUE(move.offset >= kHeaderBytes && move.offset < memory.size());
+      ASSERT_LE((move.offset - kHeaderBytes) % block + move.length, block);
+    }
     std::byte* const place = &memory[move.offset];
     const std::size_t half = move.length / 2;
     if (move.kind == Access::kRead) {
@@ -161,6 +164,7 @@ class World {
 
   void end(Process& process) {
     const std::unique_ptr<Task> task = std::move(process.task);
+    if (!process.is_checked) return;
     if (process.search != nullptr) {
       for (const Key key : process.keys) check_row(process, key, process.search->result_for(key));
       return process.spares.add(process.search->take_spares());
@@ -233,6 +237,49 @@ TEST(KeyedIndexTest, EachKeyHasOneRowOfItsOwnThoughProcessesRaceStopAndFail) {
     std::ranges::copy_if(keys, std::back_inserter(some), may_be_forgotten);
     EXPECT_EQ(count_after(some, Goal::kForget), keys.size() - some.size());
   }
+}
+
+// Two processes forget keys, each of its own, and may fail at any point. A writer remembers what is
+// listed in a settled era.
+TEST(KeyedIndexTest, NoKeyIsForgottenDuringASettledEra) {
+  const std::vector<Key> keys = keys_around_zero(120);
+  std::size_t settled_eras = 0;
+  for (std::uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
+    World world(seed, 2, 3);
+    Random& random = world.random;
+    Process& writer = *world.all[2];
+    world.begin_search(writer, keys, Goal::kMake);
+    world.step(writer, SIZE_MAX);
+    std::array<std::optional<Search>, 2> searches;
+    std::map<std::uint64_t, std::size_t> listed_in;
+    for (int turn = 0; turn < 100; ++turn) {
+      const std::size_t which = random.below(2);
+      Process& process = *world.all[which];
+      process.is_checked = false;
+      if (!process.task && searches[which]) {
+        searches[which].reset();
+        process.task = std::make_unique<Settling>(process.layout, random());
+      } else if (!process.task) {
+        const std::vector<Key> some{3 * random.below(20)};
+        process.task = std::make_unique<Unsettling>(
+            searches[which].emplace(process.layout, some, Goal::kForget), random());
+      }
+      world.step(process, 1 + random.below(which == 0 ? 6 : 60));
+      if (random.chance(0.05)) world.fail_call(process);
+      if (random.chance(0.1)) {
+        for (const Move& move : std::exchange(world.late, {})) world.apply(move);
+      }
+      std::uint64_t era = 0;
+      std::memcpy(&era, &world.memory[offsetof(Header, era)], sizeof era);
+      if (Header::is_unsettled(era)) continue;
+      world.begin_listing(writer);
+      world.step(writer, SIZE_MAX);
+      ASSERT_EQ(listed_in.try_emplace(era, writer.keys.size()).first->second, writer.keys.size())
+          << "seed " << seed;
+    }
+    settled_eras += listed_in.size();
+  }
+  EXPECT_GT(settled_eras, 200);
 }
 
 TEST(KeyedIndexTest, ProcessesThatAllMakeTheSameKeysTakeLittleRoom) {

@@ -92,7 +92,7 @@ TIMED_TEST_F(Formats, TheFifthAsReleasedKeepsItsSnapshotsStatesAndRevocationsInT
   EXPECT_EQ(revocation["read"], false);
   std::string head;
   ASSERT_TRUE(absl::Base64Unescape(back_up().at(kHead).get<std::string>(), &head));
-  EXPECT_EQ((unpack<std::pair<Head, std::uint32_t>>(head).second), 7);
+  EXPECT_EQ((unpack<std::pair<Head, std::uint32_t>>(head).second), 8);
 }
 
 // Controllers of formats 1 and 2 read the head so, before they use any record.

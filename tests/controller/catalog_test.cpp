@@ -92,6 +92,46 @@ TEST_F(CatalogTest, TheDeletionOfAStateIsAChangeToItsTablesName) {
   }));
 }
 
+TEST_F(CatalogTest, ACopyKeepsTheExceptionsOfItsSourceUntilItGetsAGrantOfItsOwn) {
+  const auto copy = [&](RegionId source, const std::string& name, bool is_state = false) {
+    NewRegion spec{name, kBlockBytes};
+    spec.like.region = catalog.regions().at(source).info.full_id();
+    if (is_state) spec.like.state_of = spec.like.region;
+    return publish(stage(spec));
+  };
+  const RegionId table = publish(stage({"table", kBlockBytes}));
+  grant("*", Permission::kWrite);
+  grant("table", Permission::kNone);
+  const RegionId first = copy(table, "first");
+  copy(first, "state", /*is_state=*/true);
+  copy(publish(stage({"public", kBlockBytes})), "open");
+  remove(table);
+  copy(first, "second");
+  rename("second", "moved");
+  for (const char* name : {"first", "state", "moved"}) {
+    EXPECT_EQ(catalog.permission(kBob, kAnn, name), Permission::kNone) << name;
+  }
+  EXPECT_EQ(catalog.permission(kBob, kAnn, "open"), Permission::kWrite);
+  grant("first", Permission::kRead);
+  copy(first, "third");
+  for (const char* name : {"first", "state", "third"}) {
+    EXPECT_EQ(catalog.permission(kBob, kAnn, name), Permission::kRead) << name;
+  }
+}
+
+TEST_F(CatalogTest, ATenantsMarksOfCheckpointsMakeABoundedNumberOfMetrics) {
+  for (int folder = 0; folder < 300; ++folder) {
+    for (const char* name : {"table", ".whole-1"}) {
+      catalog.publish(kJob, stage({fmt::format("{}/checkpoint-1/{}", folder, name)}), 5, edit, {},
+                      /*wall_time=*/1000 - folder);
+      commit();
+    }
+  }
+  const auto times = catalog.checkpoint_times(kAnn, [](const RegionInfo&) { return false; });
+  EXPECT_EQ(times.size(), 256);
+  EXPECT_TRUE(times.contains("299"));
+}
+
 class MovedNode : public CatalogTest {
  protected:
   void start(const std::string& boot, std::uint64_t machine) {
