@@ -21,8 +21,8 @@
  *    write must also be of the shard's present epoch, however new the snapshot is, since an earlier
  *    primary might have an unfinished write. A restore that passes through the node overwrites all.
  * 4. Of any write that was made before the restore began and comes later, the primary asks whether
- *    its program lives, also if it only adds or steps. It knows of a restore that passes through the
- *    node only by its overwrite of the block: see late_writes.pml.
+ *    its program lives, also if it only adds or steps, or has been asked about before. It knows of a
+ *    restore that passes through the node only by its overwrite of the block: see late_writes.pml.
  * 5. The primary's writes have a term, which ends 0.5 s after the program last asked about them.
  *    After a try that has failed, the call waits out that term before it returns. So no write of it
  *    replaces a later one.
@@ -45,6 +45,7 @@ bool is_doubtful[2];
 byte cached = NONE;
 
 bool is_on_its_way, is_killed, has_first_ended;
+bool is_vouched;                    /* Its agent has said, before the restore, that it lives. */
 bool was_noted;                     /* The present primary knows that a restore has begun. */
 bool is_staged, has_term;           /* Of a write of the restore, in the present epoch. */
 bool has_returned, has_succeeded, is_second_kept;
@@ -93,11 +94,14 @@ active proctype servers() {
   :: d_step { is_on_its_way ->
       is_on_its_way = false;
       if
-#ifndef WITHOUT_ASKING_ABOUT_EARLIER_STEPS
+#ifdef WITHOUT_ASKING_AGAIN_AFTER_AN_ANSWER
+      :: was_noted && is_killed && !is_vouched
+#elif !defined(WITHOUT_ASKING_ABOUT_EARLIER_STEPS)
       :: was_noted && is_killed
 #endif
       :: else -> step(FIRST)
       fi }
+  :: d_step { is_on_its_way && !is_killed && !passes_node -> is_vouched = true }
   :: d_step { is_staged ->
       is_staged = false;
       if

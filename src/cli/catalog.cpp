@@ -165,7 +165,11 @@ useless if it ended with the region, so it also binds the next region of that
 name, until you grant that name what '*' gives. It follows the region to a new
 name too, unless that name has its own entry for the tenant. Once the new name
 and its open versions are gone, that copy of the exception is dropped with the
-owner's next renaming, deletion or grant.)";
+owner's next renaming, deletion or grant.
+
+A snapshot or a checkpoint keeps the exceptions that its table had when it was
+taken, and so does a table that a restore makes from it. To lift one, grant that
+copy by its name.)";
 
 constexpr const char* kRevokeHelp = R"(
 Revoking 'OWNER/*' removes all of the owner's grants to the tenant. A folder

@@ -9,6 +9,14 @@ namespace {
 // Each is a series of the metrics, which costs a controller many times what its mark does.
 constexpr std::size_t kMostCheckpointTimes = 256;
 
+std::map<std::string, Nanos> oldest_of(std::vector<std::pair<Nanos, std::string_view>> folders) {
+  std::ranges::sort(folders);
+  folders.resize(std::min(folders.size(), kMostCheckpointTimes));
+  std::map<std::string, Nanos> times;
+  for (const auto& [taken_at, folder] : folders) times.emplace(folder, taken_at);
+  return times;
+}
+
 }  // namespace
 
 void Catalog::swap_restore_mark(TenantId tenant_id, const MarkSwap& swap, Edit& edit) const {
@@ -71,19 +79,16 @@ std::map<std::string, Nanos> Catalog::checkpoint_times(
     if (const auto place = place_of_whole_mark(mark.spec.name))
       marks[place->folder].emplace(place->number, &mark);
   }
-  std::set<std::pair<Nanos, std::string_view>> oldest;
+  std::vector<std::pair<Nanos, std::string_view>> all;
   for (const auto& [folder, numbered] : marks) {
     for (const auto& [number, mark] : numbered) {
       const auto taken_at = time_of(*mark);
       if (!taken_at) continue;
-      oldest.emplace(*taken_at, folder);
+      all.emplace_back(*taken_at, folder);
       break;
     }
-    if (oldest.size() > kMostCheckpointTimes) oldest.erase(std::prev(oldest.end()));
   }
-  std::map<std::string, Nanos> times;
-  for (const auto& [taken_at, folder] : oldest) times.emplace(folder, taken_at);
-  return times;
+  return oldest_of(std::move(all));
 }
 
 }  // namespace ff

@@ -126,10 +126,6 @@ CopyBatch RegionCopier::pack(Task& task, Nanos now) {
   CopyOnWrite::Mark* mark = std::ranges::binary_search(task.order.marked, source)
                                 ? &replica_.store.marks().at(source, task.order.id)
                                 : nullptr;
-  if (mark != nullptr && mark->has_missed_one) {
-    task.status = FF_FULL;
-    return batch;
-  }
   const bool frees_images = mark != nullptr && task.last_copies.at(source) == task.copy;
   const std::uint64_t blocks = target.blocks();
   const std::uint64_t end = std::min(blocks, std::uint64_t{task.block} + kBlocksPerStep);
@@ -145,7 +141,10 @@ CopyBatch RegionCopier::pack(Task& task, Nanos now) {
     if (frees_images) mark->images.erase(task.block);
   }
   if (frees_images) mark->copied_below = task.block;
-  if (mark != nullptr && mark->has_missed_one) task.status = FF_FULL;
+  if (mark != nullptr && mark->has_missed_one) {
+    task.status = FF_FULL;
+    return CopyBatch(copy);  // It may have blocks from after the mark.
+  }
   if (task.block == blocks) {
     if (frees_images) mark->keeps_images = false;
     ++task.copy;

@@ -173,6 +173,27 @@ def test_handles_that_outlast_a_restore_from_a_backup_use_no_row_of_another_id(t
                 assert len(table) == 9000
 
 
+def test_a_step_that_a_restore_from_a_backup_divides_writes_no_more(tmp_path):
+    with local_cluster(slowdown=4):
+        live, backup = Path(os.environ["FAIRFETCH_DIR"]), tmp_path / "backup"
+        with fairfetch.Job() as job:
+            job.store("t", np.zeros((4, 8), "f4"), writable=True)
+        output(FAIRFETCH, "cluster", "down")
+        shutil.copytree(live, backup, ignore=sockets)
+        output(FAIRFETCH, "cluster", "up")
+        with fairfetch.Job(timeout_ms=60_000) as job:
+            table = job.table("t")
+            with pytest.raises(fairfetch.Error, match="restored from a backup"), job.step():
+                table[np.array([0])] = 1
+                output(FAIRFETCH, "cluster", "down")
+                shutil.rmtree(live)
+                shutil.copytree(backup, live)
+                output(FAIRFETCH, "cluster", "up")
+                table[np.array([1])] = 1
+            assert not table[:].any()
+            table[np.array([2])] = 1
+
+
 @pytest.mark.parametrize("way", ["command", "name", "handle"])
 def test_a_checkpoint_brings_a_table_back_after_a_power_cut(way):
     kept, later, last = random_ids(60_000).reshape(3, -1)
