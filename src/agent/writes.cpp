@@ -265,6 +265,7 @@ void Writes::send(Pending& write, Part& part, Nanos now) {
       .is_retry = part.is_retry,
       .wants_cache = write.wants_cache && !part.is_retry,
       .wants_receipts = write.wants_receipts && !part.is_retry,
+      .has_inline_states = static_cast<bool>(open.info.inline_states),
       .stepping = write.stepping,
       .heads = part.heads,
       .patches = Payload{part.patches()}};

@@ -641,6 +641,7 @@ class JobSession {
   JobReply swap_restore_marks(const JobCall& call) {
     if (call.parts.size() > kMaxParts) fail(FF_INVALID, "a call has {} parts at most", kMaxParts);
     std::vector<MarkSwap> swaps;
+    swaps.reserve(call.parts.size());
     for (const JobCall& part : call.parts) {
       swaps.push_back({handle(part.handle).full_id, part.predecessor,
                        static_cast<RestoreMark>(part.size_bytes)});
