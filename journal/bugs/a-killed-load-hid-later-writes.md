@@ -14,3 +14,4 @@ Marks are swaps, so it changes every bucket once, which makes those fail, and th
 **Test.** `KeyedIndexTest.NoKeyIsForgottenDuringASettledEra`.
 
 **Cost.** A load or a restore that forgets keys writes each bucket once. After one is killed, writes look their keys up in the index until it is repeated.
+Restoring 200,000 keys of 16 columns and forgetting 10 took 897, 1,159 and 1,103 ms before, and 1,230, 978 and 1,410 after, in turns on a very busy machine.

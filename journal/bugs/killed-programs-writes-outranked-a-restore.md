@@ -18,3 +18,4 @@ Asking after any overwrite in the *region* would have asked about most steps of 
 **Test.** `EndedProgram.ItsAddLandsOnNoLaterOverwrite`, `RestoredBlock.OutranksAnUnfinishedWriteFromBeforeTheSnapshotEvenIfItIsUnwritten` and `RestoredBlock.TakesNoWriteWhoseProgramWasKilledAfterItsAgentHadAnswered`, each with a planted bug. `late_writes.pml` and `table_restores.pml` have the rules.
 
 **Cost.** The first restore after a shard has changed writes all the table's blocks there, and any restore gives unwritten blocks zeros, within the table's reserved room. A server has up to 4 MiB more of notes.
+Old and new were run alternately on a very busy machine. Setting 4,096 rows took 8.9, 10.2 and 6.7 ms before, and 8.7, 7.5 and 7.8 after. Adding took 8.9, 8.6 and 7.2, and then 8.3, 6.9 and 7.7. Restoring an unchanged table of 64 MiB took 73, 64 and 57 ms, and then 56, 51 and 55. All of that is within the noise.
