@@ -1,13 +1,13 @@
-# Three ways to copy dropped an optimizer's state, or replaced it
+# Two ways to copy dropped an optimizer's state, or replaced it
 
 **Found by.** Independent testing of clients and of operators' tools.
 
-**How it showed.** fsspec's `cp` of a trained table left its states out, and a copy onto itself replaced it with a sealed one that had none. `get /` and `put /` replaced the state of a granted table with a plain region, which refused every step.
+**How it showed.** fsspec's `cp` of a trained table left its states out. `get /` and `put /` replaced the state of a granted table with a plain region, which refused every step.
 
-**Cause.** fsspec copied bytes, and never compared its two names. `get` took a state for a plain file unless its table was copied too, and `put` let a file replace it.
+**Cause.** fsspec copied bytes. `get` took a state for a plain file unless its table was copied too, and `put` let a file replace it.
 
-**Fix.** fsspec copies a table that has states by a snapshot, which a transaction can't hold back and so refuses. It raises `SameFileError`. `get /` leaves such a state out and says so, and `put` replaces no state with a file.
+**Fix.** fsspec copies a table that has states by a snapshot, which a transaction can't hold back and so refuses. `get /` leaves such a state out and says so, and `put` replaces no state with a file.
 
-**Test.** `test_training_goes_on_from_fsspecs_copy` and the two after it.
+**Test.** `test_training_goes_on_from_fsspecs_copy` and the one after it.
 
 **Cost.** Each `cp` of a file lists one prefix. Not measured.

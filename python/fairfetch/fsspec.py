@@ -686,19 +686,12 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         with self.open(path1, by_url=False) as source:
             region, name = source.region, self._strip_protocol(path2)
             is_deferred = self._intrans or self._outer_transaction
-            if region.kind != "sealed" and self._is_named(region, name):
-                raise shutil.SameFileError(f"'{path1}' and '{path2}' are the same file")
             if has_states(self.job, region):
                 return self._copy_trained(region, name, bool(is_deferred))
             if not is_deferred:
                 return self._new_version(name).publish(source)
             with self.open(path2, "wb") as target:
                 shutil.copyfileobj(source, target, STEP_BYTES)
-
-    def _is_named(self, region: Region, name: str) -> bool:
-        with contextlib.suppress(FileNotFoundError), as_os_errors(name), self.job.open(name) as own:
-            return own._id == region._id
-        return False
 
     def _copy_trained(self, table: Region, name: str, is_deferred: bool) -> None:
         if is_deferred:

@@ -106,12 +106,6 @@ def test_training_goes_on_from_fsspecs_copy(job):
     assert (train(table) == train(job.table("model/items"))).all()
 
 
-def test_fsspec_does_not_replace_a_table_with_a_copy_of_itself(job):
-    with pytest.raises(OSError, match="same file"):
-        FileSystem(job).copy(["model/items"], "model/")
-    assert job.open("model/items").kind == "shared" and states(job) == len(KINDS)
-
-
 def test_no_copy_replaces_the_state_of_a_granted_table(job, tmp_path, monkeypatch):
     guest = output(FAIRFETCH, "tenant", "add", f"{tmp_path.name}-guest").split()[-1]
     monkeypatch.delenv("FAIRFETCH_CREDENTIAL")

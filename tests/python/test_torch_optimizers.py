@@ -529,3 +529,11 @@ def test_a_tables_spare_room_needs_no_state_at_the_quota():
             step(table.append(np.zeros((1 << 14, 16), "f4"))[-1])
         assert raised.value.status == fairfetch.Status.FULL
         step(0)
+
+
+def test_two_cuts_of_a_table_do_not_share_adams_moments(job):
+    table = store(job, torch.ones(64, 16))
+    for _ in range(2):
+        far.Adam(far.Embedding(job.table(table.region.name)))
+    with pytest.raises(ValueError, match="rows of 64 bytes"):
+        far.Adam(far.Embedding(job.table(table.region.name, np.float32, 8)))

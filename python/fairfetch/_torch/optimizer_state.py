@@ -19,10 +19,30 @@ from fairfetch._tables.lost_blocks import lost_spans
 from fairfetch._tables.state import gathered, parts
 from fairfetch._tables.step_abi import CStep, Method, Terms, open_state, real_of
 from fairfetch._torch.state_tensors import Source, is_state_of, state_tensor
+from fairfetch.region import Region
 from fairfetch.table import Table, stand_in_for
 
 _COUNT = Layout(np.dtype(np.int64), (1,), 0)
+_ROW_BYTES_AT = 8  # In Adam's state, after the count. 0 until an optimizer has opened it.
 _CACHE_LINE_BYTES = 64
+
+
+def _claim_for_rows(state: Region, table: Table) -> None:
+    """Adam's states for two cuts of one table lie alike, but have their moments in other places."""
+    own = np.int64(table._row_bytes).tobytes()
+    try:
+        if not state.gather(_ROW_BYTES_AT, len(own)).any():
+            state.compare_swap(_ROW_BYTES_AT, bytes(len(own)), own)
+        (found,) = state.gather(_ROW_BYTES_AT, len(own)).view(np.int64)
+    except Error as error:
+        if error.status in (Status.DATA_LOST, Status.CORRUPT):  # A load can bring it back.
+            return
+        raise
+    if found not in (0, table._row_bytes):
+        raise ValueError(
+            f"Adam's state is for rows of {found} bytes, and {table!r} is cut into others: open it "
+            f"with that shape, or delete .state/{table.region._id}.adam to start afresh"
+        )
 
 
 class State:
@@ -50,6 +70,8 @@ class State:
         padded = layout.shape[0], found.row_bytes // layout.dtype.itemsize
         self.rows = Table._laid_out(region, layout._replace(shape=padded, offset=found.first_byte))
         self.count = Table._laid_out(region, _COUNT)
+        if creates and self._terms.method == Method.ADAM:
+            _claim_for_rows(region, table)
 
     def __deepcopy__(self, memo: dict[int, Any]) -> "State":
         return _filled(copy.deepcopy(self.table, memo), self._terms.method, *self.saved())
