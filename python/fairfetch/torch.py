@@ -16,10 +16,11 @@ or a `table_switch` that doesn't stand for the same tables.
 
 Learning. A module that can learn has one parameter for its tables, `table_switch`. It has none of
 their values, is not saved, and counts as one number. Whatever reads or writes its values raises,
-and so does any use of the module's `weight` or `reset_parameters`. To tie two modules, give them
-one table. An optimizer raises if its modules of one table differ in `requires_grad`. A sealed table
-or a read-only array can't learn, and an optimizer or an `lr` refuses it unless it is frozen, by
-`requires_grad_(False)` on that module itself or by a collection's `frozen`.
+and so does any use of the module's `weight` or `reset_parameters`, which it has only while it isn't
+frozen. To tie two modules, give them one table. An optimizer raises if its modules of one table
+differ in `requires_grad`. A sealed table or a read-only array can't learn, and an optimizer or an
+`lr` refuses it unless it is frozen, by `requires_grad_(False)` on that module itself or by a
+collection's `frozen`.
 
 With `lr`, a backward pass also raises before any step if GradScaler has scaled it or a gradient
 isn't finite. Scaling, clipping or measuring the gradient afterwards raises, since the step has been
@@ -165,11 +166,15 @@ class _Tables(Learner):
         _modules.add(self)
 
     def __getattr__(self, name: str) -> Any:
-        """Loops that initialise whatever has one of these two would pass a writable table by."""
-        if name in ("weight", "reset_parameters") and vars(self).get("_own_switch") is not None:
+        """Loops that initialise whatever has one of these two would pass a table by.
+
+        A frozen module has neither. Such a loop may be a library's, which nothing else can stop.
+        """
+        is_sought = name in ("weight", "reset_parameters")
+        if is_sought and "_own_switch" in vars(self) and self._is_thawed():
             if name == "weight" and arguments_of(swap_tensor):  # As functional_call does.
                 raise RuntimeError(_NO_WEIGHT)
-            return AbsentWeight(self._is_thawed()) if name == "weight" else refuse_weight
+            return AbsentWeight() if name == "weight" else refuse_weight
         return super().__getattr__(name)
 
     def register_parameter(self, name: str, param: Optional[torch.nn.Parameter]) -> None:

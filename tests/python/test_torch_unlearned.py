@@ -219,6 +219,13 @@ def test_a_loop_that_picks_weights_by_name_reaches_a_table_or_raises(job, statem
         assert not module.table[:].any()
 
 
+def test_freezing_leaves_a_module_out_of_a_librarys_resetting(job):  # noqa: F811
+    module = far.Embedding(store(job, ONES)).requires_grad_(False)
+    assert not hasattr(module, "reset_parameters") and not hasattr(module, "weight")
+    with pytest.raises(RuntimeError, match="freeze it meanwhile"):
+        module.requires_grad_().reset_parameters()
+
+
 def test_a_loop_by_class_misses_pytorchs_other_embeddings_too(job):  # noqa: F811
     own = torch.nn.EmbeddingBag(4, 2), torch.ao.nn.quantized.Embedding(4, 2)
     for module in *own, far.Embedding(store(job, ONES)):

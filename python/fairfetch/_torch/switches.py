@@ -176,9 +176,6 @@ class SpentGradient(Valueless):
 class AbsentWeight:
     """What a loop finds that asks a module for its `weight`. Even its shape would be a lie."""
 
-    def __init__(self, requires_grad: bool) -> None:
-        self.__dict__["requires_grad"] = requires_grad
-
     def __getattr__(self, name: str) -> Any:
         if name.startswith("__"):
             raise AttributeError(name)
@@ -195,5 +192,6 @@ class AbsentWeight:
 def refuse_weight(*_: Any, **__: Any) -> NoReturn:
     raise RuntimeError(
         "this module's weights are a table, which others may share, so it has no `weight` to use "
-        "or to reset: leave the module out, and reach the rows through its state_dict() or `table`"
+        "or to reset: reach the rows through its state_dict() or `table`, and leave the module out "
+        "of this loop, or freeze it meanwhile with requires_grad_(False)"
     )
