@@ -2,11 +2,11 @@
  * One private region of a program that outlives any number of full stops, backups and restores.
  * Its agent can be killed at any step, and it and the controller may run on through a backup. The
  * host's shared memory can be emptied, or swapped for another container's and back. With WORKERS,
- * only new processes use the region, which have no map to show. The agent's folder can then be
- * emptied too, and the agent never goes back to memory that it has had before.
+ * only new processes use the region, which have no map to show. The agent then never goes back to
+ * memory that it has had before. A restore may roll back the node's file system too.
  *
  * Checked: the program never reads old bytes, and keeps its region if there was no restore and the
- * folder has stayed.
+ * agent's shared memory has stayed.
  * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * A restore takes back etcd and every disk, but must not silently take back what a running program
@@ -17,9 +17,8 @@
  * 2. An agent notes the epoch and term of each map in its host's shared memory, before it uses that
  *    map.
  * 3. At an agent's first start after a full stop, its node's private and unpublished regions are
- *    deleted if that note or its folder shows a history that the catalog lacks. They are also
- *    deleted if neither has provably been kept since the last start. A folder proves that by a
- *    file's time of change, which no copy can have.
+ *    deleted if that note shows a history that the catalog lacks, or has not been kept since the
+ *    last start. A folder that looks untouched proves nothing, since it may have been rolled back.
  * 4. A process that returns to an agent shows the newest map that it was served under. If the
  *    catalog's history lacks that, its private and unpublished regions are deleted.
  * 5. It also shows each region's size and placement. A handle that knows of a growth which the
@@ -27,8 +26,8 @@
  */
 #define EPOCHS 4
 #define RECORDS 3
-#if defined(WITHOUT_THE_AGENTS_RECORD) || defined(WITHOUT_NOTICING_A_COPIED_FOLDER) || \
-  defined(WITHOUT_NOTING_FULL_STOPS) || defined(WITHOUT_NOTICING_AN_EMPTY_FOLDER)
+#if defined(WITHOUT_THE_AGENTS_RECORD) || defined(WITHOUT_DISTRUSTING_A_KEPT_FOLDER) || \
+  defined(WITHOUT_NOTING_FULL_STOPS)
 #define WORKERS
 #endif
 
@@ -51,7 +50,7 @@ Store store, backup;
 byte record[2], served_epoch[3], served_term[3], place, records = 1;
 byte term = 1, maps = 1, written;
 bool is_up = true, controller_runs = true, has_map = true, is_attached = true;
-bool has_backup, was_restored, was_emptied, folder_is_copy, folder_is_empty;
+bool has_backup, may_be_deleted;
 mtype = { stopped, registered, serving };
 mtype agent = serving;
 
@@ -67,15 +66,12 @@ mtype agent = serving;
 #else
 #define IS_DISPROVED IS_UNDONE(place)
 #endif
-#define IS_COMPLETE (record[place] == store.agents_record)
-#if defined(WITHOUT_NOTICING_A_COPIED_FOLDER)
-#define WAS_PUT_BACK folder_is_empty
-#elif defined(WITHOUT_NOTICING_AN_EMPTY_FOLDER)
-#define WAS_PUT_BACK folder_is_copy
-#elif defined(WITHOUT_TRUSTING_A_KEPT_FOLDER)
-#define WAS_PUT_BACK true
+#if defined(WITHOUT_DISTRUSTING_A_KEPT_FOLDER)
+#define IS_COMPLETE true  /* The folder looks as it did at the backup. */
+#elif defined(WITHOUT_TRUSTING_A_KEPT_RECORD)
+#define IS_COMPLETE false
 #else
-#define WAS_PUT_BACK (folder_is_copy || folder_is_empty)
+#define IS_COMPLETE (record[place] == store.agents_record)
 #endif
 
 inline note_map(at) { served_epoch[at] = store.epoch; served_term[at] = TERM_OF(store.epoch) }
@@ -105,7 +101,7 @@ end:
   :: d_step { !is_up -> controller_runs = false }
   :: d_step { !is_up -> COPY(backup, store); has_backup = true }
   :: d_step { !controller_runs && agent == stopped && has_backup ->
-       COPY(store, backup); was_restored = true; folder_is_copy = true }
+       COPY(store, backup); may_be_deleted = true }
   :: d_step { !is_up && controller_runs && maps < EPOCHS -> admit_servers() }
   :: d_step { !controller_runs && maps < EPOCHS ->
        controller_runs = true; term++; admit_servers();
@@ -113,22 +109,19 @@ end:
        store.stops++
 #endif
      }
-  :: d_step { agent == stopped -> record[place] = 0; served_epoch[place] = 0; served_term[place] = 0 }
+  :: d_step { agent == stopped -> record[place] = 0; served_epoch[place] = 0; served_term[place] = 0;
+       may_be_deleted = true }
 #ifndef WORKERS
-  :: d_step { agent == stopped -> place = 1 - place }
-#else
-  :: d_step { agent == stopped ->
-       folder_is_copy = false; folder_is_empty = true; was_emptied = true }
+  :: d_step { agent == stopped -> place = 1 - place; may_be_deleted = true }
 #endif
   :: d_step { agent == stopped && record[place] == 0 && records < RECORDS ->
        records++; record[place] = records }
   :: d_step { is_up && agent == stopped && record[place] != 0 ->
        store.is_deleted = store.is_deleted ||
-         (store.agents_stops != store.stops && (IS_DISPROVED || (WAS_PUT_BACK && !IS_COMPLETE)));
+         (store.agents_stops != store.stops && (IS_DISPROVED || !IS_COMPLETE));
        store.agents_record = record[place]; store.agents_stops = store.stops; agent = registered }
   :: d_step { agent == registered ->
-       note_map(place); has_map = true; folder_is_copy = false; folder_is_empty = false;
-       agent = serving }
+       note_map(place); has_map = true; agent = serving }
   :: d_step { agent == serving && !has_map ->
        has_map = true;
 #ifndef WITHOUT_NOTING_EACH_MAP
@@ -143,6 +136,6 @@ end:
        is_attached = true; show_map() }
   :: d_step { is_up && is_attached && has_map && !store.is_deleted ->
        assert(store.bytes == written); written = maps; store.bytes = maps }
-  :: d_step { store.is_deleted -> assert(was_restored || was_emptied) }
+  :: d_step { store.is_deleted -> assert(may_be_deleted) }
   od
 }

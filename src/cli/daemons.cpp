@@ -114,10 +114,9 @@ registers once that has been silent for 2 s, and serves 5 s later.
 After a restore from a backup, programs' private and unpublished regions are
 deleted, so their calls give FF_NOT_FOUND, a `put` fails and a program under
 `run` ends. A handle on a region that had grown since the backup must be opened
-again. An agent that has kept neither its /dev/shm nor its `directory` through a
-full stop can't rule a restore out, so it deletes those regions too. A
-`directory` that was copied, written over or given to another owner doesn't
-count as kept.)";
+again. An agent that has not kept its /dev/shm through a full stop can't rule a
+restore out, so it deletes those regions too. In a container, give it the
+host's.)";
 
 constexpr const char* kControllerHelp = R"(
 examples/cluster.toml explains the settings.

@@ -50,7 +50,9 @@ bool may_have_lost_writes(const AgentRecord& last, const AgentRecord& next, cons
   if (served.map.is_undone_in(map) || next.folder.last_start > last.incarnation) return true;
   const bool knows_every_map = served.record != 0 && served.record == last.served.record &&
                                !map.terms.empty() && map.terms.front().first <= served.map.epoch;
-  return !has_kept_folder(last, next) && !knows_every_map;
+  if (last.run == 0) return !has_kept_folder(last, next);  // Its release kept no record.
+  // A folder proves nothing, since its file system may have been rolled back.
+  return !knows_every_map;
 }
 
 bool may_serve_on(const AgentRecord& last, const AgentRecord& next) {

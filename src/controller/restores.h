@@ -4,7 +4,7 @@
 // takes back etcd and every disk, so the witnesses are in the memory of the program's host: the
 // agent's record, which is judged here, and each process, which shows the next agent the last map
 // that it was served under. A worker that has ended shows nothing. So after a full stop the regions
-// stay only if that record, or else the agent's folder, has provably been kept all along.
+// stay only if that record has provably been kept all along.
 #pragma once
 
 #include "protocol/served_map.h"

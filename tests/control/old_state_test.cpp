@@ -454,7 +454,7 @@ TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfItsFileSystemWasRolledBack) {
     change_run_folder("later", "snapshot");
     empty_shared_memory();
   });
-  expect_known_issue([&] { EXPECT_THAT([&] { read(*own, 0); }, Fails(FF_NOT_FOUND, "")); });
+  expect_refused(*own);
 }
 
 TEST_F(OldState, AControllerWhoseFolderWasPutBackHearsEveryHolder) {
@@ -554,10 +554,11 @@ TEST_F(OldState, APrivateRegionOutlivesTheLossOfSharedMemoryInRollingRestarts) {
   EXPECT_EQ(read(*own, 0), 1);
 }
 
-TEST_F(OldState, APrivateRegionOutlivesTheLossOfSharedMemoryInAFullStop) {
+// Nothing tells this from a file system that was rolled back.
+TEST_F(OldState, APrivateRegionIsRefusedAfterTheLossOfSharedMemoryInAFullStop) {
   start_program();
   stop_and_start([&] { empty_shared_memory(); });
-  EXPECT_EQ(read(*own, 0), 1);
+  expect_refused(*own);
 }
 
 TEST_F(OldState, AProgramShowsARestoreThatNothingElseOnItsHostDoes) {

@@ -19,7 +19,7 @@ constexpr int kSteps = 60;
 class RestoredCluster {
  public:
   // A controller that is left running during a backup counts no full stop. If only new workers use
-  // the regions, no process can show a map, and the agent's record and folder must tell.
+  // the regions, no process can show a map, and the agent's record must tell.
   RestoredCluster(std::uint64_t seed, bool leaves_controllers_running, bool uses_new_workers)
       : random_(seed),
         leaves_controllers_running_(leaves_controllers_running),
@@ -52,6 +52,7 @@ class RestoredCluster {
     Catalog catalog;
     ClusterMap map = first_map(7, entries(2), 2);
     std::map<FullRegionId, std::uint64_t> bytes;
+    FolderHistory folder;
   };
   struct Region {
     std::uint64_t bytes = 0;
@@ -103,14 +104,16 @@ class RestoredCluster {
 
   void stop_fully() {
     stop_servers();
+    stored_.folder = folder_;
     if (random_.below(2) == 0) backups_.push_back(stored_);
     if (!backups_.empty() && random_.below(3) == 0) {
       stored_ = random_.below(2) == 0 ? backups_.back() : backups_[random_.below(backups_.size())];
       was_restored_ = true;
       for (auto& [id, region] : regions_) region.has_met_a_restore = true;
-      // It is replaced by its copy, has that written over it, or is emptied.
-      const std::uint64_t way = random_.below(3);
+      // It is replaced by its copy, has that written over it, is emptied, or is rolled back.
+      const std::uint64_t way = random_.below(4);
       folder_ = {way == 2 ? 0 : catalog().incarnation(0), way == 0};
+      if (way == 3) folder_ = stored_.folder;
     } else if (leaves_controllers_running_ && random_.below(2) == 0) {
       return admit_servers();
     }
@@ -127,11 +130,14 @@ class RestoredCluster {
     ServedTerm& served = memory_[place_];
     if (served.record == 0) served.record = random_() | 1;
     folder_.own_token = random_() | 1;
+    const bool has_lost_record = std::exchange(last_record_, served.record) != served.record ||
+                                 served.map.epoch < stored_.map.terms.front().first;
     commit([&](Edit& edit) {
       catalog().register_agent({0, ++incarnation_, random_(), served, folder_}, stored_.map, edit);
     });
     for (auto& [id, region] : regions_) {
-      region.may_be_deleted |= was_restored_ || served.map.is_undone_in(stored_.map);
+      region.may_be_deleted |= was_restored_ || served.map.is_undone_in(stored_.map) ||
+                               (has_lost_record && region.has_met_a_stop);
     }
     // It may be killed between any two steps.
     if (random_.below(3) == 0) return;
@@ -182,6 +188,7 @@ class RestoredCluster {
   std::array<std::uint64_t, 2> running_{100, 101};  // The servers' incarnations.
   std::array<ServedTerm, 2> memory_;
   std::size_t place_ = 0;
+  std::uint64_t last_record_ = 0;
   std::uint32_t incarnation_ = 0;
   bool is_serving_ = false;
   std::map<FullRegionId, Region> regions_;  // As the program knows them.
