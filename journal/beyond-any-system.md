@@ -76,6 +76,8 @@ etcd, its disk and every process that it can hear have the same bytes in both. W
 Every record of the write is gone, and the program has not run since before the backup, so its memory is the same too.
 A program that did make a call in between could notice, which would narrow the case and not end it. That was not built.
 
+Release 0.9.0 [ends this case](bugs/a-rolled-back-disk-undid-private-writes.md) by refusing in G too, so it is an assumption no more.
+
 ## An exact copy of a cluster, at its addresses
 
 `OldState.StatusSaysWhenEtcdHasGoneOnWithoutEverySave`. The controllers decide, when servers start from the last saves.
