@@ -11,7 +11,9 @@
 Several ranks load at once, so one that settles the era must know that no other's marks are on their way. A count of loaders would stay above zero for good after a kill, and a time limit on marks would fail on slow links.
 Marks are swaps, so it changes every bucket once, which makes those fail, and then swaps its own era for a settled one.
 
-**Test.** `KeyedIndexTest.NoKeyIsForgottenDuringASettledEra`.
+It does so even if no key is to be forgotten. Independent testing of the core had found that a killed trainer's unreplicated key could otherwise come back from an earlier primary, after a restore.
 
-**Cost.** A load or a restore that forgets keys writes each bucket once. After one is killed, writes look their keys up in the index until it is repeated.
+**Test.** `test_a_restore_writes_every_bucket_of_a_keyed_table` and `KeyedIndexTest.NoKeyIsForgottenDuringASettledEra`.
+
+**Cost.** A load or a restore writes each bucket once. After one is killed, writes look their keys up in the index until it is repeated.
 Restoring 200,000 keys of 16 columns and forgetting 10 took 897, 1,159 and 1,103 ms before, and 1,230, 978 and 1,410 after, in turns on a very busy machine.

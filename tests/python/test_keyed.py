@@ -334,6 +334,17 @@ def test_random_programs_give_what_a_dictionary_does(job, elsewhere, seed):
         each.check(elsewhere.table(f"saved {number}"), pool[::5])
 
 
+def test_a_restore_writes_every_bucket_of_a_keyed_table(job):
+    """Only a write outranks a key that a killed program has left at an earlier primary."""
+    table = job.keyed_table("t", 4)
+    table[np.arange(5)] = 1
+    (saved,) = job.snapshot({"saved": table})
+    only_bucket = table.region.read(3).copy()
+    job.restore({table: saved})
+    assert (table.region.read(3) != only_bucket).any()
+    assert_array_equal(table.keys(), np.arange(5))
+
+
 def test_a_restore_takes_any_table_with_the_same_initial_values(job):
     table, other, ids = job.keyed_table("t", 4), job.keyed_table("other", 4), random_ids(4000)
     table[ids[:1000]], other[ids[500:]] = 1, 2

@@ -223,10 +223,10 @@ TEST_F(EndedProgram, ItsPausedAgentHoldsABlockForAboutALease) {
   EXPECT_LE(cluster.world.now() - start, cluster.options.timing.lease_ns * 5 / 4);
 }
 
-TEST_F(EndedProgram, NoAgentIsAskedUnlessAnotherProgramHasChangedAnOverwritesBlock) {
+TEST_F(EndedProgram, NoAgentIsAskedUnlessAnotherProgramHasChangedAWritesBlock) {
   hold_up();
   const std::array tickets{first.start_write({0}, {1}), first.start_write({0}, {2}),
-                           first.start_add({1}, 1)};
+                           first.start_add({0}, 1)};
   EXPECT_EQ(successor.write(1, {3}), FF_OK);
   let_arrive();
   for (const auto ticket : tickets) EXPECT_EQ(first.await(ticket).status, FF_OK);

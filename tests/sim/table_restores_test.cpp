@@ -366,9 +366,10 @@ TEST_F(RestoredBlock, OutranksAnUnfinishedWriteAtAnEarlierPrimary) {
 }
 
 TEST_F(RestoredBlock, OutranksAnUnfinishedWriteFromBeforeTheSnapshotEvenIfItIsUnwritten) {
+  std::deque<ScriptedJob> trainers;
   for (const std::uint64_t value : {1, 0}) {
     region = ScriptedJob::shared_region(cluster, 2);
-    ScriptedJob trainer{cluster, 1, region};
+    ScriptedJob& trainer = trainers.emplace_back(cluster, 1, region);
     if (value != 0) {
       EXPECT_EQ(trainer.write(1, {value}), FF_OK);
     }

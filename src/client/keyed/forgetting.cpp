@@ -36,12 +36,12 @@ std::vector<std::uint64_t> numbers_of(std::span<const Entry> entries) {
 }
 
 // The order matters. A write that outlasts the rows' change finds the new era when it has ended,
-// and then the marks, so it lists its keys again.
+// and then the marks, so it lists its keys again. The era is settled even if there is no entry:
+// that writes every bucket, and so outranks a key that a killed program has left at an earlier
+// primary.
 void forget(Table& table, std::span<const Entry> entries,
             absl::FunctionRef<void(Numbers, Bytes)> write) {
   const Cursor::SameHistory history(table.cursor());
-  const std::optional<Header> header = read_header(table.numbered);
-  if (entries.empty() && !(header && Header::is_unsettled(header->era))) return;
   table.numbered.handle->check_writable();
   for (bool is_marked = false; !is_marked;) {
     Knowledge& knowledge = table.knowledge();
