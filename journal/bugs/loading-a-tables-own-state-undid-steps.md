@@ -6,7 +6,7 @@
 
 **Cause.** A view was known by its job, so another job's was copied like any tensor. A keyed table's state is a copy, and was written back.
 
-**Fix.** A view is known by its region's id, which has a random half, and a tenant's jobs share one view, so `copy_` between them changes nothing either. A keyed copy remembers its table. Loading it there writes nothing, and raises if the table has changed. Optimizers' states follow both rules.
+**Fix.** A view is known by its region's id and its agent's folder, and a tenant's jobs share one view, so `copy_` between them changes nothing either. A keyed copy remembers its table. Loading it there writes nothing, and raises if the table has changed. Optimizers' states follow both rules.
 
 | for a keyed table's own copy | why not |
 |---|---|
@@ -16,4 +16,6 @@
 
 **Test.** `test_a_view_through_another_job_is_not_written_back` and `test_a_keyed_tables_own_state_undoes_no_later_step`.
 
-**Cost.** A program that goes back to a keyed state needs a `copy.deepcopy`, as it does for any other. Two clusters that were cloned from one save have equal ids, so one program that opens both takes their tables for one.
+**Cost.** A program that goes back to a keyed state needs a `copy.deepcopy`, as it does for any other. The shared view reads through the job that last asked for it, and so raises while that job's agent is down. Two agents of one cluster that have different folders on one host count as two clusters.
+
+**Caused by the fix.** At first the id alone counted. Independent testing found that a load from a backup's cluster, which has the same ids, then changed nothing: `test_a_table_of_a_cluster_with_the_same_ids_is_another`.

@@ -8,6 +8,7 @@ import pickle
 import numpy as np
 import pytest
 import torch
+from harness import local_cluster
 from test_torch_keyed import reloaded, step
 from test_torch_optimizers import job, names, store  # noqa: F401
 from torch.distributed import checkpoint
@@ -126,7 +127,7 @@ def test_a_distributed_checkpoint_of_a_partly_frozen_collection_is_loaded(
     take_turn(*unbroken, frozen)
     saved = unbroken[1].state_dict()
     if is_of_release_0_8:
-        del saved["state"][0]["tables"][frozen]
+        saved["state"][0]["tables"] = list(saved["state"][0]["tables"].values())
     checkpoint.save(saved, checkpoint_id=tmp_path)
     if is_of_release_0_8 and frozen == 0:  # As the changelog says.
         dcp_to_torch_save(tmp_path, tmp_path / "whole.pt")
@@ -138,6 +139,37 @@ def test_a_distributed_checkpoint_of_a_partly_frozen_collection_is_loaded(
     optimizer.load_state_dict(state)
     bags.load_state_dict(unbroken[0].state_dict())
     assert np.array_equal(take_turn(bags, optimizer, frozen), take_turn(*unbroken, frozen))
+
+
+def test_a_distributed_checkpoint_loads_after_a_table_was_frozen(job, tmp_path):  # noqa: F811
+    unbroken, (bags, optimizer) = started(job), started(job, frozen=[0])
+    for frozen in 1, 0:
+        take_turn(*unbroken, frozen)
+    checkpoint.save(unbroken[1].state_dict(), checkpoint_id=tmp_path)
+    checkpoint.load(state := optimizer.state_dict(), checkpoint_id=tmp_path)
+    optimizer.load_state_dict(state)
+    bags.load_state_dict(unbroken[0].state_dict())
+    assert np.array_equal(take_turn(bags, optimizer, 0), take_turn(*unbroken, 0))
+
+
+def test_a_converted_checkpoint_keeps_its_tables_places(job, tmp_path):  # noqa: F811
+    unbroken, (bags, optimizer) = started(job), started(job, frozen=[0])
+    take_turn(*unbroken, 1)
+    checkpoint.save(unbroken[1].state_dict(), checkpoint_id=tmp_path)
+    dcp_to_torch_save(tmp_path, tmp_path / "whole.pt")
+    optimizer.load_state_dict(torch.load(tmp_path / "whole.pt"))
+    bags.load_state_dict(unbroken[0].state_dict())
+    assert np.array_equal(take_turn(bags, optimizer, 0), take_turn(*unbroken, 0))
+
+
+def test_a_table_of_a_cluster_with_the_same_ids_is_another(job, monkeypatch):  # noqa: F811
+    with local_cluster(), fairfetch.Job() as spare:
+        live, old = (far.Embedding(store(*each)) for each in ((job, 9 * ONES), (spare, ONES)))
+        monkeypatch.setattr(fairfetch.Region, "_id", 7)  # As after a start from a backup.
+        states = old.state_dict(), live.state_dict()
+        assert (states[0]["weight"] == 1).all()
+        live.load_state_dict(states[0])
+        assert (live.table[:] == 1).all()
 
 
 @pytest.mark.parametrize("is_of_release_0_8", [False, True])

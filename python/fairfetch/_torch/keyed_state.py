@@ -17,9 +17,9 @@ from fairfetch._tables.numpy_index import read_only
 from fairfetch._tables.state import gathered, identity
 from fairfetch._tables.step_abi import CStep, Method
 from fairfetch._torch.optimizer_state import State
-from fairfetch._torch.state_tensors import OWN_COPY, is_copy_of, state_copy
+from fairfetch._torch.state_tensors import OWN_COPY, home_of, is_copy_of, state_copy
 from fairfetch.keyed import KeyedTable
-from fairfetch.table import stand_in_for
+from fairfetch.table import Table, stand_in_for
 
 _private: "WeakSet[KeyedState]" = WeakSet()  # A private table's states can't be opened by name.
 
@@ -41,7 +41,8 @@ class KeyedState(State):
 
     @property
     def _origin(self) -> object:
-        return identity(self.rows)
+        assert isinstance(self.rows, Table)
+        return home_of(self.rows)
 
     @property
     def shape(self) -> tuple[int, int]:

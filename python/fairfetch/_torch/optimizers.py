@@ -1,6 +1,5 @@
 """PyTorch optimizers for the tables of our modules."""
 
-import itertools
 import threading
 from typing import Any, Callable, ClassVar, Iterable, Iterator, NoReturn, Optional, Union
 
@@ -68,31 +67,33 @@ def _require_fresh(piles: list[Pile]) -> None:
         raise RuntimeError(reason)
 
 
-def _views_of(states: list[Optional[State]]) -> list[Optional[Saved]]:
-    """torch.distributed.checkpoint needs None for a gap. It has no key for an empty dict, so those
-    at the end leave the keys as release 0.8 had them.
+def _views_of(states: list[Optional[State]]) -> Union[list[Saved], dict[str, Saved]]:
+    """By their places, if any table has none. A gap in a list would not survive
+    torch.distributed.checkpoint, which has the same keys for both forms.
     """
-    last = max(at for at, state in enumerate(states) if state)
-    return [x.views() if x else None if at < last else {} for at, x in enumerate(states)]
+    views = {str(at): state.views() for at, state in enumerate(states) if state}
+    return list(views.values()) if all(states) else views
 
 
-def _saved_tables(state: dict[Any, Any], place: object, learner: Learner) -> list[Saved]:
-    """One for each of the module's tables, which is empty if that had no state.
+def _saved_tables(state: dict[Any, Any], place: object, learner: Learner) -> dict[int, Saved]:
+    """By the tables' places. Up to release 0.8 a list had only the tables that were learning.
 
-    torch.distributed.checkpoint puts what it can't load in place under a key of text, and may drop
-    the empty ones. Up to release 0.8 the list had only the tables that were learning.
+    torch.distributed.checkpoint puts what it can't load in place under a key of text.
     """
     found = [state[key]["tables"] for key in (place, str(place)) if "tables" in state.get(key, ())]
-    saved = [
-        {name: each for part in parts if part for name, each in part.items()}
-        for parts in itertools.zip_longest(*found)
-    ]
-    if not all(saved):
-        return saved + [{}] * (len(learner.tables) - len(saved))
-    if len(saved) != len(places := learner._learning_places()):
+    saved: dict[int, Saved] = {}
+    for tables in found:
+        for at, part in tables.items() if isinstance(tables, dict) else enumerate(tables):
+            saved.setdefault(int(at), {}).update(part or {})
+    if not found or isinstance(found[0], dict) or len(saved) == len(learner.tables):
         return saved
-    by_place = dict(zip(places, saved))
-    return [by_place.get(at, {}) for at in range(len(learner.tables))]
+    if len(saved) != len(places := learner._learning_places()):
+        _refuse_state(learner.tables[0])
+    return dict(zip(places, saved.values()))
+
+
+def _refuse_state(table: Rows) -> NoReturn:
+    raise ValueError(f"the saved state doesn't fit {named(table)}")
 
 
 class _NoState(dict[Any, Any]):
@@ -187,22 +188,19 @@ class _Optimizer(Trainer):
             self._state_of(table)
         return [self._states.get(identity(table)) for table in learner.tables]
 
-    def _loads_for(self, learner: Learner, tables: list[Saved]) -> list[tuple[State, Saved]]:
+    def _loads_for(self, learner: Learner, tables: dict[int, Saved]) -> list[tuple[State, Saved]]:
         """Raises unless each of the module's tables would get the state that it was saved with."""
-        def refuse(table: Rows) -> NoReturn:
-            raise ValueError(f"the saved state doesn't fit {named(table)}")
-
         states, loads = self._states_in(learner), []
-        if not any(tables) and not any(states):
+        if not tables and not any(states):
             return []
-        if not any(tables) or len(tables) != len(states) or self._method == Method.SGD:
-            refuse(learner.tables[0])
-        for table, state, saved in zip(learner.tables, states, tables):
-            if not saved and state is not None and state.count[0] != 0:
-                refuse(table)
+        if not tables or not tables.keys() <= set(range(len(states))) or self._method == Method.SGD:
+            _refuse_state(learner.tables[0])
+        for place, (table, state) in enumerate(zip(learner.tables, states)):
+            if not (saved := tables.get(place)) and state is not None and state.count[0] != 0:
+                _refuse_state(table)
             if saved and can_learn(table) and (state := self._state_of(table)) is not None:
                 if not state.fits(saved):
-                    refuse(table)
+                    _refuse_state(table)
                 loads += [(state, saved)] if state.needs_load(saved) else []
         return loads
 

@@ -34,6 +34,12 @@ OWN_COPY = (
 )
 
 
+def home_of(table: Table) -> Hashable:
+    """A cluster that was started from a backup has the live one's ids, but another folder."""
+    folder = table.region._job._token.split(b" ", 9)[-1]
+    return os.path.realpath(folder), identity(table)
+
+
 class Source(NamedTuple):
     """Rows in far memory, as one handle reaches them."""
 
@@ -51,7 +57,7 @@ class Source(NamedTuple):
     @property
     def key(self) -> Hashable:
         """The same for all of a tenant's handles on these rows, in any job."""
-        return self.table.region._job._credential, identity(self.table), self.shape
+        return self.table.region._job._credential, home_of(self.table), self.shape
 
 
 _views: "WeakSet[_View]" = WeakSet()
@@ -73,7 +79,7 @@ class _View(Keeper):
         self._memory = ProtectedRows(source.table.dtype.newbyteorder("="), source.shape)
         self._is_final = False  # The memory has all the rows, and they can change no more.
         self._tensor: Callable[[], Optional[torch.Tensor]] = lambda: None
-        self.rows_identity = identity(source.table)
+        self.rows_identity, self._home = identity(source.table), home_of(source.table)
         self.tensors: "WeakSet[torch.Tensor]" = WeakSet()
         _views.add(self)
 
@@ -120,8 +126,8 @@ class _View(Keeper):
 
     def shows(self, source: Source) -> bool:
         """Whether it still follows those rows, through any tenant's handle."""
-        own = self.rows_identity, self._memory.rows.shape
-        return self.key is not None and own == (identity(source.table), source.shape)
+        own = self._home, self._memory.rows.shape
+        return self.key is not None and own == (home_of(source.table), source.shape)
 
     def is_whole_in(self, view: torch.Tensor) -> bool:
         whole = unguarded_tensor(self._memory.rows)

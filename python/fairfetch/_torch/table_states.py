@@ -11,10 +11,10 @@ from fairfetch._tables.kernels import Rows
 from fairfetch._tables.keyed_items import are_keys_for, has_items, restore_items, saved_items
 from fairfetch._tables.numpy_index import read_only
 from fairfetch._tables.snapshots import one_step
-from fairfetch._tables.state import identity, open_for_writes, present_shape, restore_rows
+from fairfetch._tables.state import open_for_writes, present_shape, restore_rows
 from fairfetch._torch.keyed_state import clear_other_states
 from fairfetch._torch.state_tensors import (
-    OWN_COPY, Source, is_copy_of, is_state_of, note_change, state_copy, state_tensor,
+    OWN_COPY, Source, home_of, is_copy_of, is_state_of, note_change, state_copy, state_tensor,
 )
 from fairfetch.keyed import KeyedTable
 from fairfetch.table import Table
@@ -42,7 +42,7 @@ def state_tensors(table: Rows) -> list[torch.Tensor]:
     if isinstance(table, KeyedTable):
         keys, rows = saved_items(table)
         others = keys, np.array(_seed_of(table), np.int64)
-        return [state_copy(rows, identity(table)), *(as_tensor(read_only(x)) for x in others)]
+        return [state_copy(rows, home_of(table)), *(as_tensor(read_only(x)) for x in others)]
     return [state_tensor(Source.of(table)) if isinstance(table, Table) else as_tensor(table)]
 
 
@@ -82,7 +82,7 @@ def _planned_keyed_load(
             f"{table!r} has another `seed` or `scale` than the saved table, so the ids that have "
             "no row would read differently"
         )
-    if not is_copy_of(identity(table), saved):
+    if not is_copy_of(home_of(table), saved):
         return load
     if not has_items(table, keys, rows_of):
         raise ValueError(f"{table!r} {OWN_COPY}")
