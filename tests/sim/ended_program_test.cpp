@@ -123,6 +123,19 @@ TEST_F(EndedProgram, ItsSwapReplacesNoLaterWrite) {
   EXPECT_EQ(successor.read(0).row[0], 0);
 }
 
+TEST_F(EndedProgram, ItsSwapReplacesNoLaterAdd) {
+  const std::array<std::uint64_t, 2> free_and_taken{0, 1};
+  EXPECT_EQ(first.write(0, {5}), FF_OK);
+  hold_up();
+  first.start_patches(PatchOp::kSwap, std::array{0U}, 0, std::as_bytes(std::span(free_and_taken)));
+  cluster.wait(kMillisecond);
+  first.is_killed = true;
+  EXPECT_EQ(successor.add(0, std::uint64_t{0} - 5), FF_OK);
+  let_arrive();
+  cluster.wait(kSecond);
+  EXPECT_EQ(successor.read(0).row[0], 0);
+}
+
 TEST_F(EndedProgram, ItsWriteIsNotOvertakenOnItsOwnNodesOtherLane) {
   ScriptedJob neighbour{cluster, 0, region};
   primary().host().stall(first_node().id(), Lane::kBulk);

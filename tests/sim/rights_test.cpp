@@ -471,16 +471,20 @@ TEST(Rights, ANodeConfirmsOnlyOnceItsWritesCanNoLongerLand) {
 TEST(Rights, ANodeConfirmsOnlyOnceTheWritesOfAClosedRegionCanNoLongerLand) {
   Scene scene({.shards = 1});
   scene.wait(kSecond);
+  ASSERT_EQ(scene.outcome(scene.guest.add(scene.shared.id)), FF_OK);
   Host& primary = scene.cluster.servers[scene.cluster.map().shards[0].primary].host();
   primary.stall(scene.node().id(), Lane::kDemand);
-  scene.guest.add(scene.shared.id);
+  primary.stall(scene.node().id(), Lane::kBulk);
+  // Beside so many writes it takes the bulk lane, and the notice of its end doesn't.
+  for (int count = 0; count < 8; ++count) scene.guest.write(scene.own.id, 1);
+  scene.guest.write(scene.shared.id, 0);
   Attachment& job = scene.guest.job();
   job.agent().close(job.job(), scene.shared.id, scene.node().clock());
   scene.take_away(Loss::kGrant);
   ASSERT_LT(scene.time_command(), 2 * kSecond);
-  primary.release(scene.node().id(), Lane::kDemand);
+  primary.release(scene.node().id(), Lane::kBulk);
   scene.wait(kSecond);
-  EXPECT_EQ(scene.counter(), 0);
+  EXPECT_EQ(scene.counter(), 1);
 }
 
 TEST(Rights, ASnapshotEndsWithItsRight) {

@@ -383,9 +383,12 @@ TEST_F(RestoredBlock, OutranksAnUnfinishedWriteFromBeforeTheSnapshotEvenIfItIsUn
     second.release(first.id(), Lane::kDemand);
     saved = take_sealed_copies(cluster, restorer.attachment(), {&region, 1});
     EXPECT_EQ(restore(), FF_OK);
+    const ShardConfig shard = cluster.map().shards[0];
+    const Block* block = cluster.servers[shard.primary].server()->store().find(0, {region.id, 1});
+    EXPECT_TRUE(block != nullptr && block->epoch == shard.epoch) << value;
     swap_copies();
     trainer.timeout_ns = 10 * kSecond;
-    EXPECT_EQ(trainer.read(1).row[0], value);
+    EXPECT_EQ(trainer.read(1), (ScriptedJob::Answer{FF_OK, {value}}));
   }
 }
 
@@ -433,6 +436,7 @@ TEST_F(RestoredBlock, IsNotWrittenOnceANewCredentialIsInForce) {
   agent().note_credential(restorer.attachment().job(), 0, host_of(0).clock());
   cluster.wait(kSecond);
   primary().stall(host_of(0).id(), Lane::kDemand);
+  const Nanos began_at = cluster.world.now();
   begin();
   cluster.control.edit([](ClusterMap& map) {
     map.tenant_horizon = 2;
@@ -441,6 +445,7 @@ TEST_F(RestoredBlock, IsNotWrittenOnceANewCredentialIsInForce) {
   ASSERT_TRUE(cluster.await([&, epoch = cluster.map().epoch] {
     return cluster.control.host(0).clock() >= cluster.control.reach(epoch).in_force_at;
   }));
+  EXPECT_GE(cluster.world.now() - began_at, kRestoreTermNs);
   primary().release(host_of(0).id(), Lane::kDemand);
   cluster.wait(kSecond);
   EXPECT_EQ(reader.read(1).row[0], 2);
