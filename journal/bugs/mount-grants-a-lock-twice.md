@@ -10,8 +10,8 @@
 
 **Test.** tests/python/test_mount_cluster_locks.py, and in tests/python/test_frameworks_mounted_parquet.py `test_a_locks_holder_splices_and_maps_no_page_of_an_old_version` and `test_the_kernel_loses_the_pages_of_a_file_that_may_not_be_read`.
 
-**Missed at first.** An unlocking left a claim that another of the mount's threads was just looking at, so another node's lock that didn't wait could fail. One run under ThreadSanitizer showed it.
+**Missed at first.** An unlocking left a claim that another of the mount's threads was just looking at, so another node's lock that didn't wait could fail. One run under ThreadSanitizer showed it. Independent testing of the fix found that the next holder missed what the last had written through another descriptor. The end of an exclusive lock now publishes its process's changes and all additions: `test_the_next_holder_gets_what_was_written_through_another_handle`.
 
 **Cost.** Locks need a controller, and take commits. A locked file's mapped pages are fetched again.
 
-**Left.** If another node renames a file within 2 s of its first publication, a lock from before that may not follow it. A reader without the lock that has the same old version open can bring its pages back for the holder's mapping. A deleted file's pages stay for up to half a second, and for as long as the mount has no agent.
+**Left.** The kernel grants a folder's lock without asking the mount, so two nodes can both have one: `test_a_folders_lock_keeps_another_node_out` is expected to fail. If another node renames a file within 2 s of its first publication, a lock from before that may not follow it. A reader without the lock that has the same old version open can bring its pages back for the holder's mapping. A deleted file's pages stay for up to half a second, and for as long as the mount has no agent.

@@ -61,7 +61,8 @@ Names and attributes:
   The mount's programs together can have 4,096 versions open, and then get ENFILE.
 
 Locks:
-  They hold on all mounts, and follow a file that is replaced or renamed. Between mounts a lock
+  A folder's lock holds on one mount only, since the kernel grants it without asking. A file's
+  holds on all mounts, and follows the file if it is replaced or renamed. Between mounts a lock
   counts for the whole file, whatever its range, and no deadlock is detected. Each mount keeps its
   locks as empty regions in .fairfetch-locks. One that has been dead, stopped or cut off for 15 s
   loses those that others ask for, and its writers of those files then get EIO. If a file has

@@ -106,8 +106,23 @@ void end_if_lock_is_lost(fuse_req_t request, const OpenFile& file) {
   }
 }
 
+// Other mounts can't see this one's drafts. If one fails, its own writers get the error.
+void publish_under(Served& all, const OpenFile& file,
+                   absl::FunctionRef<bool(const Lock&)> is_ending) try {
+  std::optional<Lock> ending;
+  all.locks.latest_grant(file.lockable.get(), [&](const Lock& held) {
+    if (held.type == F_WRLCK && is_ending(held)) ending = held;
+    return false;
+  });
+  if (ending && ending->claim && !all.cluster_locks.is_lost(*ending->claim))
+    all.tree.publish_for_next_holder(file, ending->asker);
+} catch (const std::exception& error) {
+  report(error.what());
+}
+
 void drop_locks(Served& all, const OpenFile& file,
                 const std::function<bool(const Lock&)>& has_ended) {
+  publish_under(all, file, has_ended);
   if (all.locks.drop(file.lockable.get(), has_ended)) all.cluster_locks.give_back();
 }
 
@@ -244,14 +259,22 @@ void on_getattr(fuse_req_t request, fuse_ino_t inode, fuse_file_info* info) {
   reply_attributes(request, facts);
 }
 
+// truncate(1) opens a file only to cut it, so it has neither read nor written what it drops.
+void resize_open_file(fuse_req_t request, const OpenFile& file, std::uint64_t size_bytes) {
+  const bool is_blind =
+      *file.mode == O_WRONLY && file.draft->share_of({&file}) == Draft::Share::kNothing;
+  if (is_blind && size_bytes < file.draft->size_bytes())
+    tree(request).refuse_to_drop_unread_bytes(file.draft->path(), kUnknownCaller);
+  for_writer(request, file, [&] { file.draft->resize({&file}, size_bytes); });
+}
+
 // Modes, owners and times of access are not stored. Refusing them would fail most programs that
 // copy.
 void on_setattr(fuse_req_t request, fuse_ino_t inode, struct stat* wanted, int fields,
                 fuse_file_info* info) {
   if (info == nullptr) refuse_unless_owner(request);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    const auto resize = [&] { file_of(info).draft->resize({&file_of(info)}, wanted->st_size); };
-    info != nullptr ? for_writer(request, file_of(info), resize)
+    info != nullptr ? resize_open_file(request, file_of(info), wanted->st_size)
                     : tree(request).resize(inode, wanted->st_size, caller(request));
   } else if ((fields & FUSE_SET_ATTR_MTIME) != 0) {
     const bool is_now = (fields & FUSE_SET_ATTR_MTIME_NOW) != 0;
@@ -526,6 +549,8 @@ Lock lock_of(fuse_req_t request, const fuse_file_info* info, const struct flock&
 // As on NFS, an unlocking publishes what its handle has written, so that the next holder finds it.
 void unlock(fuse_req_t request, const OpenFile& file, const Lock& range) {
   const absl::Cleanup in_any_case = [&] {
+    publish_under(served(request), file,
+                  [&](const Lock& held) { return held.owner == range.owner; });
     served(request).locks.set({range, {}, {}, [](int) {}});
     served(request).cluster_locks.give_back();
   };

@@ -89,6 +89,10 @@ class Tree {
   std::set<InodeNumber> note_lock_on(InodeNumber number, const OpenFile& file);
   // Comes before each append, so that all of this mount's keep their order.
   void publish_earlier_appends(const OpenFile& file);
+  // Comes before a process gives up an exclusive lock. It may have written through any handle.
+  void publish_for_next_holder(const OpenFile& file, pid_t process);
+  // Comes before the file is cut, unlinked or replaced. A caller that is writing it may go on.
+  void refuse_to_drop_unread_bytes(const std::string& path, pid_t caller);
   void remove_folder(InodeNumber parent, const std::string& name);
   // These two return the inodes that lose their name, and whose facts the kernel may have kept.
   std::set<InodeNumber> unlink(InodeNumber parent, const std::string& name, pid_t caller);
@@ -178,8 +182,6 @@ class Tree {
   // Returns the id of the latest version, or 0.
   std::uint64_t refuse_to_end_open_region(const std::string& path);
   void refuse_unless_empty(const std::string& folder);
-  // Comes before the file is emptied, unlinked or replaced.
-  void refuse_to_drop_unread_bytes(const std::string& path, pid_t caller);
   // True if the file is new, and is to take its new name unpublished.
   bool publish_before_renaming(const std::string& path, const std::string& to, pid_t caller);
   // `change` renames the region. Its drafts and its locks follow.

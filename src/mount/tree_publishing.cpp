@@ -68,6 +68,16 @@ bool Tree::publish_before_renaming(const std::string& path, const std::string& t
                           "'" + path + "' is not renamed, since another program is writing it");
 }
 
+// Another program's rewrite is none of the lock's business, and may be half done.
+void Tree::publish_for_next_holder(const OpenFile& file, pid_t process) {
+  for (const auto& draft : open_drafts_of(file)) {
+    if (!draft->has_changes() || draft->is_overdue()) continue;
+    draft->publish_unless([&](Draft::Change change) {
+      return change != Draft::Change::kAddsToEnd && !is_writer(process, draft);
+    });
+  }
+}
+
 // A copy of a log lacks the lines that are not yet published, so its maker must not drop them. They
 // are published for the next copy.
 void Tree::refuse_to_drop_unread_bytes(const std::string& path, pid_t caller) {

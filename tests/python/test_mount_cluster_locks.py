@@ -95,6 +95,29 @@ def test_a_new_files_lock_is_free_for_another_node_as_soon_as_it_ends(here, ther
             fcntl.flock(file, fcntl.LOCK_UN)
 
 
+@both_kinds
+@pytest.mark.parametrize("closes", [False, True])
+def test_the_next_holder_gets_what_was_written_through_another_handle(here, there, lock, closes):
+    (here / "file").write_bytes(b"1")
+    with open(here / "file", "r+b") as guard, open(here / "file", "ab", 0) as log:
+        lock(guard, AT_ONCE)
+        log.write(b"2")
+        guard.close() if closes else lock(guard, fcntl.LOCK_UN)
+        with open(there / "file", "rb") as file:
+            lock(file, fcntl.LOCK_SH)
+            assert (there / "file").read_bytes() == b"12"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FUSE passes on no folder's lock")
+def test_a_folders_lock_keeps_another_node_out(here, there):
+    with contextlib.ExitStack() as stack:
+        first, second = (os.open(folder, os.O_RDONLY) for folder in (here, there))
+        for descriptor in first, second:
+            stack.callback(os.close, descriptor)
+        fcntl.flock(first, AT_ONCE)
+        assert not is_granted(fcntl.flock, second)
+
+
 def test_locks_leave_no_name_behind_and_show_none(here):
     with fairfetch.Job() as job:
         with open(here / "file", "wb") as file:

@@ -176,7 +176,8 @@ def test_the_reader_of_a_new_file_keeps_what_its_writer_has_left(here, mode):
     assert (here / "file").read_bytes().endswith(b"2222")
 
 
-@pytest.mark.parametrize("removal", [": > log", "rm log", "cp copy new && mv new log"])
+@pytest.mark.parametrize("removal", [
+    ": > log", "truncate -s 0 log", "rm log", "cp copy new && mv new log"])
 def test_a_log_is_not_dropped_for_a_copy_that_lacks_its_lines(here, removal):
     (here / "log").write_bytes(b"one\n")
     with open(here / "log", "ab", 0) as writer:
