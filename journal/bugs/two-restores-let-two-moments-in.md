@@ -2,7 +2,7 @@
 
 **Found by.** A review of the design, and then independent testing.
 
-**How it showed.** A restore was paused, a second one succeeded, and the first went on and was killed. The next checkpoint was taken, and replaced the good one. `job.snapshot` never looked at the mark, and nothing read the `.restoring` of 0.7.0.
+**How it showed.** A restore was paused, a second one succeeded, and the first went on and was killed. Or a killed restore's last call landed during a later one. The next checkpoint was taken, and replaced the good one. `job.snapshot` never looked at the mark, and nothing read the `.restoring` of 0.7.0.
 
 **Cause.** Every restore set the same mark, and any could clear it.
 
