@@ -127,7 +127,7 @@ constexpr std::size_t kShortBytes = 256;
 
 std::uint32_t extend_checksum(std::uint32_t crc, Bytes data) {
 #if defined(__x86_64__)
-  if (data.size() <= kShortBytes) {
+  if (data.size() <= kShortBytes && __builtin_cpu_supports("sse4.2")) {
     const bool has_quarters = data.size() >= kShortBytes / 2 && data.size() % 32 == 0;
     return has_quarters && __builtin_cpu_supports("pclmul") ? extend_in_quarters(crc, data)
                                                             : extend_short(crc, data);
@@ -151,7 +151,7 @@ void checksum_sectors(Bytes block, std::uint32_t sectors, std::uint32_t* checksu
   for (; sectors != 0; sectors &= sectors - 1) {
     const Bytes rest = block.subspan(std::countr_zero(sectors) * kSummedBytes);
 #if defined(__x86_64__)
-    if (rest.size() >= kSummedBytes) {
+    if (rest.size() >= kSummedBytes && __builtin_cpu_supports("sse4.2")) {
       *checksums++ = checksum_whole_sector(rest.data());
       continue;
     }

@@ -1,9 +1,11 @@
 #include "cli/operator_options.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/directory.h"
 #include "base/error.h"
+#include "base/printable.h"
 #include "base/size.h"
 #include "cluster/own_addresses.h"
 
@@ -52,7 +54,11 @@ CLI::Option* add_size_option(CLI::App& command, const std::string& name,
 }
 
 void print_json(const nlohmann::json& value) {
-  fmt::print("{}\n", value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  // JSON itself lets DEL and the controls from U+0080 through.
+  const std::string text = value.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
+  for (const auto line : std::views::split(text, '\n')) {
+    fmt::print("{}\n", printable({line.begin(), line.end()}));
+  }
 }
 
 }  // namespace ff

@@ -130,4 +130,8 @@ grep -qx 'TimeoutStopSec=infinity' deb/usr/lib/systemd/system/fairfetch-server@.
 for target in reboot poweroff; do
   grep -qx 'JobTimeoutSec=infinity' deb/usr/lib/systemd/system/$target.target.d/fairfetch.conf
 done
+
+/usr/bin/python3 -m compileall -q deb/usr/lib/python3/dist-packages/fairfetch
+DPKG_ROOT=$work/deb "$source/packaging/prerm" remove
+expect "" "$(find deb -name __pycache__)"
 echo "The installation, the .deb, the wheel and pip from git all work."

@@ -10,6 +10,8 @@ from pathlib import Path
 import pytest
 from harness import FAIRFETCH, attempt, local_cluster, output
 
+import fairfetch
+
 
 def regions():
     return {each["id"] for each in json.loads(output(FAIRFETCH, "region", "list", "--json"))}
@@ -140,3 +142,20 @@ def test_status_gives_the_age_of_each_servers_scrubbing():
         time.sleep(0.1)
     assert all(0 <= age < 60 for age in ages())
     assert output(FAIRFETCH, "status").count(" s ago") == 2
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+def test_top_sends_no_control_character_of_a_jobs_name_to_the_terminal(options):
+    names = map(os.fsdecode, [b"\x9b2J", "é\x9b2J".encode()])
+    with fairfetch.Job(name=next(names)), fairfetch.Job(name=next(names)):
+        shown = subprocess.check_output([FAIRFETCH, "top", "--jobs", *options]).decode()
+    assert "é\\u009b2J" in shown and "\x9b" not in shown
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="it is about that processor")
+def test_a_processor_without_sse_4_2_gives_the_same_checksums(tmp_path):
+    (tmp_path / "notes").write_text(text := "some text\n" * 500)
+    old_processor = ["qemu-x86_64", "-cpu", "qemu64", FAIRFETCH]
+    output(*old_processor, "put", "notes", tmp_path / "notes", "--seal")
+    assert output(FAIRFETCH, "get", "notes", "-") == text
+    assert output(*old_processor, "get", "notes", "-") == text

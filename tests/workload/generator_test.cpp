@@ -126,7 +126,7 @@ TEST_F(EdgeLists, HeadersCommentsAndSeparatorsMakeNoDifference) {
   for (const char* text :
        {"Node 1,Node 2\n100000,2\n2,3\n3,4\n", "\"From, by id\"\t\"To\"\n100000\t2\n2\t3\n3\t4\n",
         "from;to;weight\n100000;2;0,5\n2;3;1\n3;4;1\n", "1e+05,2\n2,3\n3,4\n",
-        "% sym, 5\" wide\n% 3 4 4\n100000 2\n2 3\n3 4\n"}) {
+        "откуда,куда\n100000,2\n2,3\n3,4\n", "% sym, 5\" wide\n% 3 4 4\n100000 2\n2 3\n3 4\n"}) {
     EXPECT_EQ(work_on(text), plain) << text;
   }
 }

@@ -36,7 +36,8 @@ bool is_header(std::string_view line) {
   const std::string text(line);
   std::vector<std::string> names = absl::StrSplit(text, absl::ByAnyChar(",;\t"));
   if (names.size() < 2) names = absl::StrSplit(text, ' ', absl::SkipEmpty());
-  return std::ranges::any_of(names[0], absl::ascii_isalpha) &&
+  const auto is_letter = [](unsigned char byte) { return byte >= 0x80 || std::isalpha(byte) != 0; };
+  return std::ranges::any_of(names[0], is_letter) &&
          std::ranges::none_of(names | std::views::take(2), [](std::string name) {
            std::erase(name, '"');
            double number = 0;
