@@ -6,7 +6,7 @@
 
 **Cause.** Each of these took a copy or a view once, and nothing recorded where it had come from.
 
-**Fix.** A reordered copy of weights, and a padded `indptr`, list their originals, so a writable one is checked for each sample. Writable tables of seeds, links or labels are refused, since PyG keeps those as tensors. A `GraphStore` asks its `Graph` for the present arrays. A `FeatureStore` keeps what it was given, and converts it at each use. Workers are restarted when any feature's length has changed, or when an input is of a kind that can't be compared.
+**Fix.** A reordered copy of weights, and a padded `indptr`, list their originals, so a writable one is checked for each sample. Writable tables of seeds, links or labels are refused, since PyG keeps those as tensors. So is one whose two rows are the edges, which later testing found. A `GraphStore` asks its `Graph` for the present arrays. A `FeatureStore` keeps what it was given, and converts it at each use. Workers are restarted when any feature's length has changed, or when an input is of a kind that can't be compared.
 
 **Test.** tests/python/test_pyg_inputs.py.
 

@@ -14,6 +14,8 @@
 | No keyword: say it through `put_edge_index(..., "csc")` | Not built. That loses the graph's own weights and threads. |
 | A keyword | Chosen. It is the one new argument, and no right answer is possible without it. |
 
+**Caused by the fix.** A method took the name of an attribute that 0.8.0 had pickled, so those graphs couldn't walk. It was renamed, with a test.
+
 **Test.** `test_a_directed_graph_must_say_that_it_is_by_destination` and the two after it. The reproduction of replaced edges builds such a graph, and passes with its direction stated.
 
 **Cost.** A break: programs that give PyG their own directed CSR arrays must add the keyword. An undirected graph without it is read through once.

@@ -59,6 +59,14 @@ def _replaced(name: str) -> OSError:
     return OSError(errno.ESTALE, f"it was replaced after this filesystem saw it: {advice}", name)
 
 
+def _is_mapper_reading() -> bool:
+    """Zarr takes a chunk that its mapper can't read for one of zeros, and may write those back.
+
+    fsspec.get_mapper makes a mapper without asking the filesystem for a subclass.
+    """
+    return bool(arguments_of(FSMap.__getitem__) or arguments_of(FSMap.getitems))
+
+
 class _Version:
     """It lasts while any file of that version is open."""
 
@@ -139,8 +147,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     Writing. A file that is opened with "wb" or "xb" gathers in $TMPDIR, and appears, sealed, when
     it is closed. It doesn't if a write to it fails, if it or its writer is dropped without a
-    `close`, or if it is closed by the end of any `with` block that has raised, even through another
-    thread or task for which that waits. That `close` raises the block's exception again, so one
+    `close`, or if it is closed by the end of any `with` block that has raised, even if that hands the
+    `close` to another thread or task. That `close` raises the block's exception again, so one
     that returns has kept its file. sys.exit and a generator's `close` raise too, so close a
     finished file before them.
 
@@ -396,32 +404,34 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
                 contents.update(zip(ranges, read_ranges(list(ranges.values()))))
         return [contents[at] for at in range(len(names))]
 
-    def cat(self, path: Any, *arguments: Any, **options: Any) -> Any:
-        """Zarr takes a chunk that its mapper can't read for one of zeros, and may write those back.
+    def _follow_mapper(self, path: str) -> None:
+        """Before a whole file is read. That mixes no versions, so a mapper gets the latest."""
+        if _is_mapper_reading():
+            self._forget(self._strip_protocol(path))
 
-        A mapper reads whole files, which mixes no versions, so it gets the latest. It also raises
-        in an outage. fsspec.get_mapper makes one without asking the filesystem for a subclass.
-        """
-        if not (arguments_of(FSMap.__getitem__) or arguments_of(FSMap.getitems)):
+    def cat(self, path: Any, *arguments: Any, **options: Any) -> Any:
+        """To a mapper it gives an outage or a denial as an Error, which it never omits."""
+        if not _is_mapper_reading():
             return super().cat(path, *arguments, **options)
-        found = super().cat(path, *arguments, **options, is_latest=True)
-        for each in found.values() if isinstance(found, dict) else ():
-            if isinstance(each, Error):
-                raise each
+        try:
+            found = super().cat(path, *arguments, **options)
+            for each in found.values() if isinstance(found, dict) else ():
+                if isinstance(each, (Error, PermissionError)):
+                    raise each
+        except PermissionError as error:
+            raise Error(Status.DENIED, str(error)) from None
         return found
 
+    def get_file(self, rpath: str, *arguments: Any, **options: Any) -> None:
+        self._follow_mapper(rpath)  # A cache may be between the two.
+        super().get_file(rpath, *arguments, **options)
+
     def cat_file(
-        self,
-        path: str,
-        start: Optional[int] = None,
-        end: Optional[int] = None,
-        is_latest: bool = False,
-        **options: Any,
+        self, path: str, start: Optional[int] = None, end: Optional[int] = None, **options: Any
     ) -> bytes:
         """As a slice would. The base class reads to the end if `end` is before `start`."""
-        if is_latest:
-            with File(self._region(path)) as whole:
-                return whole.read()
+        if start is None and end is None:
+            self._follow_mapper(path)
         with self.open(path, "rb", by_url=False, **options) as file:
             start, end = (max(file.size + at, 0) if at and at < 0 else at for at in (start, end))
             position = file.seek(start) if start else 0
@@ -448,6 +458,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
         """Stays the same while the bytes do. A cache that checks its files asks for the latest."""
         if arguments_of(CachingFileSystem._check_file) is not None:
             self._forget(self._strip_protocol(path))
+        self._follow_mapper(path)
         if self.isdir(path):
             return str(super().ukey(path))
         with self.open(self._strip_protocol(path)) as file:

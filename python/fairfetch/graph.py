@@ -226,7 +226,7 @@ class Graph:
             graph.weights = tables["weights"]
             graph._summary("marks", graph.weights, lambda: kept)
         if header.is_undirected is not None:
-            graph._is_undirected(known=header.is_undirected)
+            graph._is_symmetric(known=header.is_undirected)
         return graph
 
     @classmethod
@@ -243,7 +243,7 @@ class Graph:
     def _arrays(self) -> list[Rows]:
         return [self.indptr, self.indices] + ([] if self.weights is None else [self.weights])
 
-    def _is_undirected(self, known: Optional[bool] = None) -> bool:
+    def _is_symmetric(self, known: Optional[bool] = None) -> bool:
         """Whether each edge is there both ways with the same weight. Finding out takes a pass."""
         def find() -> bool:
             self._check()
@@ -328,7 +328,7 @@ class Graph:
         table. A step takes time in proportion to its vertex's edges only if p or q makes nearly all
         of them very unlikely.
         """
-        if self.by_destination and not self._is_undirected():
+        if self.by_destination and not self._is_symmetric():
             raise ValueError(
                 "these directed edges are stored by destination, as from_edge_index does, so a "
                 "walk would follow them backwards: build the graph with from_edges"

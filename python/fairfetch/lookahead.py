@@ -16,6 +16,7 @@ import numpy as np
 
 from fairfetch._core.abi import Error, unsigned
 from fairfetch._lookahead.hint_pauses import HintPauses
+from fairfetch._lookahead.passes import Unbroken
 
 Batch = TypeVar("Batch")
 Item = TypeVar("Item")
@@ -124,7 +125,7 @@ class Lookahead(Generic[Batch]):
         kind = _container_type(self.batches)
         if kind is None:
             return self._read_ahead(self._copied(self.batches))
-        return self._copied(self._look_into(kind))
+        return self._copied(Unbroken(self._look_into(kind)))
 
     def _copied(self, batches: Iterable[Batch]) -> Iterator[Batch]:
         if self._copies:
@@ -151,7 +152,7 @@ class Lookahead(Generic[Batch]):
         self, source: Iterator[Item], batch_of: Callable[[Item], Any] = lambda batch: batch
     ) -> Iterator[Item]:
         """It goes on after an error if the source does, which a generator could not."""
-        return map(_raise_or_give, self._outcomes(source, batch_of))
+        return map(_raise_or_give, Unbroken(self._outcomes(source, batch_of)))
 
     def _outcomes(
         self, source: Iterator[Item], batch_of: Callable[[Item], Any]

@@ -11,7 +11,7 @@ from torch_geometric import data, loader
 from torch_geometric.data.storage import N_KEYS
 
 from fairfetch._core.values import require_places
-from fairfetch._lookahead.data_loaders import has_fixed_order, with_own_generator
+from fairfetch._lookahead.data_loaders import drawn_at_once, may_run_in_a_thread
 from fairfetch._lookahead.passes import Pass
 from fairfetch._lookahead.row_stream import Batch, Found, RowStream
 from fairfetch._lookahead.staging import in_background
@@ -243,7 +243,7 @@ class _ReadingAhead:
 
     def _may_sample_ahead(self) -> bool:
         """A sampler of the program's own may follow the loop, or share its generator."""
-        is_apart = self.num_workers > 0 or has_fixed_order(self.batch_sampler)
+        is_apart = self.num_workers > 0 or may_run_in_a_thread(self)
         return is_apart and not self._sampler._has_writable_tables()
 
     def _begin_pass(self) -> None:
@@ -263,7 +263,7 @@ class _ReadingAhead:
             self._sampler._on_local_change(self._dismiss_workers, store, self.filter_per_worker)
         twin = self
         if self.num_workers == 0:
-            twin = _changed(self, batch_sampler=with_own_generator(self.batch_sampler))
+            twin = _changed(self, batch_sampler=drawn_at_once(self.batch_sampler))
         batches: Iterator[data.Data] = super(_ReadingAhead, twin).__iter__()  # type: ignore[misc]
         return batches if self.filter_per_worker else Pass(self._ahead(batches), self.filter_fn)
 

@@ -42,7 +42,7 @@ Cursor::~Cursor() {
 }
 
 bool Cursor::is_quiet() const {
-  return !call_.is_open() && std::ranges::none_of(channel_->tickets, is_pending);
+  return !call_.is_open() && !owes_end_ && std::ranges::none_of(channel_->tickets, is_pending);
 }
 
 bool Cursor::wind_up() {
@@ -57,7 +57,8 @@ bool Cursor::wind_up() {
       abandon(ticket);
     }
   }
-  while (call_.is_open() && has_free_ticket()) end_call(CallEnd::kFailed);
+  while (call_.is_open()) end_call(CallEnd::kFailed);
+  std::ignore = has_free_ticket();
   return (is_quiet() && std::ranges::none_of(tickets_, &Ticket::is_submitted)) || is_lost;
 }
 
@@ -209,6 +210,7 @@ bool Cursor::has_free_ticket() {
     abandoned_tickets_ &= ~(std::uint64_t{1} << ticket);
     free_tickets_ |= std::uint64_t{1} << ticket;
   }
+  if (owes_end_ && free_tickets_ != 0) send_owed_end();
   return free_tickets_ != 0;
 }
 

@@ -221,6 +221,7 @@ class Cursor {
   // The first of so many in a row, or kSlots.
   [[nodiscard]] std::uint32_t free_slots(std::uint32_t count) const;
   ff_ticket start_end_of_call();
+  void send_owed_end();
   // It is free again once no agent may write to its block.
   Ticket release(ff_ticket ticket);
   void submit(ff_ticket ticket);
@@ -285,6 +286,7 @@ class Cursor {
   Nanos call_deadline_ = kNever;
   Nanos fence_ = kNever;
   std::uint32_t stream_ = 0;
+  bool owes_end_ = false;  // Of a call. It gets the first ticket that is free.
   bool is_gathering_ = false;
   bool has_permit_ = false;
   std::size_t missed_parts_ = 0;

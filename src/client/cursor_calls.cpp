@@ -17,20 +17,25 @@ ff_ticket Cursor::start_end_of_call() {
   return ticket;
 }
 
+void Cursor::send_owed_end() try {
+  owes_end_ = false;
+  abandon(start_end_of_call());
+} catch (const std::exception&) {
+  owes_end_ = true;
+}
+
 void Cursor::end_call(CallEnd how) {
   if (!call_.end()) return;
   const absl::Cleanup forget = [&] { call_.forget(); };
   bool is_in_doubt = false;
   if (call_.owes_an_end(how == CallEnd::kFailed)) {
     try {
-      if (how == CallEnd::kStep) {
-        wait(start_end_of_call());
-      } else if (has_free_ticket()) {
-        abandon(start_end_of_call());
-      }
+      if (how == CallEnd::kStep) wait(start_end_of_call());
     } catch (const std::exception&) {
-      is_in_doubt = how == CallEnd::kStep;  // The agent ends any other with the thread's next.
+      is_in_doubt = true;
     }
+    owes_end_ = owes_end_ || how != CallEnd::kStep || is_in_doubt;
+    std::ignore = has_free_ticket();
   }
   if (how != CallEnd::kFailed && call_.is_undone()) {
     fail(FF_WRITE_UNKNOWN, "the cluster was restored from a backup during the call");

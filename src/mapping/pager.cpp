@@ -4,6 +4,8 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <climits>
+
 #include "base/clock.h"
 #include "client/c_api.h"
 #include "mapping/readable.h"
@@ -262,18 +264,24 @@ void Pager::keep_to_budget(Nanos now) {
   }
 }
 
-// The oldest ends first, so that no parent outlives its children and ends as if all were well. One
+// Ancestors end first, so that no parent outlives its children and ends as if all were well. One
 // that doesn't end in time, as when it is stopped, is killed before the next is told.
 void Pager::give_up() {
   constexpr Nanos kPatienceNs = 2 * kSecond;
   has_given_up_ = true;
   const Nanos deadline = clock_now() + kPatienceNs;
+  std::multimap<int, const Link*> in_order;
   for (const auto& [id, link] : links_) {
+    if (link.socket.get() < 0) continue;
+    in_order.emplace(link.space ? link.space->folder().count_ancestors() : INT_MAX, &link);
+  }
+  for (const auto& [ancestors, each] : in_order) {
+    const Link& link = *each;
     send_note(link.socket, {.kind = Note::Kind::kFatal});
     pollfd hang_up{.fd = link.socket.get()};
     const Nanos left_ns = std::max<Nanos>(deadline - clock_now(), 0);
     const bool has_ended = ::poll(&hang_up, 1, static_cast<int>(left_ns / kMillisecond)) > 0;
-    const bool may_be_parent = link.socket.get() >= 0 && id != links_.rbegin()->first;
+    const bool may_be_parent = ancestors < in_order.rbegin()->first;
     if (!has_ended && may_be_parent && link.space) link.space->folder().kill();
   }
   halt_workers();

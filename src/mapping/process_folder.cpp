@@ -51,6 +51,14 @@ const std::string& ProcessFolder::thread(std::uint32_t own_id) const {
   return found_;
 }
 
+int ProcessFolder::count_ancestors() const {
+  int count = 0;
+  for (std::string id = process_; !id.empty(); ++count) {
+    id = last_value(fmt::format("/proc/{}/status", id), "PPid:");
+  }
+  return count;
+}
+
 void ProcessFolder::kill() const {
   const FileDescriptor folder(::open(("/proc/" + process_).c_str(), O_RDONLY | O_CLOEXEC));
   ::syscall(SYS_pidfd_send_signal, folder.get(), SIGKILL, nullptr, 0);

@@ -17,6 +17,7 @@ class ProcessFolder {
   [[nodiscard]] std::size_t count_threads() const;
   // The path below /proc of the thread that knows itself by this id.
   [[nodiscard]] const std::string& thread(std::uint32_t own_id) const;
+  [[nodiscard]] int count_ancestors() const;
   void kill() const;
 
  private:

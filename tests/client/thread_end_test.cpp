@@ -46,6 +46,15 @@ class ThreadEndTest : public ClusterTest {
     return std::ranges::count_if(attachment_of(job).rings().owners,
                                  [](const auto& owner) { return owner != 0; });
   }
+  void expect_snapshot() {
+    const auto other = attach(1);
+    const auto same = other.open("data");
+    ff_region* const source = same.get();
+    const char* const name = "saved";
+    ff_region* copy = nullptr;
+    EXPECT_EQ(ff_snapshot(&source, &name, 1, nullptr, &copy), FF_OK) << ff_last_error();
+    ff_close(copy);
+  }
   void signal_agent(int signal) { cluster.signal(Role::kAgent, 0, signal); }
 
   fairfetch::Job job =
@@ -173,13 +182,23 @@ TEST_F(ThreadEndTest, AWorkerThatDetachesWithinAStepHoldsUpNoSnapshot) {
                 write(region, 1, 1);
                 ff_detach(job.get());
               }).passes());
-  const auto other = attach(1);
-  const auto same = other.open("data");
-  ff_region* const source = same.get();
-  const char* const name = "saved";
-  ff_region* copy = nullptr;
-  EXPECT_EQ(ff_snapshot(&source, &name, 1, nullptr, &copy), FF_OK) << ff_last_error();
-  ff_close(copy);
+  expect_snapshot();
+}
+
+TIMED_TEST_F(ThreadEndTest, ACallThatHadNoTicketForItsEndHoldsUpNoSnapshot) {
+  const auto hasty = attach(0, {.cache_blocks = 16, .timeout_ms = 200});
+  const auto same = hasty.open("data");
+  const auto write_batch = [&] {
+    const std::array<std::uint64_t, 4> blocks{1, 2, 3, 4};
+    const std::vector<std::byte> data(blocks.size() * kBlockBytes);
+    return ff_write_batch(same.get(), blocks.data(), blocks.size(), data.data()) == FF_OK;
+  };
+  ASSERT_TRUE(wait_until(kPatience, write_batch));
+  signal_agent(SIGSTOP);
+  for (std::uint32_t call = 0; call <= kTickets / 5 + 1; ++call) EXPECT_FALSE(write_batch());
+  signal_agent(SIGCONT);
+  ASSERT_TRUE(wait_until(kPatience, write_batch));
+  expect_snapshot();
 }
 
 TIMED_TEST_F(ThreadEndTest, ASealWaitsForTheWriteOfAnEndedThread) {

@@ -100,6 +100,20 @@ def test_a_batch_that_fails_costs_only_itself(options):
     assert seen + [4, *map(int, batches)] == IDS.tolist()
 
 
+def test_a_pass_that_was_interrupted_never_says_that_it_is_over():
+    class Interrupted(Recorder):
+        def hint(self, ids):
+            if 6 in ids:
+                raise KeyboardInterrupt
+
+    for source in IDS.view(6, 2), data.DataLoader(IDS, 2), data.DataLoader(IDS, 2, num_workers=1):
+        batches = iter(fairfetch.Lookahead(source, Interrupted()))
+        with pytest.raises(KeyboardInterrupt):
+            list(batches)
+        with pytest.raises(RuntimeError, match="ended by KeyboardInterrupt"):
+            next(batches)
+
+
 class Noisy(data.TensorDataset):
     def __getitem__(self, index):
         return (self.tensors[0][index] + torch.rand(()),)

@@ -1,5 +1,6 @@
 """A path means one region to all of fsspec's calls."""
 
+import contextlib
 import fsspec
 import pyarrow.parquet
 import pytest
@@ -113,10 +114,28 @@ def test_a_folder_of_another_tenant_is_not_taken_for_ones_own():
     assert files.find("lender/sales") == []
 
 
-def test_a_pattern_finds_nothing_once_its_folder_of_the_tenants_name_has_gone():
-    (files := tenant("tidy")).pipe({"kept": b"", "/tidy/part": b""})
-    files.rm(files.glob("tidy/*"))
-    assert files.glob("tidy/*") == []
+@pytest.mark.parametrize("empty", [
+    lambda files, pattern: files.rm(files.glob(pattern)),
+    lambda files, pattern: [files.rm_file(name) for name in files.glob(pattern)],
+    lambda files, pattern: [files.mv(name, "bin/") for name in files.glob(pattern)],
+    lambda files, pattern: files.mv(pattern, "/bin/", recursive=True),
+])
+def test_a_pattern_finds_nothing_once_its_folder_of_the_tenants_name_has_gone(empty, tmp_path):
+    (files := tenant(name := tmp_path.name)).pipe({"a": b"kept", f"/{name}/part": b""})
+    empty(files, f"{name}/*")
+    assert files.glob(f"{name}/*") == []
+    with contextlib.suppress(FileNotFoundError):
+        empty(fsspec.filesystem("fairfetch", job=files.job), f"{name}/*")
+    assert files.cat("/a") == b"kept"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the name is then the tenant's")
+def test_emptying_a_folder_below_the_tenants_name_twice_removes_nothing_else():
+    (files := tenant("tidy")).pipe({"logs/kept": b"", "/tidy/logs/part": b""})
+    for _ in range(2):
+        with contextlib.suppress(FileNotFoundError):
+            files.rm("tidy/logs/*")
+    assert files.find("") == ["logs/kept"]
 
 
 def test_emptying_a_folder_of_the_tenants_name_twice_removes_nothing_else():

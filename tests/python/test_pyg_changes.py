@@ -203,7 +203,7 @@ def test_a_graph_store_loads_as_release_0_3_0_pickled_it(is_copied):
     graph = by_destination(np.array([0, 2, 2, 2]), np.array([1, 2]), np.array([0.0, 1.0]))
     edges = edges_of(torch.tensor([[2], [0]]), "coo") if is_copied else GraphStore({None: graph})
     edges._relations[None] = edges._relation(None)._replace(originals=(3, 3))  # It was the size.
-    del edges._summaries
+    del edges._summaries, edges._checks_directions, edges._relations[None].graph.by_destination
     loaded = pickle.loads(pickle.dumps(edges))
     assert nodes_of(NeighborLoader(FeatureStore(), loaded, [2], [0])) == [0, 2]
 

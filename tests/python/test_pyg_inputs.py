@@ -66,6 +66,8 @@ def test_seeds_links_and_labels_are_no_writable_tables(job):
     ]:
         with pytest.raises(TypeError, match="can't be a writable table"):
             make(zeros(), graph, [1], *inputs)
+    with pytest.raises(TypeError, match="one writable table"):
+        GraphStore().put_edge_index(links, None, "coo")
 
 
 @pytest.mark.parametrize("options", [{}, PERSISTENT])
@@ -198,12 +200,41 @@ def test_a_sampler_of_the_programs_own_runs_in_the_loops_thread_and_turn(job):
     assert seen == [0, 1, 2, 3]
 
 
-def test_no_thread_draws_from_a_generator_that_the_loop_may_share(job):
+@pytest.mark.parametrize("count", [12, 200])
+def test_a_sampler_keeps_its_order_and_no_thread_draws_from_its_generator(job, count):
+    def sampler():
+        return data.RandomSampler(range(40), True, count, torch.Generator().manual_seed(1))
+
+    def seen(make):
+        batches = iter(make(sampler=(own := sampler())))
+        return [(int(each), own.generator.get_state().sum()) for each in batches]
+
+    def ours(**options):
+        nodes = NeighborLoader(zeros(40), built(job, RING), [0], **options)
+        return (each.n_id for each in nodes)
+
+    assert seen(ours) == seen(lambda **options: data.DataLoader(range(40), **options))
+
+
+def test_a_shuffled_pass_draws_its_whole_order_for_its_first_batch(job):
     shared = torch.Generator()
-    sampler = data.RandomSampler(NODES, True, 200, shared)
-    batches = iter(NeighborLoader(zeros(), built(job, RING), [0], sampler=sampler))
+    batches = iter(NeighborLoader(zeros(), built(job, RING), [0], shuffle=True, generator=shared))
+    next(batches)
     state = shared.get_state()
-    assert len(list(batches)) == 200 and torch.equal(shared.get_state(), state)
+    assert len(list(batches)) == 11 and torch.equal(shared.get_state(), state)
+
+
+def test_rows_that_are_put_into_a_frame_are_kept():
+    store = FeatureStore({"x": pd.DataFrame({"count": [1, 2], "part": [0.5, 0.5]}, [1, 0])})
+    store.put_tensor(np.array([[7, 0.25]]), None, "x", np.array([0]))
+    assert store.get_tensor(None, "x", None).tolist() == [[7, 0.25], [2, 0.5]]
+
+
+def test_a_stored_graph_that_release_0_8_0_pickled_can_be_walked(job):
+    graph = built(job, np.hstack([RING, RING[::-1]]))
+    graph._is_undirected = True
+    del graph.by_destination
+    assert pickle.loads(pickle.dumps(graph)).walk([0], 1)[0, 1] in (1, 11)
 
 
 def test_nodes_may_be_appended_during_a_pass(job):

@@ -200,8 +200,12 @@ def test_a_full_cluster_ends_every_process() -> None:
 
 
 @pytest.mark.timed
-def test_a_stopped_parent_does_not_outlive_its_ended_workers() -> None:
+@pytest.mark.parametrize("execs", [False, True])
+def test_a_stopped_parent_does_not_outlive_its_ended_workers(execs: bool) -> None:
     script = '"$0" greedy_workers & kill -STOP $$; wait'
+    if execs:  # The parent then joins the pager after its child.
+        hoard = "import time; time.sleep(3); bytearray(b'x') * (1 << 30)"
+        script = f"""/usr/bin/python3 -c "{hoard}" & sleep 1; exec sh -c 'kill -STOP $$'"""
     with local_cluster("--capacity", "256M"):
         with subprocess.Popen([*map(str, RUN), "--", "sh", "-c", script, FAR_PROGRAM]) as parent:
             try:

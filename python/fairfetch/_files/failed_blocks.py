@@ -64,29 +64,39 @@ def _failed_exit(calls: Iterable[FrameType]) -> Optional[list[FrameType]]:
     return None
 
 
+class _Trial:
+    """Notes of each of its exits whether it looks like a failed block's."""
+
+    def __init__(self) -> None:
+        self.seen: list[bool] = []
+
+    def __enter__(self) -> None:
+        pass
+
+    async def __aenter__(self) -> None:
+        pass
+
+    def __exit__(self, *_: object, is_awaited: bool = False) -> bool:
+        block = sys._getframe(1 + is_awaited)
+        self.seen.append(_failed_exit([block]) is not None)
+        return True
+
+    async def __aexit__(self, *_: object) -> bool:
+        return self.__exit__(is_awaited=True)
+
+    async def run(self) -> None:
+        for divisor in 0, 1:
+            with self:
+                1 // divisor
+            async with self:
+                1 // divisor
+
+
 @functools.cache
 def require_known_python() -> None:
     """Tries both kinds of block, so that a Python whose exits look different loses no file."""
-    def note(kind: object, *_: object) -> bool:
-        own = itertools.takewhile(lambda frame: frame is not outermost, frames())
-        seen.append(_failed_exit(own) is not None)
-        return True
-
-    async def note_later(kind: object, *_: object) -> bool:
-        return note(kind)
-
-    async def blocks(count: int) -> None:
-        with contextlib.ExitStack() as plain:
-            plain.push(note)
-            1 // count
-        async with contextlib.AsyncExitStack() as awaited:
-            awaited.push_async_exit(note_later)
-            1 // count
-
-    outermost, seen = sys._getframe(), list[bool]()
-    for count in 0, 1:
-        next(blocks(count).__await__(), None)
-    if seen != [True, True, False, False]:
+    next((trial := _Trial()).run().__await__(), None)
+    if trial.seen != [True, True, False, False]:
         raise OSError(
             errno.ENOTSUP,
             "under this Python a `with` block that fails can't be told from one that succeeds, so "

@@ -12,6 +12,7 @@ import warnings
 import weakref
 from typing import IO, Any, Callable, Optional, cast
 
+from fsspec import AbstractFileSystem
 from fsspec.compression import compr
 from fsspec.transaction import Transaction
 
@@ -32,9 +33,13 @@ _ARROWS_FINALIZER = b"_ZN5arrow2io8internal19CloseFromDestructor"
 
 
 def _finalized() -> set[int]:
-    """The ids of the objects whose finalizers this thread is within."""
+    """The ids of the objects whose finalizers this thread is within.
+
+    A filesystem's doesn't count, since fsspec has no other way to finish an archive such as zip://.
+    """
     finalizers = (frame for frame in frames() if frame.f_code.co_name == "__del__")
-    return {id(next(iter(frame.f_locals.values()), None)) for frame in finalizers}
+    owners = (next(iter(frame.f_locals.values()), None) for frame in finalizers)
+    return {id(each) for each in owners if not isinstance(each, AbstractFileSystem)}
 
 
 class _Closing:

@@ -8,6 +8,8 @@ import numpy as np
 import torch
 from torch.utils import data
 
+from fairfetch._lookahead.passes import Unbroken
+
 Indices = Sequence[int]
 
 # Only as a pass begins do these read what they were given, or draw from the global generator.
@@ -40,24 +42,20 @@ def _samples_as(batches: Any, *kinds: Any) -> bool:
     return is_batcher and any(type(batches.sampler).__iter__ is kind.__iter__ for kind in kinds)
 
 
-def has_fixed_order(batches: Any) -> bool:
-    """Whether a loop can change this batch sampler's pass only by sharing its generator."""
-    return _samples_as(batches, *_FIXED_SAMPLERS)
+def _generator_of(batches: Any) -> Any:
+    return getattr(batches.sampler, "generator", None)
 
 
-def _with_generator(batches: Any, generator: torch.Generator) -> Any:
-    twin = copy.copy(batches)
-    twin.sampler = copy.copy(batches.sampler)
-    twin.sampler.generator = generator
-    return twin
+def may_run_in_a_thread(loader: Any) -> bool:
+    """Whether nothing that a loop does can change the batches of `drawn_at_once`."""
+    if not _samples_as(batches := loader.batch_sampler, *_FIXED_SAMPLERS):
+        return False
+    return _generator_of(batches) is None or len(batches.sampler) <= len(loader.dataset)
 
 
-def with_own_generator(batches: Any) -> Any:
-    """For one pass of a batch sampler of fixed order, which another thread may then go through."""
-    if (given := getattr(batches.sampler, "generator", None)) is None:
-        return batches
-    seed = int(torch.randint(1 << 62, (), generator=given, device=given.device))
-    return _with_generator(batches, torch.Generator(given.device).manual_seed(seed))
+def drawn_at_once(batches: Any) -> Iterator[Indices]:
+    """One pass, which uses a generator that the loop may share only for its first batch."""
+    yield from batches if _generator_of(batches) is None else list(batches)
 
 
 def is_foreseeable(loader: Any) -> bool:
@@ -76,12 +74,14 @@ def peek(dataset: Any, indices: Indices) -> Any:
 
 def _order(batches: Any, ahead: Callable[[Iterator[Indices]], Iterator[Indices]]) -> Iterator[Any]:
     """Where the loop may share the sampler's generator or change its list, a copy runs ahead."""
-    given = getattr(batches.sampler, "generator", None)
-    if given is None and has_fixed_order(batches):
+    given = _generator_of(batches)
+    if given is None and _samples_as(batches, *_FIXED_SAMPLERS):
         yield from ahead(iter(batches))
         return
     given = given or torch.default_generator
-    twin = _with_generator(batches, torch.Generator(given.device).set_state(given.get_state()))
+    twin = copy.copy(batches)
+    twin.sampler = copy.copy(batches.sampler)
+    twin.sampler.generator = torch.Generator(given.device).set_state(given.get_state())
 
     def guesses() -> Iterator[Indices]:
         with contextlib.suppress(IndexError):  # The list may be long enough again in its turn.
@@ -96,5 +96,5 @@ def _order(batches: Any, ahead: Callable[[Iterator[Indices]], Iterator[Indices]]
 def in_step(loader: Any, ahead: Callable[[Iterator[Indices]], Iterator[Indices]]) -> Iterator[Any]:
     """A pass that makes each batch in its turn. Only the samples' indices go through `ahead`."""
     twin = copy.copy(loader)
-    vars(twin)["batch_sampler"] = _order(loader.batch_sampler, ahead)
+    vars(twin)["batch_sampler"] = Unbroken(_order(loader.batch_sampler, ahead))
     return iter(twin)

@@ -1,7 +1,7 @@
 """A feature store for PyTorch Geometric."""
 
 import contextlib
-from typing import Any, Iterable, Mapping, Optional, Union
+from typing import Any, Iterable, Mapping, Optional, Union, cast
 
 import numpy as np
 import torch
@@ -182,8 +182,10 @@ class FeatureStore(data.FeatureStore):  # type: ignore[misc]
             if not np.array_equal(every[index] if isinstance(index, slice) else index, every):
                 raise KeyError(f"there is no feature {label(_key(attr))}: first put all its rows")
         elif attr.index is not None:
-            rows = _present(self._features[_key(attr)])
-            if isinstance(rows, torch.Tensor):
+            rows = _present(given := self._features[_key(attr)])
+            if has_labels(given):  # Its array may be a copy.
+                cast(Any, given).iloc[_checked(rows, _index(attr))] = as_numpy(tensor)
+            elif isinstance(rows, torch.Tensor):
                 rows.data[_checked(rows, _index(attr))] = torch.as_tensor(tensor).detach().to(rows)
             else:
                 rows[_checked(rows, _index(attr))] = as_numpy(tensor)

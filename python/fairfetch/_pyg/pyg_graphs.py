@@ -39,7 +39,7 @@ def generator() -> np.random.Generator:
 def _require_direction(graph: Graph, may_be_undirected: bool) -> None:
     """Nothing tells columns that were swapped for PyG from ones that weren't, so the user must."""
     may_be_undirected = may_be_undirected and not any(map(is_writable_table, graph._arrays()))
-    if not graph.by_destination and not (may_be_undirected and graph._is_undirected()):
+    if not graph.by_destination and not (may_be_undirected and graph._is_symmetric()):
         raise ValueError(
             "PyG takes a vertex's neighbours for the sources of the edges that lead to it, so it "
             "would get this graph's edges reversed. Build the graph with Graph.from_edge_index. If "
@@ -234,6 +234,8 @@ class GraphStore(data.GraphStore):  # type: ignore[misc]
 
     def _put_edge_index(self, edge_index: Any, attr: data.EdgeAttr) -> bool:
         require_places(edge_index, "edges")
+        if is_writable_table(edge_index):  # Its rows would be copies.
+            raise TypeError("edges can't be the rows of one writable table: give two tables")
         row, col = edge_index
         for ids in row, col:
             require_places(ids, "edges")
