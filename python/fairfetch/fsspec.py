@@ -147,8 +147,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharingJobs):  # type: ignore[mi
 
     Writing. A file that is opened with "wb" or "xb" gathers in $TMPDIR, and appears, sealed, when
     it is closed. It doesn't if a write to it fails, if it or its writer is dropped without a
-    `close`, or if it is closed by the end of any `with` block that has raised, even if that hands the
-    `close` to another thread or task. That `close` raises the block's exception again, so one
+    `close`, or if it is closed by the end of any `with` block that has raised, even if that hands
+    the `close` to another thread or task. That `close` raises the block's exception again, so one
     that returns has kept its file. sys.exit and a generator's `close` raise too, so close a
     finished file before them.
 

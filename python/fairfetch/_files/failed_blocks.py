@@ -76,13 +76,15 @@ class _Trial:
     async def __aenter__(self) -> None:
         pass
 
-    def __exit__(self, *_: object, is_awaited: bool = False) -> bool:
-        block = sys._getframe(1 + is_awaited)
+    def _note(self, block: FrameType) -> bool:
         self.seen.append(_failed_exit([block]) is not None)
         return True
 
+    def __exit__(self, *_: object) -> bool:
+        return self._note(sys._getframe(1))
+
     async def __aexit__(self, *_: object) -> bool:
-        return self.__exit__(is_awaited=True)
+        return self._note(sys._getframe(1))
 
     async def run(self) -> None:
         for divisor in 0, 1:
