@@ -10,8 +10,8 @@
 
 **Test.** `test_a_log_is_not_dropped_for_a_copy_that_lacks_its_lines`, in tests/python/test_mount_open_files.py.
 
-**Missed at first.** `truncate -s 0`, which opens the file and cuts it through that descriptor. Independent testing of the fix found it.
+**Missed at first.** `truncate -s 0`, which opens the file and cuts it through that descriptor. Independent testing of the fix found it, and `gzip` of a log that is being rewritten from its start.
 
 **Cost.** `rm` of a log that is open and has been read can fail once.
 
-**Left.** The mount knows nothing of other nodes' readers. And while a program is rewriting a file from its start, a copy has the version before, and removing the file drops the new bytes.
+**Left.** The mount knows nothing of other nodes' readers. And while a program is rewriting a file from its start, a copy has the version before, and emptying the file drops the new bytes.

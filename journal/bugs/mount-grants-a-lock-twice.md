@@ -10,7 +10,7 @@
 
 **Test.** tests/python/test_mount_cluster_locks.py, and in tests/python/test_frameworks_mounted_parquet.py `test_a_locks_holder_splices_and_maps_no_page_of_an_old_version` and `test_the_kernel_loses_the_pages_of_a_file_that_may_not_be_read`.
 
-**Missed at first.** An unlocking left a claim that another of the mount's threads was just looking at, so another node's lock that didn't wait could fail. One run under ThreadSanitizer showed it. Independent testing of the fix found that the next holder missed what the last had written through another descriptor. The end of an exclusive lock now publishes its process's changes and all additions: `test_the_next_holder_gets_what_was_written_through_another_handle`.
+**Missed at first.** An unlocking left a claim that another of the mount's threads was just looking at, so another node's lock that didn't wait could fail. One run under ThreadSanitizer showed it. Independent testing of the fix found that the next holder missed what the last had written through another descriptor. The end of an exclusive lock now publishes its process's changes and all additions: `test_the_next_holder_gets_what_was_written_through_another_handle`. It also found that weakening a lock published nothing, that a new file's claim stayed on its first path, and that Python's `filelock` got `ESTALE`, since emptying an empty file made a new version. The three tests after the expected failure in that file show these.
 
 **Cost.** Locks need a controller, and take commits. A locked file's mapped pages are fetched again.
 

@@ -9,6 +9,7 @@
 #include "client/state_names.h"
 #include "controller/names.h"
 #include "files/listing.h"
+#include "files/locks_folder.h"
 #include "files/progress_bar.h"
 #include "files/states.h"
 #include "files/whole_regions.h"
@@ -234,6 +235,7 @@ void get_batch(const fairfetch::Job& job, Items items, ProgressBar& progress) {
 // that an earlier table of that name has left.
 std::vector<Entry> entries_to_get(const fairfetch::Job& job, const std::string& prefix) {
   std::vector<Entry> entries = list_names(job, prefix, Listed::kAllBelow);
+  std::erase_if(entries, [](const Entry& entry) { return entry.path.starts_with(kLocksFolder); });
   const auto states = list_names(job, std::string(kStateFolder), Listed::kAllBelow);
   std::set<std::string> state_names;
   std::set<std::string> state_files;

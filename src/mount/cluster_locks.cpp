@@ -215,9 +215,9 @@ void ClusterLocks::follow_new_files(bool asks_catalog) try {
     if (claim->is_held && claim->of_new_file) of_new_files.emplace_back(claim, *claim->of_new_file);
   }
   lock.unlock();
-  for (const auto& [known, wanted] : of_new_files) {
+  for (auto& [known, wanted] : of_new_files) {
+    if (std::string path = wanted.later_path(); !path.empty()) wanted.path = std::move(path);
     const std::uint64_t id = asks_catalog ? present_id(wanted) : wanted.file_id();
-    if (id == 0) continue;
     const Key key{folder_of_claims(wanted, id), wanted.is_exclusive};
     // An unlocking must not find the claim in use here, and leave it.
     const std::scoped_lock not_given_back(giving_back_);

@@ -19,18 +19,18 @@
 
 #include "base/types.h"
 #include "files/listing.h"
+#include "files/locks_folder.h"
 #include "mount/patience.h"
 #include "protocol/region.h"
 
 namespace ff::mount {
 
-inline constexpr std::string_view kLocksFolder = ".fairfetch-locks/";
-
 // A lock, as far as other mounts go.
 struct WantedClaim {
   std::string path;
-  std::function<std::uint64_t()> file_id;  // 0 while it has none. It never waits.
-  bool is_flock = false;                   // The two kinds ignore each other.
+  std::function<std::uint64_t()> file_id;   // 0 while it has none. It never waits.
+  std::function<std::string()> later_path;  // Of a file that may have none. It never waits.
+  bool is_flock = false;                    // The two kinds ignore each other.
   bool is_exclusive = false;
 };
 
@@ -58,7 +58,7 @@ class ClusterLocks {
   std::optional<bool> find_obstacle(const WantedClaim& wanted, const Check& check);
   // Whether another mount has taken this one for dead.
   bool is_lost(const Claim& claim);
-  // Extends the claims of new files to the ids that they have got. It never throws.
+  // Extends the claims of new files to the ids or paths that they have got. It never throws.
   void follow_new_files(bool asks_catalog = false);
   // Removes the claims that nobody uses. In an outage it leaves them for later, and never throws.
   void give_back();

@@ -287,7 +287,7 @@ bool Draft::set_time_of_changes(std::uint64_t version_id, Nanos modified_at) {
 }
 
 std::string Draft::path() {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(users_mutex_);
   return path_;
 }
 
@@ -332,6 +332,8 @@ std::size_t Draft::write(const Author& author, std::optional<std::uint64_t> offs
 void Draft::resize(const Author& author, std::uint64_t size_bytes) {
   const std::scoped_lock lock(mutex_);
   refuse_if_outdated();
+  // Each holder of a lock file may empty it, and a new version would outdate the others' openings.
+  if (state_ == State::kPublished && size_bytes == 0 && size_bytes_ == 0) return;
   resize_locked(author, size_bytes);
 }
 
@@ -553,7 +555,9 @@ void Draft::move(const std::vector<Move>& moves, const std::function<void()>& ch
 }
 
 void Draft::take_path(std::string path) {
+  std::unique_lock users(users_mutex_);
   path_ = std::move(path);
+  users.unlock();
   if (!path_.empty()) return;
   is_unlinked_ = true;
   room_ = {};

@@ -99,9 +99,15 @@ class Draft {
   bool is_open_to_read_and_write();
   bool has_writer();
   // A reader has opened its name's latest version, and so misses any changes that it has now.
-  void note_reader() { has_hidden_changes_ = state_ == State::kChanged && has_only_additions(); }
-  // Whether the last reader has missed bytes that were added at its end. It says so only once.
-  bool take_hidden_changes() { return has_hidden_changes_.exchange(false); }
+  void note_reader() {
+    has_hidden_changes_ = state_ == State::kChanged;
+    hides_only_additions_ = has_only_additions();
+  }
+  // Whether the last reader has missed additions at its end, or else with `counts_rewrites` any
+  // change. It says so only once.
+  bool take_hidden_changes(bool counts_rewrites) {
+    return (counts_rewrites || hides_only_additions_) && has_hidden_changes_.exchange(false);
+  }
   // A lookup has led to it, perhaps a reader's.
   void note_follower() { has_followers_ = true; }
   [[nodiscard]] bool has_followers() const { return has_followers_; }
@@ -217,6 +223,7 @@ class Draft {
   std::atomic<std::uint64_t> claim_id_ = 0;
   std::atomic<bool> has_followers_ = false;
   std::atomic<bool> has_hidden_changes_ = false;
+  std::atomic<bool> hides_only_additions_ = false;
   // Its bytes can be published under this name only while the base is there.
   std::atomic<bool> needs_base_ = false;
   std::atomic<Nanos> modified_at_ = kNever;  // As a program has set it, if any has.
@@ -224,8 +231,8 @@ class Draft {
   std::atomic<bool> is_emptied_ = false;  // Since the last publication.
 
   PatientMutex mutex_;
-  std::string path_;
-  Version version_;  // The base, or the last publication. It has the bytes while there is no file.
+  std::string path_;  // A change takes both mutexes.
+  Version version_;   // The base, or the last publication. It has the bytes while there is no file.
   FileDescriptor file_;
   WrittenPages written_;  // Since the last publication.
   Room room_;

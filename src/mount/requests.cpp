@@ -578,6 +578,10 @@ std::optional<WantedClaim> wanted_claim(fuse_req_t request, InodeNumber inode, c
       const auto draft = known.lock();
       return draft ? draft->file_id() : 0;
     };
+    wanted.later_path = [known = std::weak_ptr(file.draft)] {
+      const auto draft = known.lock();
+      return draft ? draft->path() : "";
+    };
   } else {
     wanted.path = tree(request).last_path_of(inode);
     wanted.file_id = [id = file.version->file_id()] { return id; };
@@ -613,6 +617,9 @@ void set_lock(fuse_req_t request, InodeNumber inode, const OpenFile& file, Lock 
     fuse_reply_err(request, 0);
     return;
   }
+  if (lock.type == F_RDLCK)
+    publish_under(served(request), file,
+                  [&](const Lock& held) { return held.owner == lock.owner; });
   if (is_sealed(file.version)) lock.unread_inode = inode;
   lock.asker = process_of(caller(request));
   lock.claim = claim_for(request, inode, file, lock, waits);

@@ -500,7 +500,7 @@ std::set<InodeNumber> Tree::unlink(InodeNumber parent, const std::string& name, 
   const std::string folder = path_of_folder(parent);
   const std::string path = folder + name;
   const std::uint64_t latest_id = refuse_to_end_open_region(path);
-  refuse_to_drop_unread_bytes(path, caller);
+  refuse_to_drop_unread_bytes(path, caller, /*unlinks=*/true);
   keep_folder(folder);
   const auto excuse = excuse_witnesses(path);
   const std::scoped_lock naming(naming_);

@@ -92,7 +92,8 @@ class Tree {
   // Comes before a process gives up an exclusive lock. It may have written through any handle.
   void publish_for_next_holder(const OpenFile& file, pid_t process);
   // Comes before the file is cut, unlinked or replaced. A caller that is writing it may go on.
-  void refuse_to_drop_unread_bytes(const std::string& path, pid_t caller);
+  // Of two who replace a file the last wins, so only an unlinking spares a rewrite too.
+  void refuse_to_drop_unread_bytes(const std::string& path, pid_t caller, bool unlinks = false);
   void remove_folder(InodeNumber parent, const std::string& name);
   // These two return the inodes that lose their name, and whose facts the kernel may have kept.
   std::set<InodeNumber> unlink(InodeNumber parent, const std::string& name, pid_t caller);

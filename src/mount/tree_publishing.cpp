@@ -80,9 +80,9 @@ void Tree::publish_for_next_holder(const OpenFile& file, pid_t process) {
 
 // A copy of a log lacks the lines that are not yet published, so its maker must not drop them. They
 // are published for the next copy.
-void Tree::refuse_to_drop_unread_bytes(const std::string& path, pid_t caller) {
+void Tree::refuse_to_drop_unread_bytes(const std::string& path, pid_t caller, bool unlinks) {
   const auto draft = draft_of(path);
-  if (!draft || !draft->take_hidden_changes()) return;
+  if (!draft || !draft->take_hidden_changes(unlinks)) return;
   await_releases_of(draft);
   if (!draft->has_writer() || is_writer(caller, draft)) return;
   draft->publish_unless([](Draft::Change change) { return change != Draft::Change::kAddsToEnd; });

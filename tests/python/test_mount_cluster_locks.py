@@ -13,7 +13,7 @@ from pathlib import Path
 
 import fairfetch
 import pytest
-from harness import pause, wait_for
+from harness import FAIRFETCH, output, pause, wait_for
 from mounts import error_of, mounted
 
 AT_ONCE = fcntl.LOCK_EX | fcntl.LOCK_NB
@@ -118,12 +118,43 @@ def test_a_folders_lock_keeps_another_node_out(here, there):
         assert not is_granted(fcntl.flock, second)
 
 
-def test_locks_leave_no_name_behind_and_show_none(here):
+@both_kinds
+def test_weakening_a_lock_publishes_what_was_written_under_it(here, there, lock):
+    (here / "file").write_bytes(b"1")
+    with open(here / "file", "r+b", 0) as file:
+        lock(file, AT_ONCE)
+        file.write(b"2")
+        lock(file, SHARED_AT_ONCE)
+        assert (there / "file").read_bytes() == b"2"
+
+
+def test_emptying_an_empty_lock_file_outdates_no_other_opening(here, there):
+    (here / "lock").touch()
+    with open(here / "lock", "r+b", 0) as first, open(there / "lock", "r+b", 0) as second:
+        for file in first, second:
+            fcntl.flock(file, AT_ONCE)
+            file.truncate(0)
+            fcntl.flock(file, fcntl.LOCK_UN)
+
+
+def test_a_new_files_lock_follows_its_folder(here, there):
+    (here / "staging").mkdir()
+    with open(here / "staging/lock", "ab") as holder:
+        fcntl.flock(holder, AT_ONCE)
+        os.rename(here / "staging", here / "run")
+        with open(there / "run/lock", "ab") as file:
+            assert not is_granted(fcntl.flock, file)
+
+
+def test_locks_leave_no_name_behind_and_show_none(here, tmp_path):
     with fairfetch.Job() as job:
         with open(here / "file", "wb") as file:
             fcntl.flock(file, AT_ONCE)
             assert list(job.entries(".fairfetch-locks/"))
             assert ".fairfetch-locks" not in os.listdir(here.parent)
+            (here / "other").touch()
+            output(FAIRFETCH, "get", "/", tmp_path)
+            assert ".fairfetch-locks" not in os.listdir(tmp_path)
         wait_for(lambda: not list(job.entries(".fairfetch-locks/")))
 
 

@@ -186,3 +186,11 @@ def test_a_log_is_not_dropped_for_a_copy_that_lacks_its_lines(here, removal):
         assert "busy" in attempt(*rotation, cwd=here).stderr
         output(*rotation, cwd=here)
     assert (here / "copy").read_bytes() == b"one\ntwo\n"
+
+
+def test_a_file_that_is_being_rewritten_is_not_removed_for_a_copy_of_the_old_one(here):
+    (here / "log").write_bytes(b"old")
+    with open(here / "log", "wb", 0) as writer:
+        writer.write(b"new")
+        assert "busy" in attempt("sh", "-c", "cp log copy && rm log", cwd=here).stderr
+    assert (here / "log").read_bytes() == b"new"
