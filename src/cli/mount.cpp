@@ -52,7 +52,7 @@ Names and attributes:
   A folder's renaming takes along its tables, optimizer states and revocations, and this mount's
   open files. What another node is creating or appending there is published under the old name.
   A working directory or an open folder gives ENOENT or ESTALE once another node has moved it. So
-  does one that no mkdir has made, once others have removed both its first and its last file.
+  does one that no mkdir has made, once others have removed or replaced its first and last files.
   A sealed file keeps the time that a program gives it, and otherwise has that of its publication.
   An unsealed region's time changes at each lookup, and a folder's after each listing, so that no
   program takes them for unchanged. Times of access are not kept. The free space is $TMPDIR's.

@@ -220,3 +220,13 @@ def test_a_stopped_mount_loses_its_lock_and_then_publishes_nothing_and_a_live_on
             assert not is_granted(fcntl.flock, file)
     assert (there / "file").read_bytes() == b"new"
     assert [path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")] == [b"late"]
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="the quota refuses even an empty region")
+def test_a_tenant_that_is_over_its_quota_can_lock_a_file():
+    credential = output(FAIRFETCH, "tenant", "add", "over").split()[-1]
+    with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
+        (folder / "file").write_bytes(bytes(1 << 20))
+        output(FAIRFETCH, "tenant", "set", "over", "--quota=64K")
+        with open(folder / "file", "rb") as file:
+            fcntl.flock(file, SHARED_AT_ONCE)

@@ -350,3 +350,13 @@ def test_an_implied_folder_stays_while_its_files_come_and_go(here, there):
         for name in "mz":
             os.rename(name, name + "2", src_dir_fd=data, dst_dir_fd=data)
         assert sorted(os.listdir(data)) == ["m2", "z2"]
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="nothing tells it from another folder")
+def test_an_implied_folder_stays_while_another_node_renames_files_over_all_of_its(here, there):
+    fill(here / "data", ["a", "z"])
+    with opened(here / "data") as data:
+        for name in "az":
+            (there / "data/part").write_bytes(b"new")
+            os.rename(there / "data/part", there / "data" / name)
+        assert sorted(os.listdir(data)) == ["a", "z"]
