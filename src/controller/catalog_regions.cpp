@@ -253,6 +253,7 @@ void Catalog::require_places(TenantId owner, std::size_t places) const {
 void Catalog::require_quota(TenantId owner_id, std::uint64_t blocks) const {
   const TenantRecord& owner = tenant(owner_id);
   const Holdings& held = holdings(owner_id);
+  if (blocks == 0) return;  // A tenant that is over its quota still takes locks on the mount.
   if (owner.quota_bytes != 0 && (held.blocks + blocks) * kBlockBytes > owner.quota_bytes) {
     throw OverQuota(fmt::format("{} would take tenant '{}' past its quota: it uses {} of {}",
                                 format_blocks(blocks), owner.name, format_blocks(held.blocks),

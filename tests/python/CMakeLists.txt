@@ -59,6 +59,7 @@ if(FAIRFETCH_SANITIZE)  # Python can't load a sanitized library.
   return()
 endif()
 
+add_subdirectory(open_bugs)
 python_test(local_folders test_local_folders.py -k "not minutes")
 python_test(slow_fill test_local_folders.py -k minutes)
 

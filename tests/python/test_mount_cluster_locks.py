@@ -222,7 +222,6 @@ def test_a_stopped_mount_loses_its_lock_and_then_publishes_nothing_and_a_live_on
     assert [path.read_bytes() for path in tmp_path.glob("fairfetch-unfinished-*")] == [b"late"]
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="the quota refuses even an empty region")
 def test_a_tenant_that_is_over_its_quota_can_lock_a_file():
     credential = output(FAIRFETCH, "tenant", "add", "over").split()[-1]
     with mounted(FAIRFETCH_CREDENTIAL=credential) as (folder, _):
