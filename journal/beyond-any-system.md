@@ -1,4 +1,4 @@
-# Seven cases that no system could serve rightly
+# The cases that no system could serve rightly
 
 **The problem.** Release 0.4.0 listed 34 ways to lose data or get a wrong answer, with no distinction between bugs that had a fix and cases that have none.
 A reader could not tell which to expect mended, and each review tried the same remedies again.
@@ -13,7 +13,7 @@ Calling a case rare, or saying that other systems have it too, is not enough. Th
 | assumption | otherwise |
 |---|---|
 | Each host's `CLOCK_BOOTTIME` runs within 1% of real time. Clocks need not agree, and time namespaces and steps of the wall clock do no harm. | On a virtual machine whose clock stood still while it was frozen, a program can read a stale block for up to one lease. Restart its daemons and programs instead of resuming it. |
-| A restore leaves a witness: the [backup](../docs/operate/repair.md#backups) was of a stopped cluster, and some server that held a copy, and has run since, is neither restored, emptied nor forgotten. | Nothing shows that there were later writes, so the cluster serves the backup. With every host restored, that is how a restore is meant to work. It also happens if half of the servers have stayed paused since the backup, and a controller starts with an empty folder. |
+| A restore leaves a witness: the [backup](../docs/operate/repair.md#backups) was of a stopped cluster, and some server that held a copy, and has run since, is neither restored, emptied nor forgotten. | Nothing shows that there were later writes, so the cluster serves the backup. With every host restored, that is how a restore is meant to work. |
 | No node's file system is rolled back under running programs. | If its agent also gets a new `/dev/shm`, a private region can lose the writes of a worker that has ended. |
 | Servers that still run are not both replaced and forgotten. | If most are cut off with a node, and exact images of their machines are started elsewhere, or they and its agent all are, that node gets stale reads and loses its writes. An exact image of a node whose agent is cut off, paused or stopped passes for its reboot, which frees its programs' private regions and replaced versions. |
 | No exact copy of a stopped cluster is started at the same addresses, on the same etcd. | It passes for the cluster after a move, and takes its records. The original's shards then read as lost, and `status` says how to get them back. |
@@ -55,16 +55,6 @@ No client can tell B from a commit that landed at once and whose answer was lost
 So the history is linearizable, and the error already says that the change may have taken effect.
 
 The proof needs an etcd that takes commits. While it was full, reads went on and voided nothing, which was a bug. A full etcd still takes deletions, so the commit now depends on a key that a reader deletes.
-
-## A backup of a cluster that half of the servers slept through
-
-`RollCallTest.HalfOfTheServersAreTooFewToWitnessThatNoRestoreHappened`. A controller that starts with an empty folder decides, and hears half of the servers.
-
-- G: those that it hears were paused for as long as in B, no controller ran, and the other half have just died. It must replace them, or one dead server would stop all repair.
-  A process can notice its own pause, so G must have one too.
-- B: those that it hears were paused since a backup. The others took writes and were switched off, and etcd was restored.
-
-etcd, its disk and every process that it can hear have the same bytes in both. Waiting for more than half would only move the case to a larger number of paused servers.
 
 ## A node's file system that is rolled back under its programs
 

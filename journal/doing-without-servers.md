@@ -33,7 +33,7 @@ A controller counts no time while it is paused, and the heartbeats that it then 
 ## Drains
 
 A drain brings no copies together while any other server that is neither drained nor forgotten would keep them apart, be it down or full. `--together` needs no place in the map for that, since it is only ever needed when no such server exists.
-If a move's target goes down, the draining server takes the shard back. `status` names a drain that waits, and a path that is broken.
+Until it has ended, its server takes shards that a failure would otherwise bring together, and takes one back if the move's target goes down. `status` names a drain that waits, and a path that is broken.
 
 Shards that share a rack because the others are down count in `shards_in_one_rack`, and are a problem. They don't count as degraded, since programs wait for `balanced` after a rack's loss.
 

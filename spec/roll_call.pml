@@ -22,8 +22,8 @@
  * servers are enough in two cases, which no backup can produce:
  *
  * - They still run as the incarnations that the map names, and one holds a copy. This doesn't count
- *   if the controller's own folder has been put back, since they may have been paused since the
- *   backup.
+ *   if the controller's own folder has been put back or is empty, since they may have been paused
+ *   since the backup.
  * - They are two at least, and their folders show that those incarnations were the last to join
  *   there, and left no save. That is what a loss of power leaves.
  *

@@ -11,7 +11,7 @@
  * 1. The bases and the backup together have every acknowledged write. So the first base has them
  *    all if the map names no other among those, whatever has become of the primary.
  * 2. It also has if each of the others has reported that it has no block of the shard, under a map
- *    in which the shard takes no writes.
+ *    in which the shard takes no writes, or once it has saved and so takes none itself.
  * 3. A server's report counts the blocks that its save has left out and that it has yet to load. It
  *    keeps their room too.
  * 4. A server of the primary's rack or host is named as its backup only once it has reported a map
@@ -29,7 +29,7 @@ bit is_acknowledged, stand_in_has_it, is_omitted;
 byte backup = BASE;
 bit is_at_risk, is_merging, has_base, has_had_a_stand_in;
 /* What the controller has heard from the stand-in. */
-bit reports_nothing = 1, reported_merge, reported_risk;
+bit reports_nothing = 1, reported_merge, reported_risk, saved_nothing;
 bit died_while_sound, has_ended;
 
 #ifdef WITHOUT_TRUSTING_A_LONE_BASE
@@ -67,6 +67,14 @@ end:
   :: d_step { !has_ended && runs[STAND_IN] && is_omitted -> is_omitted = 0 }
   :: d_step { !has_ended && runs[PRIMARY] && runs[STAND_IN] && backup == STAND_IN && !is_merging ->
        is_acknowledged = 1; stand_in_has_it = 1 }
+  /* It stops cleanly, and says what it has saved. Its next process has another incarnation. */
+  :: d_step { !has_ended && runs[STAND_IN] -> runs[STAND_IN] = 0; saved_nothing = !HOLDS }
+  :: d_step { !has_ended && !runs[STAND_IN] && !has_crashed[STAND_IN] ->
+       runs[STAND_IN] = 1; reported_merge = 0;
+#ifndef WITHOUT_NAMING_THE_SAVES_INCARNATION
+       saved_nothing = 0
+#endif
+     }
   :: d_step { !has_ended && runs[STAND_IN] ->
        reports_nothing = !HOLDS; reported_merge = is_merging; reported_risk = is_at_risk }
 
@@ -82,7 +90,7 @@ end:
   /* So has the base. */
   :: d_step { !has_ended && has_base ->
        if
-       :: IS_ALONE || (backup == STAND_IN && is_merging && IS_FINAL && reports_nothing) ->
+       :: IS_ALONE || saved_nothing || (backup == STAND_IN && is_merging && IS_FINAL && reports_nothing) ->
           assert(!is_acknowledged)
        :: else -> assert(has_had_a_stand_in)
        fi;

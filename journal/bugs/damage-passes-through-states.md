@@ -11,7 +11,7 @@ Reads of such a block gave `FF_CORRUPT` after three seconds, though the stopped 
 Calls on a damaged block wait for any server that is down, until it is back or forgotten, and `status` names it. Only one that the controllers took for crashed is still given up after ten suspicions. The disks, and writes that replace the block, don't wait for it.
 
 **What remains.** Rows that are written to a *lost* block still give it fresh inline states, where a separate state reads as lost. Refusing that would leave no way to load such a table again in place.
-Marking the states as lost would need a value that steps, the library and the repair of spare room all know.
+Marking the states as lost would need a value that steps, the library and the repair of spare room all know. `Steps.RowsAloneGiveALostBlockNoFreshStates` is an expected failure.
 
 **Tests.** `Steps.AFreshStateIsZerosThoughTheServersZerosAreDamaged`, `Steps.RowsAloneReplaceNoDamagedBlockThatHasTheirStates` and `SoundCopyWithASpare.IsWaitedForAsLongAsItIsInASave`.
 

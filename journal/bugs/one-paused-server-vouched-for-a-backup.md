@@ -19,3 +19,7 @@ has just restarted. To rule it out, every start of a controller would have to wa
 
 **Why the rest can't be fixed.** Let the controller start with an empty folder, and hear only the paused servers. In one history the other servers have just died, and nothing was restored. In the other they took writes and were switched off, and etcd was restored.
 etcd, the controller's disk and every process that it can hear have the same bytes in both. So it acts alike in both, and must either believe the backup, or never replace a server that died while no controller ran.
+
+**A third attempt, which ends it.** That argument assumed that such a controller must replace the dead server, which nothing promises. So one that starts with an empty folder now waits for every holder too, or for `forget`, unless another controller replaces that server.
+`OldState.AControllerWhoseFolderIsEmptyHearsEveryHolder` shows it, and the expected failure above is a plain test. Counting only servers that noticed a pause would have missed those that were cut off.
+The cost falls on a lone controller that moves because its host has died with a server: that server must be forgotten, as `status` says.

@@ -8,6 +8,7 @@
 
 **Fix.** A listing also drops the files that it lacks, and has one whose size has changed checked again. The disk's thread notes the folder's time of change around each of its own changes, and looks at it at every heartbeat.
 If another program has changed it, the server vouches for no file, to a `sync` or to a server that would delete its own, until it has listed the folder again.
+It first waits for a lease: at once, its new files made `rm -r` of the folder fail.
 
 A listing for each `sync` would cost as much as the server has files. inotify has 128 instances for a user, which a large local cluster would use up.
 

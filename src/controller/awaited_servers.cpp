@@ -27,6 +27,10 @@ void AwaitedServers::amend(const ClusterMap& map, const std::function<bool(Serve
                            News& news, Nanos now) const {
   for (ServerId id = 0; id < static_cast<ServerId>(map.servers.size()); ++id) {
     const ServerEntry& server = map.servers[id];
+    if (const RestartNote& note = waits_[id].saved;
+        note.saved_incarnation == server.incarnation && server.incarnation != 0) {
+      news.saved_shards[id] = note.shards;
+    }
     const bool is_expected = absence_ns_ != 0 && !has_crashed(id) && keeps_its_copies(server);
     if (server.awaited_since != 0) {
       const Wait& wait = waits_[id];

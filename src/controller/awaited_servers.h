@@ -15,7 +15,7 @@ class AwaitedServers {
 
   void on_map(const ClusterMap& map, Nanos now);
   void on_note(const RestartNote& note, Nanos now);
-  // Adds to the news the waits that begin or end.
+  // Adds to the news the waits that begin or end, and what servers have said of their saves.
   void amend(const ClusterMap& map, const std::function<bool(ServerId)>& has_crashed, News& news,
              Nanos now) const;
 

@@ -81,13 +81,8 @@ class Balancer {
   bool awaits_a_farther_server(ServerId to, ServerId from, ServerId keeper) const {
     const Domains& domains = placement_.domains();
     const int closeness = domains.closeness(to, keeper);
-    if (closeness <= domains.closeness(from, keeper)) return false;
-    for (std::size_t id = 0; id < servers_.size(); ++id) {
-      const ServerEntry& server = servers_[id];
-      const bool may_take_it = keeps_its_copies(server) && server.incarnation != 0;
-      if (may_take_it && domains.closeness(id, keeper) < closeness) return true;
-    }
-    return false;
+    return closeness > domains.closeness(from, keeper) &&
+           placement_.has_a_farther_server(keeper, closeness);
   }
 
   // A host that is too small for a copy of everything takes only shards that have room to grow.

@@ -42,7 +42,7 @@ class Step {
     const bool is_same = shard.primary == old.primary && shard.backup == old.backup &&
                          shard.merging == old.merging && shard.reset_epoch == old.reset_epoch &&
                          !is_replaced(shard.primary) && !is_replaced(shard.backup) &&
-                         !news_.given_up.contains(id);
+                         !news_.given_up.contains(id) && !merges_without_a_base(old, shard);
     FF_ASSERT(shard.epoch == (is_same ? old.epoch : next_.epoch));
   }
 

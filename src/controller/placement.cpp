@@ -51,6 +51,15 @@ double Placement::promised_with_one_more(ServerId server) const {
          static_cast<double>(std::max<std::uint64_t>(servers_[server].capacity_blocks, 1));
 }
 
+bool Placement::has_a_farther_server(ServerId keeper, int closeness) const {
+  for (ServerId id = 0; id < static_cast<ServerId>(servers_.size()); ++id) {
+    const ServerEntry& server = servers_[id];
+    const bool is_member = server.incarnation != 0 && !server.forgotten && !server.draining;
+    if (is_member && domains_.closeness(id, keeper) < closeness) return true;
+  }
+  return false;
+}
+
 ServerId Placement::partner_for(ShardId id, GroupId group, ServerId keeper) const {
   ServerId best = kNoServer;
   std::tuple<bool, double, int, double, bool, double, double, double> best_cost;

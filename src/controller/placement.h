@@ -27,6 +27,9 @@ class Placement {
   // shares few shards with `keeper`, so that a dead server's load spreads over its whole group.
   // If the hosts are too small to keep all that is reserved apart, room to grow comes before that.
   [[nodiscard]] ServerId partner_for(ShardId id, GroupId group, ServerId keeper) const;
+  // Whether a server that stays would be farther from `keeper` than that, once it is up and has
+  // room.
+  [[nodiscard]] bool has_a_farther_server(ServerId keeper, int closeness) const;
   [[nodiscard]] const Room& room() const { return room_; }
   Room& room() { return room_; }
 

@@ -18,8 +18,8 @@ namespace ff {
 class RollCall {
  public:
   RollCall() = default;
-  // If the controller's own folder `is_restored`, servers that have run on vouch for no others:
-  // they may have been paused since the backup.
+  // If the controller's own folder `is_restored` or empty, servers that have run on vouch for no
+  // others: they may have been paused or cut off since the backup.
   explicit RollCall(bool is_restored) : is_restored_(is_restored) {}
 
   void heard(const Heartbeat& heartbeat);

@@ -147,11 +147,12 @@ bool were_all_saves_outdated(const ClusterMap& map, const std::vector<ServerRepo
 // Those whose primaries have given up on a damaged block.
 std::ptrdiff_t count_corrupt_shards(const ClusterMap& map,
                                     const std::vector<ServerReport>& reports) {
+  const bool is_waiting_in_vain = have_all_absent_crashed(map, reports);
   std::ptrdiff_t count = 0;
   for (std::size_t server = 0; server < reports.size(); ++server) {
     count += std::ranges::count_if(reports[server].holdings, [&](const Holding& holding) {
-      return holding.is_corrupt && holding.shard < map.shards.size() &&
-             map.shards[holding.shard].primary == server;
+      return holding.is_corrupt && (!holding.is_damaged || is_waiting_in_vain) &&
+             holding.shard < map.shards.size() && map.shards[holding.shard].primary == server;
     });
   }
   return count;

@@ -268,6 +268,8 @@ class ControllerDaemon {
   Json status() {
     std::vector<ServerReport> heard = reports_since(woke_at());
     confirm_crashes(config_, heard);
+    // One that is merely late with its answer is no reason to advise forgetting it.
+    const std::vector<ServerReport> lately_heard = reports();
     const bool reads_etcd = ledger_.read_problem().empty();
     Json status{{"degraded_shards", nullptr}, {"unavailable_shards", nullptr}};
     std::string problem = ledger_.problem();
@@ -283,7 +285,7 @@ class ControllerDaemon {
     const std::string hearing = describe_hearing();
     ledger_.peek([&](const Ledger::State& state) {
       if (!state.map) return;
-      std::string cut = describe_cut(id_, *state.map, heard, reads_etcd);
+      std::string cut = describe_cut(id_, *state.map, lately_heard, reads_etcd);
       if (cut.empty()) cut = hearing;
       advise(cut);
       const Nanos lately = clock_now() - config_.timing.suspect_ns;
@@ -295,7 +297,7 @@ class ControllerDaemon {
       status = describe_cluster(state, heard, !cut.empty());
       for (Json& server : status["servers"])
         server["runs_unheard"] = running.contains(server["id"]);
-      if (cut.empty() && wait.empty()) advise(describe_outage(*state.map, heard));
+      if (cut.empty() && wait.empty()) advise(describe_outage(*state.map, lately_heard));
       problems.insert(problems.end(), status["problems"].begin(), status["problems"].end());
     });
     add_delays(heard, problems);

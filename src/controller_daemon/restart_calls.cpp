@@ -51,7 +51,8 @@ void serve_restarts(AdminServer& admin, const std::function<Situation()>& look,
                         [look](const std::string& rack) { return objection(look(), {}, rack); });
   admin.handle(kUnrestPath, [look](const Json& /*request*/) { return why_not_at_rest(look()); });
   admin.handle(kRestartNotePath, [take_note = std::move(take_note)](const Json& note) {
-    take_note({note.at("server"), note.at("saved_incarnation"), note.at("wait_ns")});
+    take_note(
+        {note.at("server"), note.at("saved_incarnation"), note.at("wait_ns"), note.at("shards")});
     return Json::object();
   });
 }

@@ -25,6 +25,12 @@ template <typename... Args>
   refuse("it does not know that server {} joined in map {}", id, epoch);
 }
 
+// A restore may empty the folder as well as put it back.
+bool may_be_restored(const CopyDetector& detector) {
+  const CopyDetector::Finding folder = detector.check();
+  return folder.is_tripped || folder.is_missing;
+}
+
 // Earlier releases expect a number first.
 struct StoredHead {
   Head head;
@@ -111,7 +117,7 @@ RollbackCheck::RollbackCheck(const ClusterConfig& config, std::size_t controller
       controller_(controller),
       copy_detector_(config.directory, fmt::format("controller-{}", controller)),
       copy_detector_token_(random_id()),
-      roll_call_(copy_detector_.check().is_tripped) {
+      roll_call_(may_be_restored(copy_detector_)) {
   const auto path = config.directory / fmt::format("controller-{}.mark", controller);
   mark_file_ = FileDescriptor(
       check_system(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), path.string()));

@@ -25,7 +25,7 @@ CopyDetector::Finding CopyDetector::check() const {
   std::uint64_t token = 0;
   dev_t device = 0;
   Nanos noted = 0;
-  if (!(std::ifstream(note_) >> token >> device >> noted)) return {};
+  if (!(std::ifstream(note_) >> token >> device >> noted)) return {.is_missing = true};
   struct stat wire {};
   if (stat(wire_.c_str(), &wire) != 0 || changed_at(wire) != noted) return {.is_tripped = true};
   return {.token = wire.st_dev == device ? token : 0};

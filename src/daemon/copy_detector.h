@@ -15,6 +15,7 @@ class CopyDetector {
     bool is_tripped = false;
     // What it was set with. 0 if it is tripped or missing, or its device has another number now.
     std::uint64_t token = 0;
+    bool is_missing = false;
   };
 
   // `daemon` is like "agent-3".

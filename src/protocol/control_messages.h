@@ -113,7 +113,7 @@ struct Holding {
   bool is_short = false;     // It had no room for a block of the shard, and has freed none since.
   bool is_damaged = false;   // It has damaged blocks that another server may yet repair.
   bool awaits_only_absent = false;  // Of those servers, none is up.
-  bool is_corrupt = false;  // It has a damaged block that no other server and no disk could repair.
+  bool is_corrupt = false;  // It has damage that no disk and no server that is up could repair.
 
   FF_FIELDS(shard, blocks, is_short, is_damaged, awaits_only_absent, is_corrupt)
   bool operator==(const Holding&) const = default;

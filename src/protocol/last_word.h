@@ -20,7 +20,17 @@ struct RestartNote {
   // Only in the note that says that its save is on its disk.
   std::uint64_t saved_incarnation = 0;
   Nanos wait_ns = 0;
+  std::vector<ShardId> shards;  // Those of which the save has blocks, or has left some out. Sorted.
 };
+
+// As in RestartNote.
+inline std::vector<ShardId> shards_with_blocks(const std::vector<Holding>& holdings) {
+  std::vector<ShardId> shards;
+  for (const Holding& holding : holdings) {
+    if (holding.blocks != 0) shards.push_back(holding.shard);
+  }
+  return shards;
+}
 
 // Giving a server up copies its blocks about two and a half times, out and back. So one whose save
 // is on its disk is awaited for a few times as long as its link takes to carry them, which leaves a

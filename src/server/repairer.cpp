@@ -248,8 +248,8 @@ void Repairer::add_to(Heartbeat& heartbeat,
     each.awaits_only_absent = each.is_damaged && holds(each.shard) && !is_repairing(each.shard);
     // may_yet_repair has left a block first that is still damaged, or none.
     const auto found = damage_.find(each.shard);
-    each.is_corrupt = !each.is_damaged && holds(each.shard) && found != damage_.end() &&
-                      !found->second.blocks.empty() &&
+    each.is_corrupt = (!each.is_damaged || each.awaits_only_absent) && holds(each.shard) &&
+                      found != damage_.end() && !found->second.blocks.empty() &&
                       !is_on_disk(each.shard, found->second.blocks.begin()->second);
   }
   for (const auto& [shard, epoch] : given_up_) {

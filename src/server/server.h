@@ -77,6 +77,8 @@ class Server final : public Machine, public TaskSource {
   // controller may have admitted any of them.
   [[nodiscard]] std::vector<std::uint64_t> unjoined_incarnations() const;
   [[nodiscard]] const std::vector<Coverage>& coverage() const { return repairer_.coverage(); }
+  // In order, with the blocks that its save has left out.
+  [[nodiscard]] std::vector<Holding> holdings() const;
   void for_each_block(ShardId shard, const std::function<void(const BlockCopy&)>& visit) const;
 
   // It says which blocks a save may leave out, and is told of them when that is loaded.

@@ -25,7 +25,7 @@ void Server::send_heartbeat(Nanos now) {
                       .map_epoch = replica_.maps.epoch(),
                       .used_blocks = replica_.store.size(),
                       .filled = backup_.finished(now),
-                      .holdings = replica_.store.holdings(),
+                      .holdings = holdings(),
                       .last_region = replica_.store.last_region(),
                       .leaseholders = replica_.sessions.leaseholders(now),
                       .mark = mark_,
@@ -46,7 +46,6 @@ void Server::send_heartbeat(Nanos now) {
   heartbeat.deletions = replica_.map().deleted.size();
   heartbeat.disk = archive_->report(now);
   if (!has_joined_ && resumes_ == 0) heartbeat.crashed_after = replica_.options.crashed_after;
-  archive_->add_to(heartbeat.holdings);
   repairer_.add_to(heartbeat, [&](ShardId shard, BlockKey key) {
     return archive_->is_repairing(shard, key, now);
   });

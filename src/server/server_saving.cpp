@@ -1,6 +1,7 @@
 // What a server hands over to be saved when it stops, and how the next process takes that up or
 // gives it back. The files themselves are the business of server_daemon.
 #include "protocol/last_word.h"
+#include "server/disk/archive.h"
 #include "server/server.h"
 
 namespace ff {
@@ -21,6 +22,12 @@ std::vector<std::uint64_t> Server::unjoined_incarnations() const {
   if (has_joined_) return {};
   std::vector<std::uint64_t> all = unjoined_;
   all.push_back(replica_.options.entry.incarnation);
+  return all;
+}
+
+std::vector<Holding> Server::holdings() const {
+  std::vector<Holding> all = replica_.store.holdings();
+  archive_->add_to(all);
   return all;
 }
 

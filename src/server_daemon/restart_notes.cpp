@@ -19,15 +19,18 @@ constexpr Nanos kDiskSlackNs = 60 * kSecond;
 }  // namespace
 
 void send_note(const ClusterConfig& config, const RestartNote& note) {
-  // Controllers that hang must leave time for those that don't.
-  const Nanos timeout_ns =
-      config.timing.absence_ns / (2 * std::max<Nanos>(std::ssize(config.controllers), 1));
+  // Controllers that hang must leave time for those that don't. A note that prolongs no wait must
+  // not hold the stop up for long.
+  const bool prolongs_wait = note.saved_incarnation == 0 || note.wait_ns != 0;
+  const Nanos patience_ns = prolongs_wait ? std::max(config.timing.absence_ns, kSecond) : kSecond;
+  const Nanos timeout_ns = patience_ns / (2 * std::max<Nanos>(std::ssize(config.controllers), 1));
   for (const ControllerConfig& controller : config.controllers) {
     try {
       admin_call(controller.admin, config.secret, kRestartNotePath,
                  {{"server", note.server},
                   {"saved_incarnation", note.saved_incarnation},
-                  {"wait_ns", note.wait_ns}},
+                  {"wait_ns", note.wait_ns},
+                  {"shards", note.shards}},
                  timeout_ns);
     } catch (const std::exception& error) {
       spdlog::debug("{}", error.what());  // They are stopped first when the whole cluster is.

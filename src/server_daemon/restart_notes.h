@@ -1,5 +1,6 @@
 // What a server tells the controllers while it has no links, so that they go on awaiting it. A note
-// that is lost costs only copying.
+// that is lost costs copying, or leaves it unknown that this server took no write in another's
+// place.
 #pragma once
 
 #include <thread>

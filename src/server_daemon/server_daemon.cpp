@@ -96,10 +96,11 @@ class ServerDaemon {
     const std::uint64_t blocks = server_->store().size();
     const std::jthread notes = report_progress(config_, id_, blocks * kBlockBytes);
     std::filesystem::path place = file_.save(*server_);
-    const Nanos wait_ns = saved_wait_ns(blocks, config_.link.gbps);
-    const Nanos absence_ns = config_.timing.absence_ns;
-    if (place == file_.path() && absence_ns != 0 && wait_ns > absence_ns) {
-      send_note(config_, {id_, server_->saved_incarnation(), wait_ns});
+    if (place == file_.path()) {
+      const Nanos wait_ns = saved_wait_ns(blocks, config_.link.gbps);
+      send_note(config_, {id_, server_->saved_incarnation(),
+                          wait_ns > config_.timing.absence_ns ? wait_ns : 0,
+                          shards_with_blocks(server_->holdings())});
     }
     return place;
   }

@@ -307,7 +307,9 @@ TEST_F(DisksTest, ASyncWaitsForWhatHasReplacedItsRegionsMeanwhile) {
 
 TEST_F(DisksTest, AFolderThatIsDeletedUnderItsServerIsFilledAgain) {
   seal("sealed", 9000).sync();
-  fs::remove_all(folder(0));
+  // In one step, since the server writes single files again.
+  fs::rename(folder(0), directory / "deleted");
+  fs::remove_all(directory / "deleted");
   EXPECT_TRUE(wait_until(kPatience, [&] { return exists(folder(0)) && !fs::is_empty(folder(0)); }));
 }
 

@@ -71,7 +71,10 @@ TIMED_TEST_F(Folders, DaemonsAreFoundWithoutTheirLockFiles) {
 TIMED_TEST_F(Folders, TheDaemonsOfADeletedClusterHarmNoLaterOne) {
   LocalCluster strays(options(directory));
   const std::array pids{strays.pid(Role::kAgent, 0), strays.pid(Role::kServer, 0)};
-  fs::remove_all(directory);
+  // In one step, since the daemons renew files of their own.
+  const fs::path deleted = directory.string() + ".deleted";
+  fs::rename(directory, deleted);
+  fs::remove_all(deleted);
   up();
   store("a", 100);
   cluster->stop(Role::kServer, 0);

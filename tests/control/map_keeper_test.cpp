@@ -58,7 +58,7 @@ TEST_F(MapKeeperTest, RevocationsDoNotVoidAProposalAndAChangeOfServersDoes) {
   MapPtr base;
   ledger.update_before_roll_call(
       [&](const Ledger::State& state, Edit& /*edit*/) { base = state.map; });
-  for (const ServerId id : {0, 1}) {
+  for (const ServerId id : {0, 1, 2}) {
     ledger.heard(
         Heartbeat{.server = id, .entry = base->servers[id], .cluster_id = base->cluster_id});
   }

@@ -476,6 +476,21 @@ TEST_F(OldState, AControllerWhoseFolderWasPutBackHearsEveryHolder) {
   EXPECT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 2); }));
 }
 
+TEST_F(OldState, AControllerWhoseFolderIsEmptyHearsEveryHolder) {
+  up();
+  store("a", 100);
+  cluster->stop(Role::kController, 0);
+  cluster->stop(Role::kServer, 2);
+  for (const char* name :
+       {"controller-0.mark", "run/controller-0.tripwire", "run/controller-0.tripwire-note"}) {
+    ASSERT_TRUE(fs::remove(directory / name));
+  }
+  cluster->start(Role::kController, 0);
+  ASSERT_TRUE(has_problem(*cluster, "waiting for server 2 "));
+  cluster->start(Role::kServer, 2);
+  EXPECT_TRUE(succeeds_in_time([&] { cluster->set_weight("default", 2); }));
+}
+
 TEST_F(OldState, ARestoreShowsAProgramNoOldBytesIfItsAgentRanThroughTheBackup) {
   start_program();
   cluster->stop(Role::kController, 0);

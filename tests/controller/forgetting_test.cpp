@@ -4,7 +4,6 @@
 
 #include "controller/maps.h"
 #include "controller/roll_call.h"
-#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -188,10 +187,11 @@ TEST_F(RollCallTest, OneHolderThatRanOnIsNoWitnessByItself) {
 
 // They may have been paused ever since a backup, while servers 0 and 2 took writes.
 TEST_F(RollCallTest, HalfOfTheServersAreTooFewToWitnessThatNoRestoreHappened) {
+  roll_call = RollCall(/*is_restored=*/true);  // The controller's folder is empty.
   hear(1, 101, 7);
   hear(3, 103, 7);
   hear(2, 5002, 7);
-  expect_known_issue([&] { EXPECT_THAT(roll_call.absent(map), ElementsAre(0)); });
+  EXPECT_THAT(roll_call.absent(map), ElementsAre(0));
 }
 
 }  // namespace

@@ -171,6 +171,24 @@ TEST_F(ShardTest, TheSaveOfALoneBaseCountsWhateverHasBecomeOfThePrimary) {
   }
 }
 
+TEST_F(ShardTest, AStandInThatSavedNoBlockTakesNoOtherBaseWithIt) {
+  for (const bool is_merging : {false, true}) {
+    start(3);
+    suspect(0);
+    suspect(2);
+    ASSERT_THAT(shard().bases, ElementsAre(0, 2));
+    is_merging ? lose(1) : suspect(1);
+    const ClusterMap before = map;
+    apply({.joins = {{2, restart(2, false)}}, .saved_shards = {{2, {}}}});
+    EXPECT_THAT(shard().bases, ElementsAre(0));
+    EXPECT_TRUE(shard().solo);
+    EXPECT_GT(shard().epoch, before.shards[0].epoch);
+    map = before;
+    apply({.joins = {{2, restart(2, false)}}, .saved_shards = {{2, {0}}}});
+    EXPECT_THAT(shard().bases, IsEmpty());
+  }
+}
+
 TEST_F(ShardTest, AHostThatDiedUnnoticedIsGivenNoSecondCopy) {
   std::vector<ServerEntry> servers = entries(3);
   for (const ServerId id : {0, 1, 2}) servers[id].host = id < 2 ? "dead" : "saved";
@@ -201,6 +219,12 @@ TEST_F(DrainAmongRacks, IsUndoneIfTheTargetGoesDown) {
   fill();
   EXPECT_EQ(roles(), "0, 1");
   EXPECT_EQ(rebalance(map), map);
+}
+
+TEST_F(DrainAmongRacks, LeavesItsServerToStandInForTheOtherOfItsRack) {
+  map.shards.push_back({.epoch = map.epoch, .primary = 0, .backup = 3});
+  map = repair(repair(map, {.up = {{3, false}}}), {});
+  EXPECT_EQ(map.shards[1].backup, 1);
 }
 
 TEST_F(DrainAmongRacks, WaitsWhileTheTargetHasNoRoom) {

@@ -131,3 +131,14 @@ def test_what_was_never_written_takes_no_room_and_comes_back_as_zeros():
             assert not region.gather([0], 64 * MIB).any()
         job.delete("table")
         wait_for(lambda: not files())
+
+
+def test_files_that_are_removed_under_a_server_are_written_again_at_once():
+    with local_cluster(servers=2), fairfetch.Job(timeout_ms=60_000) as job:
+        job.store("rows", np.ones((1024, 1024), np.float32))
+        job.sync()
+        folder = Path(os.environ["FAIRFETCH_DIR"], "server-0.sealed")
+        files = set(folder.iterdir())
+        for file in files:
+            file.unlink()
+        wait_for(lambda: set(folder.iterdir()) == files)

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "known_issue.h"
 #include "protocol/state_layout.h"
 #include "server/lone_server.h"
 #include "server/payment.h"
@@ -134,6 +135,23 @@ TEST_F(Steps, RowsAloneReplaceNoDamagedBlockThatHasTheirStates) {
   tell(kWriter, rows);
   run_for();
   EXPECT_EQ(bytes_of(kRows)[kRowBytes], std::byte{7});
+}
+
+// See journal/bugs/damage-passes-through-states.md.
+TEST_F(Steps, RowsAloneGiveALostBlockNoFreshStates) {
+  constexpr std::size_t kRowBytes = kBlockBytes / 2;
+  ClusterMap map = lone_map(2);
+  for (ShardConfig& shard : map.shards) shard.lost_below = kRows.region + 1;
+  take_second_map(map);
+  std::vector<std::byte> buffer;
+  Write rows = write_of(99, kRows, 0, std::vector(kRowBytes, std::byte{5}), 1, buffer);
+  rows.shape = {2 * kRowBytes, kRowBytes, kRowBytes};
+  rows.has_inline_states = true;
+  tell(kWriter, rows);
+  run_for();
+  const std::array states{piece_at(0, kRowBytes, 8)};
+  expect_known_issue(
+      [&] { EXPECT_FALSE(read(gather_of(kRows.region, states, session, 2)).has(0)); });
 }
 
 // The new epoch abandons the second step's commit, and nobody tries that step again.

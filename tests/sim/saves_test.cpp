@@ -24,6 +24,10 @@ class SavesTrial {
     if (site_.options.hosts != 0 && one_in(random_, 2)) lose_the_first_host();
     for (auto steps = random_.between(2, 5); steps > 0 && !is_lost_; --steps) take_a_step();
     while (!is_lost_ && start_one()) settle();
+    if (is_lost_) return;
+    for (const RegionInfo& region : regions_) {
+      DiskSite::require(site_.read(region) == DiskSite::Statuses{FF_OK}, "a region can't be read");
+    }
   }
 
  private:
@@ -61,7 +65,7 @@ class SavesTrial {
         one_in(random_, 4)) {
       return;
     }
-    written_.insert(site_.store(kExtentBlocks).id);
+    written_.insert(regions_.emplace_back(site_.store(kExtentBlocks)).id);
     site_.sync(kSecond);
   }
 
@@ -69,7 +73,10 @@ class SavesTrial {
     ServerHost& server = site_.servers[id];
     server.server()->announce_saving(true, server.host().clock());
     site_.wait(10 * kMillisecond);
+    const RestartNote note{id, server.server()->saved_incarnation(), 0,
+                           shards_with_blocks(server.server()->holdings())};
     site_.stop_cleanly(id);
+    if (one_in(random_, 2)) site_.control.tell(0, note);
     const SavedData& data = site_.saves[id];
     Save save{id, data.incarnation};
     for (const SavedData::Block& block : data.blocks) save.regions.insert(block.copy.key.region);
@@ -141,6 +148,7 @@ class SavesTrial {
   Random random_;
   DiskSite site_;
   std::vector<Save> saves_;
+  std::vector<RegionInfo> regions_;
   std::set<RegionId> written_;
   bool is_lost_ = false;
 };

@@ -140,7 +140,11 @@ void OwnDisk::change(std::vector<DiskStep> steps, Nanos now,
   const auto conclude = [this, then = std::move(then)](DiskResult& result, Nanos later) {
     is_changing_ = false;
     next_look_ = later + replica_.options.timing.heartbeat_ns;
-    if (result.was_disturbed && is_listed_) is_disturbed_ = true;
+    if (result.was_disturbed && is_listed_) {
+      is_disturbed_ = true;
+      // The other program may be removing the whole folder, which a new file would prevent.
+      next_change_ = later + replica_.options.timing.lease_ns;
+    }
     then(result, later);
     if (result.folder == folder_ || !is_listed_) return;
     is_listed_ = false;
