@@ -5,8 +5,8 @@
  * only new processes use the region, which have no map to show. The agent then never goes back to
  * memory that it has had before. A restore may roll back the node's file system too.
  *
- * Checked: the program never reads old bytes, and keeps its region if there was no restore and the
- * agent's shared memory has stayed.
+ * Checked: the program never reads old bytes. It keeps its region if there was no full stop, or if
+ * there was no restore and the agent's shared memory has stayed.
  * Each WITHOUT_ macro takes out one of the rules below, and the check must then fail.
  *
  * A restore takes back etcd and every disk, but must not silently take back what a running program
@@ -136,6 +136,6 @@ end:
        is_attached = true; show_map() }
   :: d_step { is_up && is_attached && has_map && !store.is_deleted ->
        assert(store.bytes == written); written = maps; store.bytes = maps }
-  :: d_step { store.is_deleted -> assert(may_be_deleted) }
+  :: d_step { store.is_deleted -> assert(may_be_deleted && term > 1) }
   od
 }
