@@ -94,10 +94,10 @@ FF_API void ff_detach(ff_job* job);
  * private or unpublished region goes when the process that created it closes it or ends, and only
  * that process may write a region that is to be sealed. A job may have 5,120 threads in all. */
 
-/* In a forked child, before any thread uses the job: makes it and its open regions work there. From
- * now on the child is one of its processes, and keeps their replaced versions. Pending tickets are
- * not inherited. It doesn't wait, unless the child has closed its descriptors or has none free: it
- * then joins at once. If that fails the job works later, but those regions may have gone. */
+/* In a forked child, before any thread uses the job: makes it and its open regions work there. It
+ * never waits, since the child joins at its first use. Pending tickets are not inherited. From now
+ * on the child is one of the job's processes, and keeps its regions and their replaced versions. It
+ * fails if the child has no descriptor free, and may if it has closed those that it was given. */
 FF_API ff_status ff_inherit(ff_job* job);
 /* Text for ff_join, which lasts as long as the handle. It holds no secret. */
 FF_API const char* ff_job_token(const ff_job* job);

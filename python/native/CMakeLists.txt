@@ -1,5 +1,5 @@
 # The package's compiled parts. They lie beside the library, where the package looks for all.
-add_library(fairfetch_rows MODULE rows.cpp table_reads.cpp table_writes.cpp owner.cpp step.cpp forks.cpp
+add_library(fairfetch_rows MODULE rows.cpp table_reads.cpp table_writes.cpp owner.cpp step.cpp
   bag_lookups.cpp bags.cpp)
 target_include_directories(fairfetch_rows PRIVATE ../../src)
 target_include_directories(fairfetch_rows SYSTEM PRIVATE ${python_INCLUDE_DIRS})

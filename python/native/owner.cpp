@@ -6,8 +6,6 @@
 #include "owner.h"
 
 #include <array>
-#include <cstdint>
-#include <utility>
 
 namespace {
 
@@ -16,15 +14,7 @@ struct Owner {
   void* handle;
   void (*free_handle)(void*);
   PyObject* parent;  // Must outlive the handle.
-  std::uint64_t number;
-  Owner* next_kept;
 };
-
-// The GIL guards these.
-std::uint64_t owners_made = 0;
-std::uint64_t kept_below = 0;  // Of their numbers.
-int keepers = 0;
-Owner* first_kept = nullptr;  // Of those that nothing refers to any more.
 
 // Owner(address of the function that frees the handle, parent)
 PyObject* make(PyTypeObject* type, PyObject* arguments, PyObject* /*keywords*/) {
@@ -37,7 +27,6 @@ PyObject* make(PyTypeObject* type, PyObject* arguments, PyObject* /*keywords*/) 
   owner.free_handle = reinterpret_cast<void (*)(void*)>(free_handle);
   Py_IncRef(parent);
   owner.parent = parent;
-  owner.number = owners_made++;
   return self;
 }
 
@@ -47,11 +36,7 @@ PyObject* place(PyObject* self, PyObject* /*nothing*/) {
 }
 
 void destroy(PyObject* self) {
-  auto& owner = *reinterpret_cast<Owner*>(self);
-  if (owner.number < kept_below) {
-    owner.next_kept = std::exchange(first_kept, &owner);
-    return;
-  }
+  const auto& owner = *reinterpret_cast<Owner*>(self);
   if (owner.handle != nullptr) {
     PyThreadState* thread = PyEval_SaveThread();
     owner.free_handle(owner.handle);
@@ -67,21 +52,5 @@ std::array<PyType_Slot, 4> slots{{{Py_tp_methods, methods.data()},
                                   {Py_tp_dealloc, reinterpret_cast<void*>(destroy)}}};
 
 }  // namespace
-
-void begin_keeping_handles() {
-  ++keepers;
-  kept_below = owners_made;
-}
-
-void end_keeping_handles() {
-  if (--keepers == 0) stop_keeping_handles();
-}
-
-void stop_keeping_handles() {
-  kept_below = keepers = 0;
-  for (Owner* next = std::exchange(first_kept, nullptr); next != nullptr;) {
-    destroy(&std::exchange(next, next->next_kept)->head);
-  }
-}
 
 PyType_Spec owner_type{"_rows.Owner", sizeof(Owner), 0, Py_TPFLAGS_DEFAULT, slots.data()};

@@ -5,12 +5,6 @@
 
 extern PyType_Spec owner_type;
 
-// Between these two, no handle is freed that existed at the first. They nest, and need the GIL.
-void begin_keeping_handles();
-void end_keeping_handles();
-// For a forked child, which waits for none of its parent's children.
-void stop_keeping_handles();
-
 // The last step in destroying an instance of a type that was made from a spec.
 inline void free_instance(PyObject* self) {
   PyTypeObject* type = Py_TYPE(self);

@@ -1,5 +1,4 @@
 // The module _rows, and the compiled base class of Table.
-#include "forks.h"
 #include "owner.h"
 #include "step.h"
 #include "table.h"
@@ -105,8 +104,7 @@ int fill(PyObject* module) {
 }
 
 std::array<PyModuleDef_Slot, 2> steps{{{Py_mod_exec, reinterpret_cast<void*>(fill)}}};
-PyModuleDef definition{PyModuleDef_HEAD_INIT, "_rows",     nullptr, 0,
-                       fork_functions.data(), steps.data()};
+PyModuleDef definition{PyModuleDef_HEAD_INIT, "_rows", nullptr, 0, nullptr, steps.data()};
 
 }  // namespace
 

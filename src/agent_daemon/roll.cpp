@@ -9,23 +9,10 @@
 
 #include "base/error.h"
 #include "daemon/machine_ids.h"
-#include "protocol/job_byte.h"
-#include "protocol/job_control.h"
+#include "protocol/lock_bytes.h"
 
 namespace ff {
 namespace {
-
-// All lie beyond every hold_byte.
-constexpr off_t kBookings = off_t{1} << 60;
-constexpr off_t kLinks = kBookings / 2;
-constexpr off_t kRegions = off_t{1} << 61;
-
-off_t byte_of(FullRegionId region) { return kRegions + static_cast<off_t>(region % kRegions); }
-off_t byte_of(const JobRef& job) { return job_byte(job.key); }
-
-off_t byte_for_more(const Owner& process) {
-  return kBookings + kLinks + static_cast<off_t>(process.link % kLinks);
-}
 
 constexpr off_t kAnyByte = -1;
 
@@ -37,14 +24,6 @@ flock range(short type, off_t byte, off_t count = 1) {
 void lock_byte(const FileDescriptor& file, off_t byte) {
   const flock lock = range(F_RDLCK, byte);
   check_system(fcntl(file.get(), F_OFD_SETLK, &lock), "can't lock the agent's roll");
-}
-
-std::mutex takeovers;  // Comes after a Roll's own.
-
-// For a byte that the process may have locked as an heir, and will now give up there.
-void take_over(const FileDescriptor& file, off_t byte) {
-  const std::lock_guard lock(takeovers);
-  lock_byte(file, byte);
 }
 
 // If this fails, the lock ends with the process.
@@ -104,13 +83,19 @@ FileId read_pid_space() {
 
 }  // namespace
 
-void Signature::own(FullRegionId region) const { lock_byte(file_, byte_of(region)); }
+void Signature::own(FullRegionId region) const { lock_byte(file_, owned_byte(region)); }
 
-void Signature::disown(FullRegionId region) const { unlock_byte(file_, byte_of(region)); }
-void Signature::join(const JobRef& job) const { take_over(file_, byte_of(job)); }
-void Signature::hold(RegionId region) const { take_over(file_, hold_byte(region)); }
+void Signature::disown(FullRegionId region) const { unlock_byte(file_, owned_byte(region)); }
+void Signature::join(const JobRef& job) const { lock_between_looks(job_byte(job.key)); }
+void Signature::hold(RegionId region) const { lock_between_looks(hold_byte(region)); }
 void Signature::let_go(RegionId region) const { unlock_byte(file_, hold_byte(region)); }
-void Signature::hold_more() const { lock_byte(file_, byte_for_more(owner_)); }
+void Signature::hold_more() const { lock_byte(file_, more_byte(owner_.link)); }
+
+// An heir that joins gives up its own locks next. A look that had passed the roll would miss both.
+void Signature::lock_between_looks(off_t byte) const {
+  const std::lock_guard lock(*looking_);
+  lock_byte(file_, byte);
+}
 
 bool is_anyone_on_rolls(const std::filesystem::path& directory) {
   const auto has_lock = [](const std::filesystem::path& folder, const char* pattern) {
@@ -151,13 +136,13 @@ std::filesystem::path Roll::heirs_path_of(TenantId tenant) const {
 
 Signature Roll::sign(TenantId tenant, pid_t pid, std::uint32_t booking, std::uint64_t link) {
   const std::filesystem::path path = path_of(tenant);
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   FileDescriptor file = open_file(path, O_CREAT);
   check_system(file.get(), "can't open the agent's roll");
-  lock_byte(file, kBookings + booking);
+  lock_byte(file, kBookingBytes + booking);
   Owner owner{id_of(file), boot_, pid_space_, pid, link};
   paths_[owner.roll] = path;
-  return {std::move(file), std::move(owner)};
+  return {std::move(file), std::move(owner), mutex_};
 }
 
 // An heir of any user opens it anew, through the descriptor. Only its folder keeps others out.
@@ -167,7 +152,7 @@ int Roll::child_locks_file(TenantId tenant) {
   check_system(file.get(), "can't open the agent's roll of heirs");
   check_system(fchmod(file.get(), 0444), "can't share the agent's roll of heirs");
   const FileId id = id_of(file);
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   paths_[id] = heirs_path_of(tenant);
   return child_locks_files_[tenant].try_emplace(id, std::move(file)).first->second.get();
 }
@@ -178,7 +163,7 @@ TenantId Roll::tenant_of(const std::filesystem::path& file) const {
 }
 
 void Roll::forget_removed_tenants(const ClusterMap& map) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   std::map<TenantId, bool> is_vacant;
   for (const auto& [id, path] : paths_) {
     if (map.losses_of(tenant_of(path)).credentials != UINT64_MAX) continue;
@@ -228,7 +213,7 @@ bool Roll::is_gone(const Owner& owner) const {
 bool Roll::has_ended(const HiddenRegion& region) const {
   const Owner& owner = region.owner;
   const bool goes_with_owner = region.lifetime == Lifetime::kCreator;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   const FileDescriptor file = file_of(owner);
   if (file.get() < 0) {
     // The node's id may have been started here while the process lives on elsewhere.
@@ -237,26 +222,21 @@ bool Roll::has_ended(const HiddenRegion& region) const {
     return is_gone(goes_with_owner ? owner : Owner{owner.roll, owner.boot});
   }
   if (goes_with_owner) {
-    const off_t owned = byte_of(region.id);
+    const off_t owned = owned_byte(region.id);
     return !is_locked(file, owned) && !is_on_roll(paths_.at(owner.roll), owned);
   }
   const off_t held = hold_byte(static_cast<RegionId>(region.id));
-  const off_t byte = region.lifetime == Lifetime::kJob ? byte_of(region.job) : held;
-  // A fork passes a hold from the roll to the heirs, so they come second. An heir that joins passes
-  // it back, which must wait. A controller can't make it wait, and so looks at the roll again.
-  const std::lock_guard no_takeovers(takeovers);
-  const std::filesystem::path roll = path_of(region.tenant);
-  return !is_on_roll(roll, byte) && !find_heirs(region.tenant, held) &&
-         (byte == held || !find_heirs(region.tenant, byte)) && !may_be_locked(roll, byte);
+  const off_t byte = region.lifetime == Lifetime::kJob ? job_byte(region.job.key) : held;
+  return !is_on_roll(path_of(region.tenant), byte) && !find_heirs(region.tenant, byte);
 }
 
 bool Roll::is_absent(TenantId tenant, std::uint32_t booking) const {
-  return may_be_locked(path_of(tenant), kBookings + booking);
+  return may_be_locked(path_of(tenant), kBookingBytes + booking);
 }
 
 std::set<std::pair<RegionId, TenantId>> Roll::locked_regions() const {
   std::set<std::pair<RegionId, TenantId>> all;
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   for (const auto& [id, path] : paths_) {
     for (const RegionId region : regions_locked_in(open_file(path)))
       all.emplace(region, tenant_of(path));
@@ -265,20 +245,19 @@ std::set<std::pair<RegionId, TenantId>> Roll::locked_regions() const {
 }
 
 bool Roll::shows_every_hold() const {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   bool has_roll = false;
   for (const auto& [id, path] : paths_) {
     has_roll |= path.native().starts_with(stem_.native());
-    if (is_locked(open_file(path), kBookings + kLinks, kLinks)) return false;
+    if (is_locked(open_file(path), kLinkBytes, kLinkByteCount)) return false;
   }
   return has_roll;
 }
 
-// It looks in the order that has_ended does.
+// Heirs come last, since one takes its lock while its parent still has its own.
 bool Roll::is_held(TenantId tenant, RegionId region, std::set<Owner>& processes) const {
   const off_t byte = hold_byte(region);
-  const std::lock_guard lock(mutex_);
-  const std::lock_guard no_takeovers(takeovers);
+  const std::lock_guard lock(*mutex_);
   const bool is_open = is_on_roll(path_of(tenant), byte);
   const auto own = child_locks_files_.find(tenant);
   std::erase_if(processes, [&](const Owner& process) {
@@ -286,7 +265,7 @@ bool Roll::is_held(TenantId tenant, RegionId region, std::set<Owner>& processes)
       return true;  // See below.
     const FileDescriptor file = file_of(process);
     return is_gone(process) ||
-           (file.get() >= 0 && !is_locked(file, byte) && !is_locked(file, byte_for_more(process)));
+           (file.get() >= 0 && !is_locked(file, byte) && !is_locked(file, more_byte(process.link)));
   });
   if (const auto heirs = find_heirs(tenant, byte)) processes.insert(*heirs);
   return is_open || !processes.empty();

@@ -8,6 +8,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <mutex>
 
 #include "base/file_descriptor.h"
@@ -22,7 +23,9 @@ inline constexpr std::size_t kMaxOpenHandles = 4096;
 // The agent's copy of one process's descriptor. With that, it can keep a lock but not break one.
 class Signature {
  public:
-  Signature(FileDescriptor file, Owner owner) : file_(std::move(file)), owner_(std::move(owner)) {}
+  Signature(FileDescriptor file, Owner owner,
+            std::shared_ptr<std::mutex> looking = std::make_shared<std::mutex>())
+      : file_(std::move(file)), owner_(std::move(owner)), looking_(std::move(looking)) {}
 
   [[nodiscard]] int fd() const { return file_.get(); }
   [[nodiscard]] const Owner& owner() const { return owner_; }
@@ -37,8 +40,11 @@ class Signature {
   void hold_more() const;
 
  private:
+  void lock_between_looks(off_t byte) const;
+
   FileDescriptor file_;
   Owner owner_;
+  std::shared_ptr<std::mutex> looking_;  // Its Roll's.
 };
 
 // Whether a process that has attached to any agent of this folder may still live.
@@ -87,7 +93,7 @@ class Roll {
   const std::uint64_t machine_;
   const FileId pid_space_;
 
-  mutable std::mutex mutex_;
+  const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   std::map<FileId, std::filesystem::path> paths_;  // Where each file was found.
   std::map<TenantId, std::map<FileId, FileDescriptor>> child_locks_files_;  // Those handed out.
 };

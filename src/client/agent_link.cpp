@@ -6,8 +6,6 @@
 #include "base/clock.h"
 #include "client/absences.h"
 #include "client/failures.h"
-#include "client/forks.h"
-#include "protocol/job_byte.h"
 
 namespace ff {
 namespace {
@@ -167,6 +165,7 @@ AgentLink::AgentLink(JobIdentity identity) : identity_(with_new_link(std::move(i
     return false;
   };
   if (!deadline.persist(attach)) attempt_ ? fail_silent() : fail_lost();
+  const ForkGuard guard;
   identity_.attach.job = attachment_->job_name();
 }
 
@@ -182,23 +181,24 @@ std::unique_ptr<AgentLink> AgentLink::inherit(const AgentLink& parents) {
   link->last_handle_ = parents.last_handle_;
   link->heirs_ = parents.heirs_;
   const ForkGuard guard;
-  for (const auto& handle : link->handles_) {
-    handle->is_owner = false;
-    if (handle->kind == RegionKind::kShared || handle->is_closed) continue;
-    link->inherited_locks_[handle->number] = link->heirs_->lock(hold_byte(handle->id));
-  }
-  constexpr HandleId kWholeJob = 0;
-  link->inherited_locks_[kWholeJob] = link->heirs_->lock(job_byte(link->identity_.attach.job.key));
+  link->hold_inherited();
+  for (const auto& handle : link->handles_) handle->is_owner = false;
   return link;
 }
 
-void AgentLink::secure_inheritance() {
-  {
-    const ForkGuard guard;
-    const auto is_held = [](const auto& lock) { return lock.second.data() != nullptr; };
-    if (std::ranges::all_of(inherited_locks_, is_held)) return;
+MemoryMap AgentLink::lock_for_heir() const {
+  std::vector<RegionId> regions;
+  for (const auto& handle : handles_) {
+    if (handle->kind != RegionKind::kShared && !handle->is_closed && handle->id != 0)
+      regions.push_back(handle->id);
   }
-  std::ignore = attachment();
+  return heirs_ ? heirs_->lock(identity_, std::move(regions)) : MemoryMap();
+}
+
+// The new locks are taken before the old ones end.
+void AgentLink::hold_inherited() {
+  inherited_locks_ = lock_for_heir();
+  inherited_locks_->advise(MADV_DONTFORK);
 }
 
 Nanos AgentLink::call_deadline() const { return clock_now() + identity_.call_timeout_ns(); }
@@ -382,7 +382,6 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
   {
     const ForkGuard guard;
     handle.is_closed = true;
-    inherited_locks_.erase(handle.number);
     std::erase_if(declarations_, [&](const JobCall& declared) {
       return declared.handle == handle.number || declared.target == handle.number;
     });
@@ -401,10 +400,12 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
 }
 
 // The process may never come back to the next agent, and say so there.
-void AgentLink::let_go(const RegionHandle& closed) const {
+void AgentLink::let_go(const RegionHandle& closed) {
   const auto last = latest();
-  if (closed.kind == RegionKind::kShared || !last || !last->is_lost()) return;
+  if (closed.kind == RegionKind::kShared) return;
   const ForkGuard guard;
+  if (inherited_locks_) hold_inherited();  // If that fails, it keeps the region until it joins.
+  if (!last || !last->is_lost()) return;
   const auto has_it = [&](const auto& other) {
     return other->full_id == closed.full_id && !other->is_closed;
   };
@@ -503,7 +504,7 @@ bool AgentLink::advance(Nanos until) {
   {
     const ForkGuard guard;
     heirs_ = next->heirs();
-    inherited_locks_.clear();
+    inherited_locks_.reset();
   }
   {
     const std::lock_guard lock(mutex_);

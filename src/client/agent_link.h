@@ -5,9 +5,9 @@
 
 #include <condition_variable>
 #include <functional>
-#include <map>
 #include <mutex>
 
+#include "client/forks.h"
 #include "client/job_identity.h"
 #include "client/reattachment.h"
 #include "client/stalls.h"
@@ -21,9 +21,6 @@ class AgentLink {
   explicit AgentLink(JobIdentity identity);
   // In a forked child: takes over the parent's handles, and attaches when it is first needed.
   static std::unique_ptr<AgentLink> inherit(const AgentLink& parents);
-
-  // Follows `inherit`. A child that could not lock what it has inherited must join to keep that.
-  void secure_inheritance();
 
   [[nodiscard]] const JobIdentity& identity() const { return identity_; }
   // Of a public call that starts now, however often it must ask the agent.
@@ -71,7 +68,10 @@ class AgentLink {
   AgentLink(JobIdentity identity, Reattachment::Handles handles, std::vector<JobCall> declarations);
 
   [[nodiscard]] std::shared_ptr<Attachment> latest() const;
-  void let_go(const RegionHandle& closed) const;
+  void let_go(const RegionHandle& closed);
+  // These two need a ForkGuard.
+  [[nodiscard]] MemoryMap lock_for_heir() const;
+  void hold_inherited();
   // These need the turn.
   JobReply exchange(const JobCall& request, CallDeadline& deadline,
                     const std::function<void()>& check);
@@ -106,7 +106,9 @@ class AgentLink {
   std::vector<JobCall> declarations_;
   HandleId last_handle_ = 0;
   std::shared_ptr<const ChildLocksFile> heirs_;
-  std::map<HandleId, MemoryMap> inherited_locks_;  // Until it has attached.
+  std::optional<MemoryMap> inherited_locks_;  // Until it has attached.
+
+  const Bequest bequest_{[this] { return lock_for_heir(); }};
 };
 
 }  // namespace ff

@@ -303,6 +303,10 @@ ff_status ff_inherit(ff_job* job) {
   });
 }
 
+// For the Python package, all of whose forked children inherit. See Bequest.
+extern "C" FF_API void ff_expect_heir() { ff::expect_heir(); }
+extern "C" FF_API void ff_drop_bequests() { ff::drop_bequests(); }
+
 void ff_detach(ff_job* job) {
   if (job == nullptr) return;
   const ff::CallScope scope;

@@ -101,12 +101,9 @@ void ClientJob::inherit() {
   if (forks_ == fork_count()) return;
   local_->cached_opens.disown();
   auto own = std::make_unique<Local>(AgentLink::inherit(*local_->link), local_->indexes);
-  {
-    const ForkGuard guard;
-    std::ignore = std::exchange(local_, std::move(own)).release();
-    forks_ = fork_count();
-  }
-  local_->link->secure_inheritance();
+  const ForkGuard guard;
+  std::ignore = std::exchange(local_, std::move(own)).release();
+  forks_ = fork_count();
 }
 
 ClientJob::Local& ClientJob::local() {

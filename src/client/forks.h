@@ -6,6 +6,9 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+
+#include "base/memory_map.h"
 
 namespace ff {
 
@@ -24,5 +27,20 @@ class ForkGuard {
 // Call each under the guard that covers the descriptor's opening, or its closing.
 void close_in_children(int fd);
 void stop_closing_in_children(int fd);
+
+// A child takes its locks in ff_inherit, and its parent may close a region before that. So if a
+// fork is known to give an heir, the parent takes them first, and leaves them to the child.
+class Bequest {
+ public:
+  // `lock` runs under a ForkGuard. If it throws, the child is left nothing.
+  explicit Bequest(std::function<MemoryMap()> lock);
+  Bequest(const Bequest&) = delete;
+  Bequest& operator=(const Bequest&) = delete;
+  ~Bequest();
+};
+
+// This thread's next fork gives a child that will call `drop_bequests`.
+void expect_heir();
+void drop_bequests();
 
 }  // namespace ff

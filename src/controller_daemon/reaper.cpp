@@ -163,6 +163,8 @@ bool Reaper::reap_dead(const Start& agent, const Stake& stake) try {
   std::erase_if(left, [&](const auto& region) { return !roll.has_ended(region); });
   left.resize(std::min(left.size(), Catalog::kMaxEdit));
   const auto discard = [&](const Catalog& catalog, Edit& edit) {
+    // An heir may have joined a later start while the roll was being read.
+    if (catalog.incarnation(agent.first) != agent.second) return;
     for (const HiddenRegion& region : left) {
       catalog.discard(region.job, static_cast<RegionId>(region.id), edit, region.lifetime);
     }

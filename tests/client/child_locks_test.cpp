@@ -1,4 +1,6 @@
 // A forked worker has the sealed regions that it inherits open, also before its first call.
+#include <sys/resource.h>
+
 #include <nlohmann/json.hpp>
 
 #include "admin/wait_until.h"
@@ -126,6 +128,14 @@ TEST_F(ChildLocksTest, AWorkerThatNeverJoinedKeepsItsJobAlive) {
   ASSERT_EQ(ff_prolong(job->create("copy", {kBlockBytes, FF_REGION_PRIVATE}).get(), 1), FF_OK);
   job.reset();
   EXPECT_TRUE(keeps_two_regions());
+}
+
+TEST_F(ChildLocksTest, AWorkerThatCanHoldNothingIsToldSo) {
+  EXPECT_TRUE(Child([&] {
+                const rlimit none{0, 0};
+                ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
+                EXPECT_EQ(ff_inherit(job->get()), FF_LIMIT);
+              }).passes());
 }
 
 TEST_F(ChildLocksTest, AWorkerMayHaveClosedItsDescriptors) {

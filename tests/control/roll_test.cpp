@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "base/scratch_directory.h"
-#include "protocol/job_control.h"
+#include "client/child_locks_file.h"
 
 namespace ff {
 namespace {
@@ -40,6 +40,53 @@ TEST(Roll, AnotherBootShowsAnEndOnlyOnItsOwnMachine) {
     EXPECT_TRUE(Roll(first.path(), 0).has_ended(elsewhere)) << "its machine has a new name";
     EXPECT_TRUE(roll.has_ended({7, {}, owner, 1, lifetime, roll.machine()}));
     EXPECT_TRUE(roll.has_ended({7, {}, owner, 1, lifetime})) << "an earlier release made it";
+  }
+}
+
+MemoryMap lock_as_heir(Roll& roll, std::vector<RegionId> regions) {
+  const ChildLocksFile file(FileDescriptor(dup(roll.child_locks_file(1))));
+  return file.lock({}, std::move(regions));
+}
+
+TEST(Roll, ARegionIsHeldThroughoutWhileHeirsJoinAndFork) {
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  for (TenantId other = 2; other < 200; ++other) std::ignore = roll.sign(other, getpid(), 0);
+  const Signature process = roll.sign(1, getpid(), 0);
+  const ChildLocksFile heirs(FileDescriptor(dup(roll.child_locks_file(1))));
+  process.hold(7);
+  const std::jthread generations([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      const MemoryMap heir = heirs.lock({}, {7});
+      process.let_go(7);
+      std::this_thread::yield();
+      process.hold(7);
+    }
+  });
+  for (int look = 0; look < 3000; ++look) {
+    std::set<Owner> none;
+    ASSERT_FALSE(roll.has_ended({7, {}, process.owner(), 1, Lifetime::kHolders}));
+    ASSERT_TRUE(roll.is_held(1, 7, none));
+  }
+}
+
+TEST(Roll, AnHeirHoldsScatteredRegionsByAFewLocks) {
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  const Signature parent = roll.sign(1, getpid(), 0);
+  const auto is_held = [&](RegionId region) {
+    std::set<Owner> none;
+    return roll.is_held(1, region, none);
+  };
+  for (const std::size_t count : {ChildLocksFile::kMostRuns, std::size_t{1000}}) {
+    std::vector<RegionId> regions{900'000};
+    while (regions.size() < count) regions.push_back(static_cast<RegionId>(2 * regions.size()));
+    const MemoryMap heir = lock_as_heir(roll, regions);
+    EXPECT_TRUE(std::ranges::all_of(regions, is_held));
+    EXPECT_FALSE(is_held(1) || is_held(899'999) || is_held(900'001));
+    const auto gaps = std::ranges::count_if(regions, [&](RegionId id) { return !is_held(id + 1); });
+    EXPECT_EQ(gaps, ChildLocksFile::kMostRuns);
+    EXPECT_EQ(roll.shows_every_hold(), count == ChildLocksFile::kMostRuns);
   }
 }
 

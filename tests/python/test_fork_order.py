@@ -7,31 +7,27 @@ import pytest
 
 pytestmark = pytest.mark.timed
 PROGRAM = """
-import os, sys, time
-delay = float(sys.argv[1])
-os.register_at_fork(after_in_child=lambda: time.sleep(delay))  # Runs before the package's hook.
+import os
+reader, writer = os.pipe()
+os.register_at_fork(after_in_child=lambda: os.read(reader, 1))  # Runs before the package's hook.
 import fairfetch
 import numpy as np
 import pytest
 
 job = fairfetch.Job()
-fairfetch.Job().store("fork-order", np.ones((4, 4)), replace=True)
+fairfetch.Job().store("fork-order", np.ones((4, 4)))
 table = job.table("fork-order")
-reader, writer = os.pipe()
 if os.fork() == 0:
-    os.close(writer)
-    os.read(reader, 1)
     os._exit(0 if table[0][0] == 1 else 1)
 table.region.close()
 fairfetch.Job().store("fork-order", np.zeros((4, 4)), replace=True)
-os.close(writer)
+os.write(writer, b'!')
 assert os.wait()[1] == 0
 """
 
 
-@pytest.mark.parametrize("delay", ["0.5", "7"])  # The parent waits for 5 s.
-def test_a_worker_keeps_a_version_that_its_parent_closes_at_once(delay) -> None:
-    subprocess.run([sys.executable, "-c", PROGRAM, delay], check=True, timeout=60)
+def test_a_worker_keeps_a_version_that_its_parent_closes_at_once() -> None:
+    subprocess.run([sys.executable, "-c", PROGRAM], check=True, timeout=60)
 
 
 INTERRUPTED = """

@@ -204,15 +204,9 @@ if TYPE_CHECKING:
         def begin(self) -> None: ...
         def end(self) -> None: ...
 
-    def prepare_fork(jobs: object) -> None: ...  # See forks.cpp.
-    def await_child() -> None: ...
-    def answer_parent() -> None: ...
-
 else:
     _rows = load_native("_rows")
     Rows, Owner, Step = _rows.Rows, _rows.Owner, _rows.Step
-    prepare_fork, await_child = _rows.prepare_fork, _rows.await_child
-    answer_parent = _rows.answer_parent
 
 _NUMPY_CORE = "numpy.core" if np.__version__.startswith("1.") else "numpy._core"
 NUMPY_API = importlib.import_module(f"{_NUMPY_CORE}._multiarray_umath")._ARRAY_API
@@ -222,6 +216,8 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_last_error": (c_char_p,),
     "ff_attach": (c_int, c_void_p, c_void_p),
     "ff_inherit": (c_int, c_void_p),
+    "ff_expect_heir": (None,),
+    "ff_drop_bequests": (None,),
     "ff_job_token": (c_char_p, c_void_p),
     "ff_join": (c_int, c_char_p, c_char_p, c_void_p),
     "ff_detach": (None, c_void_p),

@@ -1,10 +1,9 @@
 """This process's handle on a job, which follows it into workers through fork and pickle."""
 
-import functools
 import os
 from typing import TYPE_CHECKING, Any, Optional, Protocol
 
-from fairfetch._core.abi import Handle, answer_parent, await_child, check, lib, prepare_fork, text
+from fairfetch._core.abi import Handle, check, lib, text
 from fairfetch._core.weak import WeakSet
 
 if TYPE_CHECKING:
@@ -55,11 +54,9 @@ def _inherit() -> None:
     try:
         check(max(map(lib.ff_inherit, _all), default=0))  # One's failure must not stop the others.
     finally:
-        answer_parent()
+        lib.ff_drop_bequests()
 
 
-os.register_at_fork(
-    before=functools.partial(prepare_fork, _all._references),
-    after_in_parent=await_child,
-    after_in_child=_inherit,
-)
+# A parent's hook that was written in Python would run the handlers of signals that came meanwhile,
+# and Python drops what a hook raises, such as KeyboardInterrupt.
+os.register_at_fork(before=lib.ff_expect_heir, after_in_child=_inherit)
