@@ -35,7 +35,7 @@ def bounds(servers: int, changes: int, writes: int, crashes: int, *options: str)
 # These have their bounds in their files.
 FIXED = ["coherence", "unknown_write", "regions", "restores", "roll_call", "ownership", "permits"]
 FIXED += ["lock_free_reads", "disks", "appends", "file_appends", "announcements", "images"]
-FIXED += ["intents", "folder_moves", "receipts", "doubts", "mount_locks"]
+FIXED += ["intents", "folder_moves", "receipts", "doubts", "mount_locks", "late_names"]
 FIXED += ["stamps", "intake", "leases", "steps", "snapshots", "saves"]
 FIXED += ["late_writes", "owed_states", "absences", "bag_gradients", "map_deltas"]
 FIXED += ["checkpoints", "restore_marks"]

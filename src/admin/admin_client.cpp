@@ -26,6 +26,8 @@ constexpr Nanos kMostStretch = 8;
 constexpr Nanos kDriftMarginDivisor = 50;
 constexpr Nanos kRetryPause = 50 * kMillisecond;
 
+thread_local const OnBehalf* on_behalf = nullptr;
+
 std::string body_of(HttpReply reply, const std::string& address) {
   if (reply.status != 200) {
     fail(FF_UNAVAILABLE, "{} answered with HTTP status {}", address, reply.status);
@@ -65,6 +67,7 @@ struct Attempt {
   // The catalog's calls do. The rest must also serve to stop a cluster of the release before.
   bool needs_same_version = false;
   bool is_repeat = false;
+  bool is_change = false;
   Nanos reply_timeout_ns = 0;  // If that is longer than the challenge's.
   bool is_sent = false;
   Nanos sent_at = 0;
@@ -73,6 +76,9 @@ struct Attempt {
 
   Json run(const std::string& address, const std::string& secret, const std::string& path,
            const Json& request, Nanos timeout_ns);
+  Json run_until_in_turn(const std::string& address, const std::string& secret,
+                         const std::string& path, const Json& request, Nanos timeout_ns,
+                         Nanos until);
   // Throws if there is none.
   [[nodiscard]] Nanos time_left(Nanos timeout_ns) const {
     const Nanos left = std::min(timeout_ns, deadline - clock_now());
@@ -90,6 +96,10 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   std::string nonce = get_nonce(client, address, secret, time_left(timeout_ns));
   if (needs_same_version && !nonce.starts_with(version_mark())) {
     throw Stranger(address + " runs another version");
+  }
+  if (is_change && OnBehalf::has_program_ended()) {
+    deadline = 0;
+    fail(FF_UNAVAILABLE, "the program has ended");
   }
   if (reply_timeout_ns != 0)
     reply_timeout_ns = std::max(reply_timeout_ns, stretch_for_crowd(nonce) * timeout_ns);
@@ -111,8 +121,8 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   body = encrypt(secret, request_context(address, path, nonce), body);
   if (body.size() > kMaxRequestBytes) fail(FF_LIMIT, "the request is too large");
   const auto note_sending = [&] {
-    is_sent = client.has_sent();
-    if (is_sent) unanswered_until = sent_at + patience_ns;
+    is_sent |= client.has_sent();
+    if (client.has_sent()) unanswered_until = sent_at + patience_ns;
   };
   HttpReply result;
   try {
@@ -129,6 +139,23 @@ Json Attempt::run(const std::string& address, const std::string& secret, const s
   Json reply = Json::from_msgpack(*answer);
   if (reply.contains("error")) throw Error(reply.at("status"), reply.at("error"));
   return std::move(reply.at("result"));
+}
+
+// Rivals that came again together would overtake each other again.
+Json Attempt::run_until_in_turn(const std::string& address, const std::string& secret,
+                                const std::string& path, const Json& request, Nanos timeout_ns,
+                                Nanos until) {
+  constexpr Nanos kLongestPause = 256 * kMillisecond;
+  for (Nanos longest = kMillisecond;; longest = std::min(2 * longest, kLongestPause)) {
+    try {
+      return run(address, secret, path, request, timeout_ns);
+    } catch (const Error& error) {
+      if (error.what() != kChangeIsOvertaken || clock_now() + longest >= until) throw;
+    }
+    is_repeat = true;  // Its other parts may have been made.
+    std::this_thread::sleep_for(
+        std::chrono::nanoseconds(random_id() % static_cast<std::uint64_t>(longest)));
+  }
 }
 
 // Nodes that have not confirmed a change may serve until their permits end. That is longer than a
@@ -168,6 +195,14 @@ Json admin_call(const std::string& address, const std::string& secret, const std
                 const Json& request, Nanos timeout_ns) {
   return Attempt().run(address, secret, path, request, timeout_ns);
 }
+
+OnBehalf::OnBehalf(std::function<bool()> has_ended) : has_ended_(std::move(has_ended)) {
+  on_behalf = this;
+}
+
+OnBehalf::~OnBehalf() { on_behalf = nullptr; }
+
+bool OnBehalf::has_program_ended() { return on_behalf != nullptr && on_behalf->has_ended_(); }
 
 std::string doubt_after_repeat(std::string_view refusal) {
   return fmt::format(
@@ -261,9 +296,12 @@ Json ControllerClient::go_round(const std::string& path, const Json& request, Na
     Attempt attempt{.deadline = deadline.value_or(kNever),
                     .needs_same_version = true,
                     .is_repeat = attempts.is_any_sent,
+                    .is_change = deadline.has_value(),
                     .reply_timeout_ns = reply_timeout_ns};
     try {
-      Json reply = attempt.run(controllers_[next].admin, secret_, path, request, timeout_ns_);
+      Json reply = attempt.run_until_in_turn(controllers_[next].admin, secret_, path, request,
+                                             timeout_ns_, busy_until);
+      attempts.is_any_sent |= attempt.is_repeat;
       note_wait(clock_now() - attempt.sent_at);
       prefer_this_one();
       return reply;

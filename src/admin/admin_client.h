@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
@@ -37,6 +38,23 @@ Json admin_call(const std::string& address, const std::string& secret, const std
 // How the message of an FF_UNAVAILABLE begins if the change is committed, and not known to be in
 // force everywhere.
 inline constexpr std::string_view kChangeIsMade = "the change is made";
+
+// The message of an FF_UNAVAILABLE that asks for the change again: see controller/change_order.h.
+inline constexpr std::string_view kChangeIsOvertaken = "others keep changing the name first";
+
+// While it lasts, this thread's changes are a program's. No copy is sent once that has ended.
+class OnBehalf {
+ public:
+  explicit OnBehalf(std::function<bool()> has_ended);
+  OnBehalf(const OnBehalf&) = delete;
+  OnBehalf& operator=(const OnBehalf&) = delete;
+  ~OnBehalf();
+
+  static bool has_program_ended();
+
+ private:
+  std::function<bool()> has_ended_;
+};
 
 // What to say if a repeated change is refused with FF_NOT_FOUND. An earlier copy may have taken
 // effect, and what it changed been deleted since.

@@ -17,6 +17,11 @@ namespace {
 constexpr Nanos kChallengeLife = 10 * kSecond;
 constexpr const char* kText = "text/plain; version=0.0.4";
 
+struct CallTimes {
+  Nanos challenged_at = 0;
+  Nanos deadline = 0;
+};
+
 // Hands out challenges, and accepts each nonce once, while its challenge is fresh.
 class Challenges {
  public:
@@ -25,8 +30,8 @@ class Challenges {
   // Challenges are sent encrypted, so a stranger who can't watch the network has none.
   [[nodiscard]] bool is_own(const std::string& nonce) const { return nonce.starts_with(prefix_); }
 
-  // Gives the call's deadline, or nothing if the nonce is not accepted.
-  std::optional<Nanos> redeem(const std::string& nonce) {
+  // Nothing if the nonce is not accepted.
+  std::optional<CallTimes> redeem(const std::string& nonce) {
     if (!is_own(nonce)) return std::nullopt;
     const Nanos issued = std::strtoll(nonce.c_str() + prefix_.size(), nullptr, 10);
     const std::lock_guard lock(mutex_);
@@ -34,8 +39,8 @@ class Challenges {
     used_.erase(used_.begin(), used_.lower_bound({oldest, ""}));
     if (issued < oldest || !used_.emplace(issued, nonce).second) return std::nullopt;
     const std::size_t mark = nonce.rfind(kPatienceMark);
-    return mark == std::string::npos ? issued
-                                     : issued + std::strtoll(&nonce[mark + 1], nullptr, 10);
+    const Nanos life = mark == std::string::npos ? 0 : std::strtoll(&nonce[mark + 1], nullptr, 10);
+    return CallTimes{issued, issued + life};
   }
 
  private:
@@ -44,9 +49,9 @@ class Challenges {
   std::set<std::pair<Nanos, std::string>> used_;
 };
 
-Json run(const AdminServer::TimedHandler& handler, const std::string& body, Nanos deadline) {
+Json run(const AdminServer::DatedHandler& handler, const std::string& body, CallTimes times) {
   try {
-    return {{"result", handler(Json::from_msgpack(body), deadline)}};
+    return {{"result", handler(Json::from_msgpack(body), times.challenged_at, times.deadline)}};
   } catch (const Error& error) {
     return {{"status", error.status()}, {"error", error.what()}};
   } catch (const Json::exception& error) {
@@ -72,7 +77,7 @@ class AdminServer::Impl {
  public:
   explicit Impl(const AdminOptions& options) : options_(options), server_(options.address) {}
 
-  void handle(const std::string& path, TimedHandler handler) {
+  void handle(const std::string& path, DatedHandler handler) {
     handlers_.emplace(path, std::move(handler));
   }
 
@@ -84,7 +89,7 @@ class AdminServer::Impl {
   void start(std::function<bool()> serves, const std::function<Json()>& stats) {
     serves_ = std::move(serves);
     stats_ = stats;
-    handle("/stats", [stats](const Json&, Nanos /*deadline*/) { return stats(); });
+    handle("/stats", [stats](const Json&, Nanos, Nanos) { return stats(); });
     server_.start({[this](const HttpRequest& head) {
                      return challenges_.is_own(head.nonce) ? kMaxRequestBytes : kMaxStrangerBytes;
                    },
@@ -139,19 +144,18 @@ class AdminServer::Impl {
     std::optional<std::string> call = decrypt(
         options_.secret, request_context(options_.address, request.path, nonce), request.body);
     if (!call) return {{401}};
-    const std::optional<Nanos> deadline = challenges_.redeem(nonce);
-    if (!deadline) return {{408}};
-    return {
-        .task = {Kind::kCall, [this, handler, nonce, call = *std::move(call), until = *deadline] {
-                   std::string reply;
-                   Json::to_msgpack(run(handler->second, call, until), reply);
-                   return HttpReply{200, encrypt(options_.secret, reply_context(nonce), reply)};
-                 }}};
+    const std::optional<CallTimes> times = challenges_.redeem(nonce);
+    if (!times) return {{408}};
+    return {.task = {Kind::kCall, [this, handler, nonce, call = *std::move(call), own = *times] {
+                       std::string reply;
+                       Json::to_msgpack(run(handler->second, call, own), reply);
+                       return HttpReply{200, encrypt(options_.secret, reply_context(nonce), reply)};
+                     }}};
   }
 
   AdminOptions options_;
   Challenges challenges_;
-  std::map<std::string, TimedHandler> handlers_;
+  std::map<std::string, DatedHandler> handlers_;
   std::map<std::string, Question> questions_;
   std::function<bool()> serves_;
   std::function<bool()> is_ready_ = [] { return true; };
@@ -163,12 +167,18 @@ AdminServer::AdminServer(const AdminOptions& options) : impl_(std::make_unique<I
 AdminServer::~AdminServer() = default;
 
 void AdminServer::handle(const std::string& path, Handler handler) {
-  impl_->handle(path, [handler = std::move(handler)](const Json& request, Nanos /*deadline*/) {
+  handle(path, [handler = std::move(handler)](const Json& request, Nanos /*deadline*/) {
     return handler(request);
   });
 }
 
 void AdminServer::handle(const std::string& path, TimedHandler handler) {
+  handle(path, [handler = std::move(handler)](const Json& request, Nanos, Nanos deadline) {
+    return handler(request, deadline);
+  });
+}
+
+void AdminServer::handle(const std::string& path, DatedHandler handler) {
   impl_->handle(path, std::move(handler));
 }
 

@@ -41,6 +41,9 @@ class AdminServer {
   using Handler = std::function<Json(const Json& request)>;
   // From `deadline` on, the caller may have given up and gone on to other calls.
   using TimedHandler = std::function<Json(const Json& request, Nanos deadline)>;
+  // The caller sent the call after `challenged_at`.
+  using DatedHandler =
+      std::function<Json(const Json& request, Nanos challenged_at, Nanos deadline)>;
   using Question = std::function<std::string(const std::string& subject)>;
 
   // Binds the address at once, and throws if it is in use.
@@ -53,6 +56,7 @@ class AdminServer {
   // Before start.
   void handle(const std::string& path, Handler handler);
   void handle(const std::string& path, TimedHandler handler);
+  void handle(const std::string& path, DatedHandler handler);
   // Anyone may ask it. It is given the rest of the path, and returns its objection, which gets
   // status 503, or nothing. An Error other than FF_UNAVAILABLE gets 404.
   void handle_question(const std::string& prefix, Question question);

@@ -810,6 +810,7 @@ void converse(ProcessConnection& visit, const JobServices& node, bool& is_greete
   JobSession session(node, call, socket);
   is_greeted = session.greet(socket);
   if (!is_greeted) return;
+  const OnBehalf process([&] { return socket.has_hung_up(); });
   while (const auto packet = socket.receive(kNever)) {
     // A socket that is closed with calls unread is reset, which would hide the farewell.
     if (!visit.begin_call()) continue;

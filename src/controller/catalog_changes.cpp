@@ -84,6 +84,13 @@ std::vector<Path> Catalog::names_in(const Edit& edit) const {
       add_name(move->owner, move->destination_of(region->spec.name));
     }
   }
+  if (const auto intent = edit.find(std::string(kIntentKey));
+      intent != edit.end() && intent->second) {
+    const auto promised = unpack<Intent>(*intent->second);
+    for (const RegionId id : promised.regions) {
+      if (regions_.contains(id)) add_name(regions_.at(id).tenant, regions_.at(id).spec.name);
+    }
+  }
   for (const auto& [key, value] : edit) {
     const RegionId id = region_in_key(key);
     if (id == 0) continue;

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/admin_client.h"
 #include "admin/crypto.h"
 #include "admin/wait_until.h"
 #include "base/clock.h"
@@ -667,6 +668,16 @@ void require_time(Nanos deadline) {
   if (clock_now() >= deadline) fail(FF_UNAVAILABLE, "the call expired while it waited for etcd");
 }
 
+// See controller/change_order.h.
+void take_turn(Call call, const Json& request, const State& state, const Edit& edit) {
+  if (!does_harm_if_late(call)) return;
+  const Nanos challenged_at = request.at("challenged_at");
+  const std::vector<Path> names = state.catalog.names_in(edit);
+  if (state.order->is_overtaken(names, challenged_at))
+    throw Error(FF_UNAVAILABLE, std::string(kChangeIsOvertaken));
+  state.order->note(names, challenged_at);
+}
+
 // Whose room would have helped a creation or a growth. 0: anybody's. Empty if it wanted none.
 std::optional<TenantId> whose_room_lacks(const Error& refusal, const Json& request) {
   if (dynamic_cast<const OverQuota*>(&refusal) != nullptr) {
@@ -706,6 +717,7 @@ Json commit(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapK
     // The state was read before this. So however long the commit is held up, it takes effect only
     // if nothing has been committed since the caller's time ran out.
     if (!edit.empty()) require_time(deadline);
+    take_turn(call, request, state, edit);
   };
   std::vector<Ledger::Decision> decisions;
   decisions.reserve(calls.size());
@@ -815,10 +827,10 @@ Json serve(Call call, const Json& request, Nanos deadline, Ledger& ledger, MapKe
 void serve_catalog(AdminServer& admin, Ledger& ledger, MapKeeper& keeper,
                    const Enforcer& enforcer) {
   for (const auto& [path, call] : kCalls) {
-    admin.handle(path, [&, call = call](const Json& request, Nanos deadline) {
-      if (call != register_agent) return serve(call, request, deadline, ledger, keeper, enforcer);
-      return serve(call, with_hearing(request, ledger, enforcer), deadline, ledger, keeper,
-                   enforcer);
+    admin.handle(path, [&, call = call](Json request, Nanos challenged_at, Nanos deadline) {
+      if (does_harm_if_late(call)) request["challenged_at"] = challenged_at;
+      if (call == register_agent) request = with_hearing(std::move(request), ledger, enforcer);
+      return serve(call, request, deadline, ledger, keeper, enforcer);
     });
   }
 }

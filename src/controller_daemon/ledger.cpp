@@ -385,7 +385,7 @@ bool Ledger::follow(const LogReader& log) {
   if (head.digest != digest) return false;
   rollback_check_.check_head(
       head, [&] { return state_.map; }, digest);
-  adopt(log.edits());
+  adopt(log.edits(), /*are_own=*/false);
   adopt_head(log.head().value());
   return true;
 }
@@ -444,6 +444,7 @@ void Ledger::load() {
   const std::lock_guard lock(peek_);
   std::swap(state_, *state);
   state_.recent_names.restart(clock_now());
+  state_.order->restart(clock_now());
   feed_->leases.restart(state_.sequence, state_.catalog.standings(),
                         state_.catalog.replaced_versions(), clock_now());
 }
@@ -491,7 +492,7 @@ bool Ledger::commit(Edit edit, bool needs_roll_call) {
     refused_head_ = head_;
     return false;
   }
-  adopt({&edit, 1});
+  adopt({&edit, 1}, /*are_own=*/true);
   adopt_head(writes[kHeadKey].value());
   on_map_(state_.map);
   std::size_t bytes = 0;
@@ -514,14 +515,16 @@ void Ledger::adopt_head(const std::string& head) {
 }
 
 // Nobody may peek in between, since a large record changes only with the last.
-void Ledger::adopt(std::span<const Edit> commits) {
+void Ledger::adopt(std::span<const Edit> commits, bool are_own) {
   const std::lock_guard lock(peek_);
   for (const Edit& edit : commits) {
     records_.apply(edit);
     log_.note(edit);
     ++state_.sequence;
     const std::vector<CatalogChange> changes = state_.catalog.changes_in(edit);
-    state_.recent_names.on_commit(state_.catalog.names_in(edit), clock_now());
+    const std::vector<Path> names = state_.catalog.names_in(edit);
+    state_.recent_names.on_commit(names, clock_now());
+    if (!are_own) state_.order->note(names, clock_now());
     for (const auto& [key, value] : edit) state_.apply(key, value);
     feed_->seals.add(seals_in(state_, &edit));
     feed_->on_commit(state_.catalog.standings(), changes, clock_now());

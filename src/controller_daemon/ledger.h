@@ -20,6 +20,7 @@
 #include "base/latency_buckets.h"
 #include "controller/catalog.h"
 #include "controller/catalog_feed.h"
+#include "controller/change_order.h"
 #include "controller/recent_names.h"
 #include "controller_daemon/commit_log.h"
 #include "controller_daemon/compactor.h"
@@ -40,6 +41,7 @@ class Ledger {
     LeaseBook* leases = nullptr;  // Only in memory, so a decision changes it at once.
     std::shared_ptr<const CatalogFeed> feed = std::make_shared<CatalogFeed>();
     RecentNames recent_names;
+    std::shared_ptr<ChangeOrder> order = std::make_shared<ChangeOrder>();  // As `leases`.
     std::uint32_t seat = 0;  // This controller's: see seat.h.
 
     void apply(const std::string& key, const std::optional<std::string>& value);
@@ -128,7 +130,7 @@ class Ledger {
   void check_room();
   bool commit(Edit edit, bool needs_roll_call);
   void adopt_head(const std::string& head);
-  void adopt(std::span<const Edit> commits);
+  void adopt(std::span<const Edit> commits, bool are_own);
   void note_problem(std::string& problem, const char* text);
 
   const Nanos timeout_ns_;

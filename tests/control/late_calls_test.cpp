@@ -9,11 +9,13 @@
 #include "admin/crypto.h"
 #include "admin/http.h"
 #include "base/local_socket.h"
+#include "client/child.h"
 #include "cluster/local_config.h"
 #include "cluster/operator_client.h"
 #include "config/address.h"
 #include "control/deployment_fixture.h"
 #include "control/etcd_relay.h"
+#include "controller/change_order.h"
 #include "controller_daemon/etcd_client.h"
 #include "daemon/catalog_client.h"
 #include "known_issue.h"
@@ -52,13 +54,20 @@ class LateCallTest : public DeploymentTest {
   }
   // Makes a call whose time has run out when it arrives. Gives the controller's answer.
   Json call_late(const std::string& path, const Json& request) {
+    return call_after([] {}, path, request, /*life_ns=*/1);
+  }
+  // The call is held up on its way, while something else happens.
+  Json call_after(const std::function<void()>& meanwhile, const std::string& path,
+                  const Json& request, Nanos life_ns) {
     const std::string& address = cluster->config().controllers[0].admin;
     const std::string& secret = cluster->config().secret;
     httplib::Client client("127.0.0.1", Address::parse(address).port);
     configure(client, kPatience);
     const std::string proof = client.Get("/challenge", {{kNonceHeader, "1"}})->body;
     const std::string nonce =
-        decrypt(secret, proof_context("1"), proof).value_or("").substr(address.size() + 1) + "-1+1";
+        decrypt(secret, proof_context("1"), proof).value_or("").substr(address.size() + 1) +
+        fmt::format("-1+{}", life_ns);
+    meanwhile();
     std::string body;
     Json::to_msgpack(request, body);
     body = encrypt(secret, request_context(address, path, nonce), body);
@@ -114,6 +123,42 @@ TEST_F(LateCallTest, APublishThatHasFailedSparesALaterRegion) {
   replace("data", 200);
   resume_agent(job);
   expect_stored("data", 200);
+}
+
+TEST_F(LateCallTest, AKilledProgramsChangeIsNotSentAfterItsEnd) {
+  up();
+  store("data", 100);
+  const Signpost attached;
+  const Signpost paused;
+  {
+    const Child program([&] {
+      const fairfetch::Job job = attach(0);
+      attached.reach();
+      paused.await();
+      ff_delete(job.get(), "data");
+    });
+    attached.await();
+    cluster->signal(Role::kController, 0, SIGSTOP);
+    paused.reach();
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+  }
+  cluster->signal(Role::kController, 0, SIGCONT);
+  std::this_thread::sleep_for(std::chrono::milliseconds(500));
+  expect_stored("data", 100);
+}
+
+TEST_F(LateCallTest, AChangeThatIsHeldUpOnItsWaySparesWhatBeganLater) {
+  up();
+  store("data", 100);
+  const Json resolved = ControllerClient(cluster->config())
+                            .call("/region/resolve", {{"tenant", "default"}, {"name", "data"}});
+  const Json removal{{"lineage", resolved.at(0)}};
+  const Json answer =
+      call_after([&] { replace("data", 200); }, "/region/remove", removal, kPatience);
+  EXPECT_EQ(answer.value("error", ""), kChangeIsOvertaken);
+  expect_stored("data", 200);
+  EXPECT_EQ(call_after([&] { store("other", 300); }, "/region/remove", removal, kPatience),
+            Json({{"result", true}}));
 }
 
 TEST_F(LateCallTest, ADeleteWhoseAgentIsKilledDoesNotReturnWhileAControllerMayHaveIt) {
@@ -256,6 +301,28 @@ TEST_F(LateCallTest, AChangeSucceedsAfterAFullEtcdsAnnouncementWasWithdrawn) {
   EXPECT_TRUE(succeeds_in_time([&] { cluster->add_tenant("next"); }));
   EXPECT_FALSE(lands());
   EXPECT_EQ(operators.tenants().size(), 2);
+}
+
+TEST(ChangeOrder, AChangeOfAllNamesMeetsEveryOtherOfItsTenant) {
+  ChangeOrder order;
+  order.note(std::vector<Path>{{1, "table"}, {2, ""}}, 10);
+  for (const Path& path : std::vector<Path>{{1, "table"}, {1, ""}, {2, "any"}, {2, ""}}) {
+    EXPECT_TRUE(order.is_overtaken({&path, 1}, 9));
+    EXPECT_FALSE(order.is_overtaken({&path, 1}, 10));
+  }
+  EXPECT_FALSE(order.is_overtaken(std::vector<Path>{{1, "other"}, {3, ""}}, 9));
+}
+
+TEST(ChangeOrder, ANameThatIsForgottenStillOvertakes) {
+  ChangeOrder order;
+  const std::vector<Path> table{{1, "table"}};
+  order.note(table, 10);
+  for (std::size_t at = 0; at < 3 * ChangeOrder::kNamesKept; ++at)
+    order.note(std::vector<Path>{{1, std::to_string(at)}}, 5);
+  EXPECT_TRUE(order.is_overtaken(table, 9));
+  EXPECT_FALSE(order.is_overtaken(table, 11));
+  order.restart(20);
+  EXPECT_TRUE(order.is_overtaken(table, 11));
 }
 
 // Answers no "/change" until it is destroyed.
