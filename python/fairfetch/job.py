@@ -497,11 +497,16 @@ class Job:
     def close(self) -> None:
         """Closes the job's regions too, and deletes its private and unpublished ones."""
         handle, self._open_handle = self._open_handle, None
-        if handle is not None:
-            handle.give_back_idle()
-        del handle
-        for region in self._regions:
-            region.close()
+        try:
+            if handle is not None:
+                handle.give_back_idle()
+                lib.ff_begin_many_closes()
+            for region in self._regions:
+                region.close()
+        finally:
+            if handle is not None:
+                lib.ff_end_many_closes(handle)
+            del handle
 
     def __enter__(self) -> "Job":
         return self

@@ -81,8 +81,9 @@ class JobSession {
         node_.claims.watch(region);
         last.is_owner = false;
       }
-      close(id);
+      release(id);
     }
+    node_.holds.settle();
   }
 
   [[nodiscard]] bool greet(const LocalSocket& socket) const {
@@ -131,7 +132,9 @@ class JobSession {
         node_.claims.prolong(name_, handle(call.handle).region, call.lifetime);
         return {};
       case JobVerb::kClose:
-        return close(call.handle);
+        if (call.handle != 0) release(call.handle);
+        if (call.deadline != 0) node_.holds.settle();  // See AgentLink::begin_many_closes.
+        return {};
       case JobVerb::kRename:
         node_.catalog.rename(tenant_.id, call.name, call.new_name, call.replace,
                              {call.change, call.since}, deadline_of(call));
@@ -329,7 +332,7 @@ class JobSession {
       for (const JobCall& call : calls) {
         if (!handles_.contains(call.handle)) continue;
         if (error.status() == FF_UNAVAILABLE) leave_to_sweep(handle(call.handle));
-        close(call.handle);
+        release(call.handle);
       }
       throw;
     }
@@ -407,13 +410,13 @@ class JobSession {
       for (const Restoration& each : wanted) {
         if (!handles_.contains(each.handle)) continue;
         handle(each.handle).is_owner = false;  // The process keeps it, and will try again.
-        close(each.handle);
+        release(each.handle);
       }
       throw;
     }
     for (std::size_t at = 0; at < all.size(); ++at) {
       if (!all[at].is_replaced || std::ranges::count(deleted, all[at].region.id) == 0) continue;
-      close(wanted[at].handle);
+      release(wanted[at].handle);
       all[at] = {FF_NOT_FOUND, "the region has been deleted"};
     }
   }
@@ -727,7 +730,8 @@ class JobSession {
     }
   }
 
-  JobReply close(HandleId id) {
+  // The caller settles the node's holds, once for all that it releases.
+  void release(HandleId id) {
     unpin(handle(id));
     const Handle closed = handle(id);
     handles_.erase(id);
@@ -745,14 +749,12 @@ class JobSession {
         signature_.let_go(closed.region);
     }
     node_.holds.release(tenant_.id, closed.region, signature_.owner(), may_return_);
-    node_.holds.settle();
     if (closed.is_owner) {
       signature_.disown(closed.full_id);
       std::set<Owner> unknown;
       const bool is_held = node_.roll.is_held(tenant_.id, closed.region, unknown);
       node_.claims.discard(name_, closed.region, is_held ? Lifetime::kCreator : Lifetime::kHolders);
     }
-    return {};
   }
 
   const JobServices& node_;

@@ -15,6 +15,9 @@ namespace {
 // Other threads may store their changes between its tries.
 constexpr Nanos kSecuringPatience = 6 * kSecond;
 constexpr std::chrono::milliseconds kSecuringPause(50);
+// Openings need not wait for a whole sweep. They seldom win a mutex that is free for an instant.
+constexpr Nanos kSweepingTurn = 2 * kMillisecond;
+constexpr std::chrono::microseconds kSweepingPause(500);
 
 // Whether they take at most half of what a controller accepts in a call.
 bool fit_in_a_call(const std::vector<Holder>& holders) {
@@ -72,20 +75,29 @@ void NodeHolds::hold(TenantId tenant, RegionId region, const Owner& process) {
 
 std::vector<RegionId> NodeHolds::secure(const std::vector<RegionId>& replaced) {
   if (replaced.empty()) return {};
+  {
+    const std::lock_guard lock(mutex_);
+    note_replaced(replaced);
+  }
+  // The catalog may have doubted a stored hold, but keeps that version too. So a new record is
+  // worth one try, and a full etcd keeps no process from what others on its node have open.
   for (const Nanos tired_at = clock_now() + kSecuringPatience;;) {
+    if (is_stale_ && are_stored(replaced)) return {};
     try {
-      const std::lock_guard storing(storing_);
-      {
-        const std::lock_guard lock(mutex_);
-        note_replaced(replaced);
-        has_changed_ = true;
-      }
-      return store();
+      return join_round(/*needs_record=*/true, /*skips_if_stale=*/false);
     } catch (const Error& error) {
-      if (error.status() != FF_UNAVAILABLE || clock_now() >= tired_at) throw;
+      if (error.status() != FF_UNAVAILABLE) throw;
+      if (are_stored(replaced)) return {};
+      if (clock_now() >= tired_at) throw;
     }
     std::this_thread::sleep_for(kSecuringPause);
   }
+}
+
+bool NodeHolds::are_stored(const std::vector<RegionId>& versions) {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::all_of(versions,
+                             [&](RegionId id) { return std::ranges::binary_search(stored_, id); });
 }
 
 void NodeHolds::release(TenantId tenant, RegionId region, const Owner& process, bool may_return) {
@@ -181,16 +193,46 @@ HoldRecord NodeHolds::next_record() {
   return record;
 }
 
-std::vector<RegionId> NodeHolds::store() {
-  is_storing_ = true;
-  const absl::Cleanup end = [this] { is_storing_ = false; };
+std::vector<RegionId> NodeHolds::join_round(bool needs_record, bool skips_if_stale) {
+  std::unique_lock lock(rounds_mutex_);
+  if (!next_round_) next_round_ = std::make_shared<Round>();
+  const std::shared_ptr<Round> round = next_round_;
+  round->needs_record |= needs_record;
+  round->skips_if_stale &= skips_if_stale;
+  round_has_ended_.wait(lock, [&] { return round->is_over || !is_storing_; });
+  if (!round->is_over) {
+    round->failure.emplace(FF_LIMIT, "the agent is short of memory");
+    next_round_.reset();
+    is_storing_ = true;
+    lock.unlock();
+    const absl::Cleanup end = [&] {
+      lock.lock();
+      round->is_over = true;
+      is_storing_ = false;
+      round_has_ended_.notify_all();
+    };
+    try {
+      if (!round->skips_if_stale || !is_stale_) round->deleted = store(round->needs_record);
+      round->failure.reset();
+    } catch (const Error& error) {
+      round->failure.emplace(error.status(), error.what());
+    }
+  }
+  if (const auto& failure = round->failure) throw Error(failure->status(), failure->what());
+  return round->deleted;
+}
+
+std::vector<RegionId> NodeHolds::store(bool needs_record) {
   const Sequence settled = leases_.settled();
   const std::optional<NodeLeases::Settlement> due = leases_.begin_settlement();
   std::unique_lock lock(mutex_);
   if (due) note_replaced(due->replaced);
   std::optional<HoldRecord> record;
-  if (has_changed_ || is_stale_) record = next_record();
-  if (record) record->settled = due ? due->settled : settled;
+  if (has_changed_ || is_stale_ || needs_record) {
+    record = next_record();
+    record->settled = due ? due->settled : settled;
+    std::erase_if(stored_, [&](RegionId id) { return !replaced_.contains(id); });
+  }
   has_changed_ = false;
   lock.unlock();
   if (!due && !record) return {};
@@ -198,6 +240,10 @@ std::vector<RegionId> NodeHolds::store() {
     std::vector<RegionId> deleted = catalog_.hold(record, due ? due->settled : 0);
     is_stale_ = false;
     if (due) leases_.end_settlement(*due);
+    if (!record) return deleted;
+    lock.lock();
+    stored_.clear();
+    std::ranges::set_difference(record->regions, deleted, std::back_inserter(stored_));
     return deleted;
   } catch (...) {
     is_stale_ = true;
@@ -206,8 +252,7 @@ std::vector<RegionId> NodeHolds::store() {
 }
 
 void NodeHolds::try_to_store(bool unless_stale) try {
-  const std::lock_guard storing(storing_);
-  if (!unless_stale || !is_stale_) store();
+  join_round(/*needs_record=*/false, unless_stale);
 } catch (const Error& error) {
   spdlog::warn("can't say which replaced versions are open yet: {}", error.what());
 }
@@ -225,11 +270,16 @@ void NodeHolds::retry() { try_to_store(/*unless_stale=*/false); }
 
 void NodeHolds::sweep(bool is_in_grace) {
   std::unique_lock lock(mutex_);
+  Nanos pause_at = clock_now() + kSweepingTurn;
   for (auto next = unattended_.begin(); next != unattended_.end();) {
     const Version version = *next;
     review(version);
-    lock.unlock();  // Openings need not wait for all of them.
-    lock.lock();
+    if (clock_now() >= pause_at) {
+      lock.unlock();
+      std::this_thread::sleep_for(kSweepingPause);
+      lock.lock();
+      pause_at = clock_now() + kSweepingTurn;
+    }
     next = unattended_.upper_bound(version);
   }
   if (is_in_grace || inherited_.empty()) return;

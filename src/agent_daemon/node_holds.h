@@ -4,6 +4,8 @@
 // A new start of the agent inherits all that the last one had: the jobs may be about to return.
 #pragma once
 
+#include <condition_variable>
+
 #include "agent/node_leases.h"
 #include "agent_daemon/holds_file.h"
 #include "daemon/catalog_client.h"
@@ -45,6 +47,14 @@ class NodeHolds {
     HoldsFile::Slot slot = 0;
   };
   using Processes = std::map<Owner, Presence>;
+  // One attempt to store the record. All who ask while one is under way share the next.
+  struct Round {
+    bool needs_record = false;  // Even if it has not changed.
+    bool skips_if_stale = true;
+    bool is_over = false;
+    std::optional<Error> failure;
+    std::vector<RegionId> deleted;
+  };
 
   Processes& processes_of(const Version& version);
   Presence& presence(const Version& version, const Owner& process);
@@ -55,8 +65,11 @@ class NodeHolds {
   void note_change(const Version& version) { has_changed_ |= replaced_.contains(version.first); }
   void note_replaced(const std::vector<RegionId>& regions);
   HoldRecord next_record();
-  // Needs `storing_`. Returns the listed versions that have been deleted.
-  std::vector<RegionId> store();
+  // Waits for a round that begins after this call. Returns the listed versions that it has found
+  // to be deleted.
+  std::vector<RegionId> join_round(bool needs_record, bool skips_if_stale);
+  std::vector<RegionId> store(bool needs_record);
+  [[nodiscard]] bool are_stored(const std::vector<RegionId>& versions);
   void try_to_store(bool unless_stale);
 
   CatalogClient& catalog_;
@@ -65,7 +78,9 @@ class NodeHolds {
   const NodeId node_;
   const std::uint32_t incarnation_;
 
-  std::mutex storing_;                  // Taken before the other.
+  std::mutex rounds_mutex_;
+  std::condition_variable round_has_ended_;
+  std::shared_ptr<Round> next_round_;
   std::atomic<bool> is_stale_ = false;  // The last attempt to store has failed.
   std::atomic<bool> is_storing_ = false;
 
@@ -74,6 +89,7 @@ class NodeHolds {
   std::map<Version, Processes> holds_;
   std::set<Version> unattended_;  // Those with a process that has no handle.
   std::set<RegionId> replaced_;
+  std::vector<RegionId> stored_;  // Sorted. Every record since the last stored one has them.
   std::set<RegionId> inherited_;  // From the catalog. They stay until the grace is over.
   std::uint64_t sequence_ = 0;
   bool has_changed_ = false;  // The record, since it was last stored.

@@ -6,7 +6,11 @@
 namespace ff {
 namespace {
 
-void reopen(TenantId tenant, const std::vector<Suspension>& all, AgentThreads& threads,
+// Both a call and its reply must fit in what an admin port takes.
+constexpr std::size_t kHandlesInACall = 2048;
+
+// False if no controller has answered.
+bool reopen(TenantId tenant, std::span<const Suspension> all, AgentThreads& threads,
             CatalogClient& catalog) try {
   std::map<FullRegionId, std::size_t> places;
   std::vector<FullRegionId> regions;
@@ -23,6 +27,7 @@ void reopen(TenantId tenant, const std::vector<Suspension>& all, AgentThreads& t
       agent.end_suspension(each, answer.status, answer.region, now);
     });
   }
+  return true;
 } catch (const std::exception& error) {
   static LogTopic failures(spdlog::level::warn);
   failures.write(
@@ -30,6 +35,7 @@ void reopen(TenantId tenant, const std::vector<Suspension>& all, AgentThreads& t
                   "until a controller says which: {}",
                   tenant, error.what()),
       clock_now());
+  return false;
 }
 
 }  // namespace
@@ -39,8 +45,13 @@ void reopen_suspended(AgentRuntime& runtime, CatalogClient& catalog) {
   const auto list = [](Agent& agent, Nanos /*now*/) { return agent.suspensions(); };
   for (const Suspension& each : runtime.threads().locked(list))
     by_tenant[each.tenant].push_back(each);
-  for (const auto& [tenant, waiting] : by_tenant)
-    reopen(tenant, waiting, runtime.threads(), catalog);
+  for (const auto& [tenant, waiting] : by_tenant) {
+    for (std::span left(waiting); !left.empty();) {
+      const auto page = left.first(std::min(left.size(), kHandlesInACall));
+      if (!reopen(tenant, page, runtime.threads(), catalog)) break;
+      left = left.subspan(page.size());
+    }
+  }
 }
 
 }  // namespace ff

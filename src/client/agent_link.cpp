@@ -13,6 +13,9 @@ namespace {
 constexpr Nanos kRetryPeriod = 5 * kMillisecond;
 constexpr Nanos kSlowTurn = 250 * kMillisecond;
 
+thread_local bool is_closing_many = false;
+thread_local bool has_closed_one_of_many = false;
+
 // Whether it may be sent again, when the last agent may or may not have done it. A hidden region
 // that is made twice leaves one behind, which the next agent deletes, at once if it needs the room.
 bool is_repeatable(const JobCall& call) {
@@ -399,6 +402,27 @@ void AgentLink::close(RegionHandle& handle, Nanos deadline) noexcept try {
   return;  // The agent never had it open, or turns the job away, or a later call tells it.
 }
 
+void AgentLink::begin_many_closes() { is_closing_many = true; }
+
+bool AgentLink::end_many_closes() {
+  is_closing_many = false;
+  return std::exchange(has_closed_one_of_many, false);
+}
+
+void AgentLink::await_room(Nanos deadline) noexcept try {
+  const auto none = std::make_shared<RegionHandle>();
+  {
+    const ForkGuard guard;
+    none->is_closed = true;
+    handles_.reserve(handles_.capacity() +
+                     1);  // An opening may count on the room that it has made.
+    handles_.push_back(none);
+  }
+  close(*none, deadline);
+} catch (const std::bad_alloc&) {
+  return;  // The agent frees the room by itself a moment later.
+}
+
 // The process may never come back to the next agent, and say so there.
 void AgentLink::let_go(const RegionHandle& closed) {
   const auto last = latest();
@@ -414,9 +438,9 @@ void AgentLink::let_go(const RegionHandle& closed) {
 
 bool AgentLink::send_closes() noexcept {
   const ForkGuard guard;
-  const auto send = [&](JobVerb verb, HandleId handle) {
+  const auto send = [&](JobVerb verb, HandleId handle, Nanos deadline = kNever) {
     try {
-      return attachment_->socket().send({.verb = verb, .handle = handle});
+      return attachment_->socket().send({.verb = verb, .handle = handle, .deadline = deadline});
     } catch (const std::bad_alloc&) {
       return false;
     }
@@ -425,7 +449,10 @@ bool AgentLink::send_closes() noexcept {
     return is_ending(declared) && send(declared.verb, declared.handle);
   });
   const std::size_t closes = std::erase_if(handles_, [&](const auto& handle) {
-    return handle->is_closed && send(JobVerb::kClose, handle->number);
+    if (!handle->is_closed) return false;
+    const bool is_one_of_many = is_closing_many && handle->kind == RegionKind::kSealed;
+    has_closed_one_of_many |= is_one_of_many;
+    return send(JobVerb::kClose, handle->number, is_one_of_many ? 0 : kNever);
   });
   return endings + closes != 0;
 }

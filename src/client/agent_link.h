@@ -46,6 +46,13 @@ class AgentLink {
   // The agent is then told later, before any other call.
   void close(RegionHandle& handle, Nanos deadline) noexcept;
 
+  // Between these two, this thread's closes don't wait for the room of replaced versions, which
+  // takes a commit each time. They say so by a deadline of 0. The second tells whether there were
+  // any, and `await_room` then waits for all of it, by a close of no handle.
+  static void begin_many_closes();
+  static bool end_many_closes();
+  void await_room(Nanos deadline) noexcept;
+
   // ---- Attachments ----
 
   // The latest, whose agent may have gone. Waits only in a child that has had none.

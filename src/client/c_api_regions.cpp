@@ -307,12 +307,21 @@ ff_status ff_inherit(ff_job* job) {
 extern "C" FF_API void ff_expect_heir() { ff::expect_heir(); }
 extern "C" FF_API void ff_drop_bequests() { ff::drop_bequests(); }
 
+// For the Python package, which closes a job's regions one by one. See AgentLink.
+extern "C" FF_API void ff_begin_many_closes() { ff::AgentLink::begin_many_closes(); }
+extern "C" FF_API void ff_end_many_closes(ff_job* job) {
+  const ff::CallScope scope;
+  job->client.end_many_closes(job->client.call_deadline());
+}
+
 void ff_detach(ff_job* job) {
   if (job == nullptr) return;
   const ff::CallScope scope;
   // Closing each in turn means that their names and space are free by the time this returns.
   const ff::Nanos deadline = job->client.call_deadline();
+  ff::AgentLink::begin_many_closes();
   while (!job->regions.empty()) close_by(&job->regions.front(), deadline);
+  job->client.end_many_closes(deadline);
   delete job;
 }
 

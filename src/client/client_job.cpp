@@ -149,6 +149,10 @@ void ClientJob::close(RegionHandle& handle, Nanos deadline) {
   if (forks_ == fork_count()) local_->link->close(handle, deadline);
 }
 
+void ClientJob::end_many_closes(Nanos deadline) {
+  if (AgentLink::end_many_closes() && forks_ == fork_count()) local_->link->await_room(deadline);
+}
+
 std::uint64_t ClientJob::demand_reads() {
   Local& own = local();
   const std::scoped_lock lock(own.mutex);

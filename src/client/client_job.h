@@ -31,6 +31,7 @@ class ClientJob {
   // Brings the handles up to date on the writes that ended threads did not wait for.
   void settle_ended_threads();
   void close(RegionHandle& handle, Nanos deadline);
+  void end_many_closes(Nanos deadline);
   ff_job_stats stats();
   std::uint64_t demand_reads();
   std::uint64_t wait_ns();

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <latch>
 #include <thread>
 
 #include "admin/admin_server.h"
@@ -200,6 +201,51 @@ TEST(NodeHolds, AReplacedVersionOpensThoughEtcdIsLateOnce) {
       .WillOnce(testing::Throw(Error(FF_DENIED, "another secret")));
   EXPECT_THAT(holds.secure({7, 8}), testing::ElementsAre(8));
   EXPECT_THAT([&] { holds.secure({7}); }, Fails(FF_DENIED, "secret"));
+}
+
+TEST(NodeHolds, AStoredVersionOpensThoughEtcdIsFull) {
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0);
+  NodeLeases leases;
+  NodeHolds holds(catalog, {0, 1}, roll, leases, {host.path(), 0, 0});
+  holds.hold(1, 7, {});
+  EXPECT_CALL(catalog, hold(lists({7}), 0))
+      .WillOnce(testing::Return(std::vector<RegionId>{}))
+      .WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "etcd is full")));
+  for (int worker = 0; worker < 3; ++worker) EXPECT_THAT(holds.secure({7}), testing::IsEmpty());
+
+  // A record that lacks it may have been stored, though no answer came.
+  holds.release(1, 7, {});
+  EXPECT_CALL(catalog, hold(lists({}), 0)).WillOnce(testing::Throw(Error(FF_UNAVAILABLE, "late")));
+  holds.retry();
+  holds.hold(1, 7, {});
+  EXPECT_CALL(catalog, hold(lists({7}), 0)).WillOnce(testing::Return(std::vector<RegionId>{7}));
+  EXPECT_THAT(holds.secure({7}), testing::ElementsAre(7));
+}
+
+TEST(NodeHolds, OpeningsThatComeDuringACommitShareTheNext) {
+  constexpr int kProcesses = 32;
+  testing::StrictMock<MockCatalog> catalog;
+  const ScratchDirectory host;
+  const Roll roll(host.path(), 0);
+  NodeLeases leases;
+  NodeHolds holds(catalog, {0, 1}, roll, leases, {host.path(), 0, 0});
+  std::latch arrivals(kProcesses);
+  std::atomic<int> commits = 0;
+  EXPECT_CALL(catalog, hold).WillRepeatedly([&](const auto& record, Sequence) {
+    arrivals.wait();
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+    ++commits;
+    return record.value().regions;
+  });
+  parallel_for(kProcesses, kProcesses, [&](std::size_t process) {
+    const auto region = static_cast<RegionId>(process + 1);
+    holds.hold(1, region, {});
+    arrivals.count_down();
+    EXPECT_THAT(holds.secure({region}), testing::Contains(region));
+  });
+  EXPECT_LT(commits, kProcesses);
 }
 
 TEST(OwnedRegions, JobsTimeToComeBackPassesOnlyWhileAControllerAnswers) {

@@ -216,6 +216,8 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "ff_last_error": (c_char_p,),
     "ff_attach": (c_int, c_void_p, c_void_p),
     "ff_inherit": (c_int, c_void_p),
+    "ff_begin_many_closes": (None,),
+    "ff_end_many_closes": (None, c_void_p),
     "ff_expect_heir": (None,),
     "ff_drop_bequests": (None,),
     "ff_job_token": (c_char_p, c_void_p),
