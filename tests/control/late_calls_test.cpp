@@ -161,6 +161,16 @@ TEST_F(LateCallTest, AChangeThatIsHeldUpOnItsWaySparesWhatBeganLater) {
             Json({{"result", true}}));
 }
 
+TEST_F(LateCallTest, ADeletionThatIsHeldUpOnItsWaySparesLaterWrites) {
+  up();
+  store("data", 100);
+  const Json resolved = ControllerClient(cluster->config())
+                            .call("/region/resolve", {{"tenant", "default"}, {"name", "data"}});
+  const Json answer = call_after([&] { load(attach(1).open("data"), 200); }, "/region/remove",
+                                 {{"lineage", resolved.at(0)}}, kPatience);
+  expect_known_issue([&] { EXPECT_EQ(answer.value("error", ""), kChangeIsOvertaken); });
+}
+
 TEST_F(LateCallTest, ADeleteWhoseAgentIsKilledDoesNotReturnWhileAControllerMayHaveIt) {
   up();
   const fairfetch::Job job = impatient_job();

@@ -8,6 +8,7 @@
 
 #include "base/scratch_directory.h"
 #include "client/child_locks_file.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -88,6 +89,16 @@ TEST(Roll, AnHeirHoldsScatteredRegionsByAFewLocks) {
     EXPECT_EQ(gaps, ChildLocksFile::kMostRuns);
     EXPECT_EQ(roll.shows_every_hold(), count == ChildLocksFile::kMostRuns);
   }
+}
+
+TEST(Roll, AnHeirHoldsNothingBetweenItsRegions) {
+  const ScratchDirectory host;
+  Roll roll(host.path(), 0);
+  std::vector<RegionId> regions{1, 3};
+  while (regions.size() <= ChildLocksFile::kMostRuns) regions.push_back(regions.back() + 10);
+  const MemoryMap heir = lock_as_heir(roll, regions);
+  std::set<Owner> none;
+  expect_known_issue([&] { EXPECT_FALSE(roll.is_held(1, 2, none)); });
 }
 
 TEST(Roll, AHoldThatAnHeirBringsToTheRollIsNeverMissed) {
