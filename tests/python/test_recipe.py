@@ -76,11 +76,18 @@ class Site:
             variables = dict(line.split("=", 1) for line in (home / "settings").read_text().split())
             self.start(host, "etcd", ETCD_DATA_DIR=str(home / "etcd"), **variables)
 
-    def start_daemons(self):
+    def start_daemons(self, roles=r"\w+"):
         for host, units in zip(HOSTS, self.block("systemctl enable").splitlines()):
-            for role, number in re.findall(r"fairfetch-(\w+)@(\d)", units):
+            for role, number in re.findall(rf"fairfetch-({roles})@(\d)", units):
                 config = self.folder / str(host) / "cluster.toml"
                 self.start(host, "fairfetch", role, "--config", config, "--id", number)
+
+    def replace_node(self):
+        """By one that has only the keys and the cluster file, and runs only the agent."""
+        home = shutil.copytree(self.folder / "keys", self.folder / "3")
+        config = (self.folder / "1/cluster.toml").read_text()
+        (home / "cluster.toml").write_text(config.replace(str(self.folder / "1"), str(home)))
+        self.start_daemons("agent")
 
     def stop_daemons(self):
         for role in "agent", "controller", "server":
@@ -115,14 +122,16 @@ def site(tmp_path_factory, request):
             made.kill(host)
 
 
-@pytest.mark.parametrize("host", [1, 2])
-def test_a_server_host_is_lost_with_its_disk(site, host):
+@pytest.mark.parametrize("host", HOSTS)
+def test_a_host_is_lost_with_its_disk(site, host):
     site.until_done("fairfetch status")
     site.environment["FAIRFETCH_CREDENTIAL"] = site.until_done("fairfetch tenant add acme").strip()
     site.until_done("seq 100000 | fairfetch put numbers -")
     site.until_done(site.block("export ETCDCTL", 3) + site.block("etcdctl compact"))
     site.kill(host)
     shutil.rmtree(site.folder / str(host))
+    if host == 3:
+        site.replace_node()
     assert site.until_done("fairfetch get numbers -") == output("seq", 100000)
 
 
