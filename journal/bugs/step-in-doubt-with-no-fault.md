@@ -11,4 +11,6 @@ Breakpoints showed that order: `take_back` from `on_map`, and then `note_failure
 
 The agent is right. Another write may have brought the block back on the old primary just before the first try, and that copy's versions can still return in a merge.
 
-**Fix.** The audit accepts `FF_WRITE_UNKNOWN` for its step only if one of its own reads has just given `FF_DATA_LOST`.
+**Fix.** The audit accepts `FF_WRITE_UNKNOWN` for its step only if one of its own reads has just found a row of that step lost, or the row's state.
+
+**Test.** `Trials.SeedsThatRetryAStepOnLostRowsHold`.

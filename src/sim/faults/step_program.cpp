@@ -65,7 +65,7 @@ StepProgram::StepProgram(Stage& stage, NodeHost& node, std::uint64_t seed)
 
 void StepProgram::audit() {
   if (!stage_.steps) return;
-  has_found_loss_ = false;
+  lost_rows_ = 0;
   const auto compare = [&] {
     for (std::uint32_t row = 0; row < kRows; ++row) {
       audits_.push_back({Task::Kind::kReadRow, row, true});
@@ -255,14 +255,17 @@ void StepProgram::check(const Task& task, Bytes block) {
 void StepProgram::complete(std::uint64_t /*token*/, ff_status status, Bytes data) {
   if (!doing_) fail(FF_INTERNAL, "an operation was answered twice");
   const Task task = *std::exchange(doing_, std::nullopt);
-  has_found_loss_ = has_found_loss_ || (task.is_audit && status == FF_DATA_LOST);
+  const bool is_step = task.kind == Task::Kind::kStep;
+  if (task.is_audit && !is_step && status == FF_DATA_LOST) lost_rows_ |= 1U << task.rows;
   // A retry that finds its row lost is reported as unknown, and a move of shards makes one.
-  const bool is_refused_retry = status == FF_WRITE_UNKNOWN && has_found_loss_;
+  const bool is_refused_retry = status == FF_WRITE_UNKNOWN && task.is_audit && is_step &&
+                                (task.rows & lost_rows_) != 0 && job_->agent_is_alive();
+  if (is_refused_retry) ++stage_.marks["steps on lost rows in doubt"];
   if (status != FF_OK && !is_refused_retry && !stage_.excuses(status, task.is_audit)) {
     fail(status, "status {}, for steps on rows {}", static_cast<int>(status), task.rows);
   }
   if (task.kind == Task::Kind::kReadRow) audited_steps_.reset();
-  if (task.kind == Task::Kind::kStep) {
+  if (is_step) {
     stage_.note(node_.host().now(), "node {} steps rows {:08b}: status {}", node_.options().id,
                 task.rows, static_cast<int>(status));
     ++stage_.marks[status == FF_OK ? "steps" : "failed steps"];

@@ -62,7 +62,7 @@ class StepProgram final : public JobPort {
   std::uint32_t least_steps_ = 0;               // That the read may find.
   std::optional<std::uint32_t> audited_steps_;  // By the last row's weight.
   std::optional<std::uint32_t> row_just_read_;
-  bool has_found_loss_ = false;  // In this audit.
+  std::uint32_t lost_rows_ = 0;  // A bit for each that this audit has found lost, or its state.
   Nanos due_ = kNever;
   bool is_winding_down_ = false;
 };
