@@ -118,9 +118,10 @@ def _noting_refusal(key: str, errors: list[str]) -> Iterator[None]:
         errors.append(f"can't load {key}: {error}")
 
 
-def _is_setting_distributed_state() -> bool:
+def _distributed_state_being_set() -> Optional[dict[str, Any]]:
     helpers = sys.modules.get("torch.distributed.checkpoint.state_dict")
-    return helpers is not None and arguments_of(helpers._load_model_state_dict) is not None
+    call = None if helpers is None else arguments_of(helpers._load_model_state_dict)
+    return None if call is None else call["state_dict"]
 
 
 def _for_checkpoint(table: Table) -> Optional[SavedTable]:
@@ -307,10 +308,11 @@ class _Tables(Learner):
 
     def named_parameters(self, prefix: str = "", *rest: Any, **options: Any) -> Any:
         """That package also loads a wrapped model by these names, in place of its state's keys."""
-        if options.get("recurse", True) or not _is_setting_distributed_state():
+        if options.get("recurse", True) or (given := _distributed_state_being_set()) is None:
             return super().named_parameters(prefix, *rest, **options)
         self._save_to_state_dict(state := dict[str, Any](), prefix, True)
-        return iter(state.items())
+        has_seeds = any(name.endswith("weight_seed") for name in given)  # It requires each name.
+        return (each for each in state.items() if has_seeds or not each[0].endswith("weight_seed"))
 
     def _save_to_state_dict(self, destination: dict[str, Any], prefix: str, *rest: Any) -> None:
         super()._save_to_state_dict(destination, prefix, *rest)

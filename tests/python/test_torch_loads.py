@@ -13,6 +13,7 @@ from test_torch_keyed import reloaded, step
 from test_torch_optimizers import job, names, store  # noqa: F401
 from torch.distributed import checkpoint
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
+from torch.distributed.checkpoint.state_dict import set_model_state_dict
 
 import fairfetch
 import fairfetch.torch as far
@@ -70,6 +71,20 @@ def test_a_keyed_table_refuses_the_state_of_one_with_other_initial_values(job, o
     del state["weight_seed"]  # As release 0.8 saved it.
     module.load_state_dict(state)
     assert list(same.table) == list(module.table) == [7]
+
+
+def test_a_wrapped_model_loads_a_keyed_state_of_release_0_8(job, tmp_path):  # noqa: F811
+    model = torch.nn.Sequential(far.Embedding(new_table(job, True)), torch.nn.Linear(1, 1))
+    model[0].table[7] = 1
+    state = reloaded(model.state_dict())
+    del state["0.weight_seed"]
+    model[0].table[7] = 2
+    torch.distributed.init_process_group("gloo", f"file://{tmp_path}/group", rank=0, world_size=1)
+    try:
+        set_model_state_dict(torch.nn.parallel.DistributedDataParallel(model), state)
+    finally:
+        torch.distributed.destroy_process_group()
+    assert (model[0].table[7] == 1).all()
 
 
 @pytest.mark.parametrize("copied", [lambda both: both, copy.deepcopy])

@@ -10,7 +10,6 @@ set(certain
   closed_cached_regions_keep_their_indexes
   closed_versions_keep_their_room_after_an_agents_restart
   ctrl_c_does_not_end_batches
-  drain_of_a_kept_out_server_never_ends
   grown_table_is_called_deleted_after_a_backup
   old_credential_passes_for_an_outage
   one_region_fails_all_of_a_call
