@@ -4,6 +4,7 @@
 
 #include "controller/maps.h"
 #include "controller/roll_call.h"
+#include "known_issue.h"
 
 namespace ff {
 namespace {
@@ -192,6 +193,13 @@ TEST_F(RollCallTest, HalfOfTheServersAreTooFewToWitnessThatNoRestoreHappened) {
   hear(3, 103, 7);
   hear(2, 5002, 7);
   EXPECT_THAT(roll_call.absent(map), ElementsAre(0));
+}
+
+TEST_F(RollCallTest, HalfOfTheServersAreNoWitnessesBesideAnUntouchedFolder) {
+  hear(1, 101, 7);
+  hear(3, 103, 7);
+  hear(2, 5002, 7);
+  expect_known_issue([&] { EXPECT_THAT(roll_call.absent(map), ElementsAre(0)); });
 }
 
 }  // namespace

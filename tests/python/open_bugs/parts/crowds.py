@@ -7,7 +7,7 @@ import signal
 import time
 
 from parts import trials
-from parts.trials import fairfetch, give_up, send, undo
+from parts.trials import give_up, send, undo
 
 
 def allow(seconds):
@@ -26,15 +26,6 @@ def fork(work):
             os._exit(0)
     undo.callback(send, pid, signal.SIGKILL)
     return pid
-
-
-def publish_files(names, value):
-    """Gives each name a sealed region whose first byte is `value`, in place of any other."""
-    with fairfetch.Job() as job:
-        regions = job.create_many(dict.fromkeys(names, 100), "sealed", replace=True)
-        for region in regions:
-            region.scatter(0, bytes([value]))
-        job.publish_many(regions)
 
 
 class Crowd:

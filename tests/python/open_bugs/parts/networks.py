@@ -8,7 +8,7 @@ import tomllib
 import urllib.request
 
 from parts import trials
-from parts.trials import COMMAND, call, give_up, must, need, spawn, state, until
+from parts.trials import call, give_up, need
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -24,34 +24,9 @@ def trial(**options):
         os._exit(end.code)
 
 
-def is_settled():
-    now = state()
-    return bool(now.get("balanced")) and all(
-        each["up"] or each["forgotten"] for each in now["servers"]
-    )
-
-
-def settled(limit=30):
-    if not until(is_settled, limit):
-        give_up("the cluster did not settle")
-
-
 def cluster_file():
     with open("c/cluster.toml", "rb") as file:
         return tomllib.load(file)
-
-
-def is_ready(number, role="server"):
-    admin = cluster_file()[role.replace("agent", "node")][number]["admin"]
-    try:
-        return (
-            HTTP.open(
-                f"http://{admin if ':' in admin else '127.0.0.1:' + admin}/ready", timeout=2
-            ).status
-            == 200
-        )
-    except OSError:
-        return False
 
 
 def own_network():
@@ -73,23 +48,6 @@ def own_network():
 
 def port_of(server):
     return int(cluster_file()["server"][server]["address"].rpartition(":")[2])
-
-
-def mark(role, number):
-    """Restarts a daemon under a group id of its own, by which `cut` can tell its packets. Gives
-    that id.
-    """
-    group = 5000 + len(role) * 100 + number
-    must("cluster", "stop", role, number)
-    spawn(
-        [COMMAND, role, f"--id={number}"],
-        group=group,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-    )
-    if not until(lambda: is_ready(number, role), 20):
-        give_up(f"the {role} did not start again")
-    return group
 
 
 @contextlib.contextmanager

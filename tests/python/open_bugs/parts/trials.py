@@ -177,10 +177,6 @@ def pid_of(role, number):
     )
 
 
-def healed(limit):
-    return until(lambda: state().get("degraded_shards") == 0, limit)
-
-
 def erase():
     left = state().get("processes", [])
     if left and call([COMMAND, "cluster", "down", "--erase"], 8)[0] != 0:
