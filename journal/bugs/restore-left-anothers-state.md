@@ -10,4 +10,4 @@
 
 **Test.** `test_no_tenant_restores_rows_and_leaves_anothers_states`.
 
-**Cost.** Only the tenant that trains a table can keep its checkpoints, and nobody can while two train it. Revoking the other's grant to write lifts the refusal.
+**Cost.** Only the tenant that trains a table can keep its checkpoints, and nobody can while two train it. Revoking the other's grant to write lifts the refusal. The owner's restore has since come to [delete such states](restores-and-other-tenants.md) instead.

@@ -33,6 +33,12 @@ void Catalog::swap_restore_mark(TenantId tenant_id, const MarkSwap& swap, Edit& 
     fail(FF_EXISTS, "another restore of '{}' has begun", table.spec.name);
   table.info.modified_at = swap.next;
   edit[region_key(table.info.id)] = pack(table);
+  // A restore renews its mark once it writes. No snapshot of the owner's has other tenants' states,
+  // so they start afresh. Like the rows, they are the owner's to delete.
+  if (tenant_id != table.tenant || !is_unfinished(present) || !is_unfinished(swap.next)) return;
+  for (const RegionId state : optimizer_states(table.info.id)) {
+    if (regions_.at(state).tenant != tenant_id && edit.size() < kMaxEdit - 1) remove(state, edit);
+  }
 }
 
 bool Catalog::has_others_states(TenantId tenant_id, const RegionRecord& table) const {

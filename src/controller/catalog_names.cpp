@@ -225,6 +225,11 @@ bool Catalog::move_grants(TenantId owner, const NextNames& names, Edit& edit) co
     // What follows the region also binds the versions that it replaces.
     const bool replaces = named(owner, name) != nullptr || !earlier_versions(owner, name).empty();
     auto on_old = entries[old_name];
+    // Without its own entry, a copy is left with its source's exceptions.
+    const RegionRecord* moved = named(owner, old_name);
+    if (moved != nullptr && moved->spec.like.region != 0) {
+      for (const auto& [grantee, given] : on_old) losers.insert(grantee);
+    }
     auto on_new = entries[name];
     for (const auto& [grantee, given] : on_old) on_new.try_emplace(grantee, on_all[grantee]);
     for (const auto& [grantee, there] : on_new) {

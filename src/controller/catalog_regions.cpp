@@ -78,6 +78,14 @@ Permission Catalog::permission(TenantId tenant_id, const RegionRecord& region) c
     if (best == nullptr || best->region != kEveryRegion) break;
     const auto exception = std::ranges::find(each->withheld, tenant_id, &Withholding::grantee);
     if (exception != each->withheld.end()) allowed = std::min(allowed, exception->most);
+    const auto source = regions_.find(static_cast<RegionId>(each->spec.like.region));
+    if (each->info.kind != RegionKind::kSealed || source == regions_.end() ||
+        source->second.tenant != region.tenant || source->second.info.kind != RegionKind::kShared) {
+      continue;
+    }
+    const RegionGrant* on_source =
+        grant_on(source->second.spec.name, tenant_id, tenant(region.tenant));
+    allowed = std::min(allowed, on_source->permission);  // There is one on all regions.
   }
   return allowed;
 }

@@ -20,6 +20,28 @@ void require_no_more_below(const RegionGrant& folder, const TenantRecord& owner)
   }
 }
 
+// A table's snapshots follow its exception, whichever came first. The latest are changed first, and
+// Catalog::permission covers any that don't fit in the edit.
+void pass_to_snapshots(const Catalog& catalog, const RegionRecord& table,
+                       const std::set<RegionId>& candidates, const RegionGrant& grant, Edit& edit) {
+  if (table.info.kind != RegionKind::kShared) return;
+  for (auto id = candidates.rbegin(); id != candidates.rend() && *id > table.info.id; ++id) {
+    const RegionRecord& found = catalog.regions().at(*id);
+    if (found.spec.like.region != table.info.full_id() || found.info.state_of != 0 ||
+        found.info.kind != RegionKind::kSealed) {
+      continue;
+    }
+    const auto old = std::ranges::find(found.withheld, grant.grantee, &Withholding::grantee);
+    const Permission most = old != found.withheld.end() ? old->most : Permission::kWrite;
+    if (most == grant.permission || edit.size() >= Catalog::kMaxEdit) continue;
+    RegionRecord copy = found;
+    std::erase_if(copy.withheld, [&](const auto& each) { return each.grantee == grant.grantee; });
+    if (grant.permission != Permission::kWrite)
+      copy.withheld.push_back({grant.grantee, grant.permission});
+    edit[region_key(*id)] = pack(copy);
+  }
+}
+
 }  // namespace
 
 bool may_take_a_right(const TenantRecord& owner, const RegionGrant& grant) {
@@ -163,6 +185,8 @@ void Catalog::grant(const TenantRecord& owner, const RegionGrant& grant, Edit& e
   fit_grants(changed, edit);
   update_tenant(changed, edit);
   if (may_take_a_right(owner, grant)) count_lost_grants({grant.grantee}, edit);
+  if (const RegionRecord* table = named(owner.id, grant.region))
+    pass_to_snapshots(*this, *table, holdings(owner.id).regions, grant, edit);
 }
 
 void Catalog::count_lost_grants(const std::set<TenantId>& grantees, Edit& edit) const {

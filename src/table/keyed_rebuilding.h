@@ -11,6 +11,9 @@ namespace ff::keyed {
 // header. Its open handles could then make nothing of the snapshot's index.
 bool is_beyond_restoring(ff_region& table, ff_region& saved);
 
+// Throws if it is a copy of a keyed table that was being rebuilt.
+void require_whole_index(ff_region& saved);
+
 class Rebuilding {
  public:
   // Empty unless the snapshot is keyed and the table has lost blocks. It changes nothing, and
@@ -23,12 +26,14 @@ class Rebuilding {
   void end() const;
 
  private:
-  Rebuilding(ff_region& table, const Header& header) : table_(&table), header_(header) {}
+  Rebuilding(ff_region& table, const Header& header, std::uint64_t spare_blocks)
+      : table_(&table), header_(header), spare_blocks_(spare_blocks) {}
 
   void write_header(std::uint64_t generation) const;
 
   ff_region* table_;
   Header header_;
+  std::uint64_t spare_blocks_;
 };
 
 }  // namespace ff::keyed

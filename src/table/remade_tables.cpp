@@ -10,6 +10,8 @@ namespace {
 // The size of the rows that its copy must be padded for, or 0 if it can lie as it does.
 std::uint64_t padding_needed(ff_region& saved, std::uint64_t bare_row_bytes) {
   const RegionInfo& info = saved.handle->info();
+  // A copy lies as its source did, whose users may count its blocks.
+  if (info.hashed_id() != info.id) return 0;
   std::uint64_t first_byte = 0;
   std::uint64_t row_bytes = bare_row_bytes;
   std::optional<NpyHeader> header;

@@ -209,6 +209,8 @@ void Restore::write_heads() {
     if (plans_ != 0) table.make_room();
     table.write_head();
   }
+  // This renews the marks, which tells the catalog that other tenants' states are out of date.
+  may_have_lapsed_ = true;
   keep_marks();
   order_ = {CutStep::kRestore};
   const std::size_t shard_count = job_.client.cursor().agent().leases().routes.shard_count();

@@ -17,12 +17,14 @@ RestorePlan::RestorePlan(ff_job& job, std::span<const ff_restore_part> parts, Re
   const std::vector<RegionInfo> targets = describe_to_ends(job_, targets_);
   describe_to_ends(job_, sources_);
   for (std::size_t at = 0; at < parts.size(); ++at) {
-    if (targets[at].has_others_states) {
+    // The owner's restore deletes them: see Catalog::swap_restore_mark.
+    if (targets[at].has_others_states && (time == RestoreTime::kLater || targets[at].grant)) {
       fail(FF_INVALID,
-           "can't restore '{}': another tenant trains it, and only that one can save or restore "
-           "its optimizers' states",
+           "can't restore '{}' with all its optimizers' states: another tenant trains it, and only "
+           "that one can save, restore or delete its own",
            parts[at].region->handle->name);
     }
+    if (time == RestoreTime::kLater) keyed::require_whole_index(*parts[at].saved);
     tables_.emplace_back(parts[at], time);
   }
   if (!parts.empty()) add_states(parts);
@@ -49,6 +51,8 @@ void RestorePlan::add_states(std::span<const ff_restore_part> parts) {
 }
 
 bool RestorePlan::has_all_states() const {
+  if (std::ranges::any_of(describe_to_ends(job_, targets_), &RegionInfo::has_others_states))
+    return false;
   std::vector<std::size_t> counts(tables_.size());
   for (const ListedState& state : list_states(job_, targets_)) {
     if (std::ranges::count(kRuleNames, state.rule) != 0) ++counts[state.table];

@@ -1,5 +1,6 @@
 """A checkpoint that was reported can be restored, into the tables that it came from."""
 
+import io
 import os
 import re
 import time
@@ -108,13 +109,36 @@ def test_no_tenant_restores_rows_and_leaves_anothers_states(job):
     with job_in(guest) as trainer:
         open_state(trainer.table("default/emb"), Method.ADAM)
     table[:] = 2
-    for command in ["checkpoint", "other", "emb"], ["restore", "run"]:
-        assert "another tenant trains it" in attempt(FAIRFETCH, *command).stderr
-    assert values_of(job, "emb") == [2]
+    assert "another tenant trains it" in attempt(FAIRFETCH, "checkpoint", "other", "emb").stderr
     output(FAIRFETCH, "checkpoint", "run", "default/emb", env=guest)
-    output(FAIRFETCH, "region", "revoke", "default/emb", "guest")
+    open_state(table, Method.ADAM)
+    table[:] = 3
+    assert "another tenant trains it" in attempt(FAIRFETCH, "restore", "run", env=guest).stderr
+    assert values_of(job, "emb") == [3]
+
+
+def test_none_is_kept_of_a_keyed_table_that_is_being_rebuilt(job):
+    job.keyed_table("emb", 8)[np.arange(100)] = 1
+    output(FAIRFETCH, "checkpoint", "run", "emb")
+    region = job.open("emb")
+    header = region.read(np.arange(1)).copy()
+    header[0, 48:56] = 0xFF  # The generation, as a restore that was killed leaves it.
+    region.write(np.arange(1), header)
+    refusal = attempt(FAIRFETCH, "checkpoint", "run", "emb", "--force", "--keep", 1).stderr
+    assert "only a part of its index" in refusal
     output(FAIRFETCH, "restore", "run")
-    assert values_of(job, "emb") == [1]
+    assert (job.table("emb")[np.arange(100)] == 1).all()
+
+
+def test_a_remade_region_has_the_blocks_that_were_checkpointed(job):
+    file = io.BytesIO()
+    np.save(file, np.arange(500 * 7, dtype="f4").reshape(500, 7))
+    blocks = np.frombuffer(file.getvalue().ljust(4 * 4096, b"\0"), "u1").reshape(4, 4096)
+    job.create("data", file.tell(), "shared").write(np.arange(4), blocks)
+    output(FAIRFETCH, "checkpoint", "run", "data")
+    job.delete("data")
+    output(FAIRFETCH, "restore", "run")
+    assert np.array_equal(job.open("data").read(np.arange(4)), blocks)
 
 
 def test_a_grantee_brings_a_keyed_table_back_after_a_power_cut(job):
