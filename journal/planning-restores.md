@@ -31,7 +31,17 @@ It checks its marks every second and after any failure, and marks the tables aga
 
 ## A length that is lost
 
-0.7.0 chose to shorten the table, since taking its room "would have added rows that nobody appended". That gave ids out twice. A commit for each append would keep the exact length, but would put a controller on the path of writes. So the table takes its room.
+No restore can know it. An append into spare room changes only the header and the rows, which are in the servers' memory. After a power cut, a table that had five such appends and one that had none leave the same catalog and the same disks.
+The first must come back longer, so as to give no id out twice, and the second must not.
+
+| design | why not |
+|---|---|
+| Take all the room as rows. | It was built and undone. Two tables of 1,000 rows came back with 2,024 and 33,768, and so with different ids for the next item. |
+| Take the room only if the region has grown since the snapshot. | It passes both reproductions, but has the first bug for appends within the room, and the second after any growth. |
+| A commit for each append. | It keeps the exact length, but puts a controller on the path of writes. |
+| **The snapshot's length, or the restoring handle's.** | Ids from after the checkpoint are [given out again](bugs/table-shrank-after-a-power-cut.md). |
+
+**Left to try.** Keep the saved length, but have the restore write a new generation into the header, with that length. A handle that knew the table longer in an older generation would then refuse the ids beyond it. That doesn't help a program that has kept ids elsewhere.
 
 ## A keyed table that has lost blocks
 

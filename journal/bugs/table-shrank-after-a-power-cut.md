@@ -1,4 +1,4 @@
-# A table shrank after a power cut, and gave its ids out again
+# A table shrank after a power cut, and gave its ids out again (open)
 
 **Found by.** Independent testing that followed the guide.
 
@@ -6,8 +6,6 @@
 
 **Cause.** The length is only in the header, so the restore took the snapshot's.
 
-**Fix.** A table whose header is lost takes all its room as rows, which covers every append that can have ended.
+**Tried.** A table whose header was lost took all its room as rows. That [caused a worse bug](power-cut-made-rows-of-spare-room.md), and was undone. [planning-restores.md](../planning-restores.md) says what is left to try.
 
-**Test.** `test_a_table_that_was_lost_does_not_shrink` and `test_a_table_whose_header_was_damaged_does_not_shrink`, which replace two tests that accepted a shorter table.
-
-**Cost.** A table that has had appends gains up to an eighth, or 256 KiB, of zero rows at such a restore.
+**Test.** `test_no_id_is_given_out_again_after_a_power_cut` is an expected failure.

@@ -439,9 +439,11 @@ class Job:
         the restore arrives after it. It outlasts the failure of a server or an agent, and if this
         program is killed, the servers stop within 0.5 s.
 
-        Lost and damaged blocks come back. If the table's header was among them, it takes all its
-        spare room as rows of zeros, so that no id is given out twice. If it was also given by name,
-        and the snapshot is another table's, it is replaced, and programs must open it again.
+        Lost and damaged blocks come back. If the table's header was among them, it takes the length
+        that this handle knows, or else the snapshot's, and appends give the later ids out again.
+        Until they do, another handle that knew it longer reads zeros there, and raises IndexError
+        for a write. If such a table was given by name, and the snapshot is another table's, it is
+        replaced, and programs must open it again.
 
         All that can refuse it comes before the first row changes. It refuses a table that another
         tenant trains, since it can't reach those states. It waits for an earlier restore of the

@@ -79,16 +79,12 @@ void RestoredTable::read_headers(const ff_restore_part& part) {
   if (!saved_header_) header_.reset();
 }
 
-// Only the header says how far appends have got. Without it, any row that has room may have been
-// given to a program, so none is given out again.
+// Only the header says how far appends have got. The region's size doesn't, since its spare room
+// may be many times its rows. So without the header there is only what the caller knows.
 std::uint64_t RestoredTable::least_length(const ff_restore_part& part) const {
   if (header_) return header_->rows;
-  const NpyHeader& saved = saved_header_.value();
   const std::uint64_t room = info().size_bytes - std::min(info().size_bytes, first_byte_);
-  const bool takes_appends = first_byte_ == kBlockBytes && info().first_block_bytes == kBlockBytes;
-  const bool ends_with_rows = saved_end_ - saved_first_byte_ == saved.rows * saved.row_bytes;
-  const std::uint64_t known = std::min(part.least_rows * row_bytes_, room);
-  return (takes_appends || ends_with_rows ? room : known) / saved.row_bytes;
+  return std::min(part.least_rows * row_bytes_, room) / saved_header_.value().row_bytes;
 }
 
 void RestoredTable::refuse(std::string_view why) const {

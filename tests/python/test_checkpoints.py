@@ -308,16 +308,49 @@ def test_a_restore_from_a_snapshot_that_is_lost_in_part_says_so_and_can_be_repea
     assert values_in(tables) == [1]
 
 
-def require_the_row_to_stay(job, table, row, write):
-    """It was appended after the checkpoint."""
-    assert not table[row].any() and values_in([job.table("a")[:row]]) == [1]
-    write(table, row)
+def test_tables_that_grow_together_have_their_saved_length_after_a_power_cut(job):
+    tables = job.empty("features", (0, 64), "f4"), job.empty("labels", (0,), "i8")
+
+    def append(count):
+        return [each.append(np.ones((count, *each.shape[1:]), each.dtype)) for each in tables]
+
+    append(1000)
+    output(FAIRFETCH, "checkpoint", "run", "features", "labels")
+    lose_every_server()
+    output(FAIRFETCH, "restore", "run")
+    assert append(1) == [range(1000, 1001)] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the header has the length")
+def test_no_id_is_given_out_again_after_a_power_cut(job):
+    (table,) = store(job, "a")
+    output(FAIRFETCH, "checkpoint", "run", "a")
+    (row,) = table.append(np.ones((1, SHAPE[1])))
+    lose_every_server()
+    output(FAIRFETCH, "restore", "run")
+    assert not table[row].any()
     assert job.table("a").append(np.zeros((1, SHAPE[1]))).start > row
-    assert job.table("a")[row].all()
+
+
+@pytest.mark.xfail(strict=True, raises=fairfetch.Error, reason="only the header has the rows' type")
+def test_a_reader_keeps_a_table_that_was_stored_again_through_a_power_cut(job):
+    store(job, "a")
+    output(FAIRFETCH, "checkpoint", "run", "a")
+    table = job.store("a", np.zeros(SHAPE, "i8"), writable=True, replace=True)
+    output(FAIRFETCH, "restore", "run")
+    lose_every_server()
+    output(FAIRFETCH, "restore", "run")
+    assert values_in([table]) == [1]
+
+
+def require_no_write_beyond_the_end(job, table, row, write):
+    with pytest.raises(IndexError, match=f"only {row} rows"):
+        write(table, row)
+    assert len(job.table("a")) == len(table) == row and values_in([table]) == [1]
 
 
 @pytest.mark.parametrize("writes_while_lost", [False, True])
-def test_a_table_that_was_lost_does_not_shrink(job, writes_while_lost):
+def test_a_handle_that_knew_a_lost_table_longer_loses_no_write(job, writes_while_lost):
     (table,) = store(job, "a")
     output(FAIRFETCH, "checkpoint", "run", "a")
     (row,) = table.append(np.ones((1, SHAPE[1])))
@@ -326,7 +359,7 @@ def test_a_table_that_was_lost_does_not_shrink(job, writes_while_lost):
     if writes_while_lost:
         table[:table.region.block_bytes // (SHAPE[1] * table.dtype.itemsize)] = 6  # One block.
     output(FAIRFETCH, "restore", "run")
-    require_the_row_to_stay(job, table, row, WRITES["set"])
+    require_no_write_beyond_the_end(job, table, row, WRITES["set"])
 
 
 def pages_with(block, pid, memory):
@@ -357,7 +390,7 @@ def damage_every_copy(block):
 
 
 @pytest.mark.parametrize("write", WRITES)
-def test_a_table_whose_header_was_damaged_does_not_shrink(write):
+def test_a_handle_that_knew_a_damaged_table_longer_loses_no_write(write):
     with local_cluster("--capacity", "256M"), fairfetch.Job(timeout_ms=60_000) as job:
         table = job.store("a", np.ones(SHAPE), writable=True)
         output(FAIRFETCH, "checkpoint", "run", "a")
@@ -370,4 +403,4 @@ def test_a_table_whose_header_was_damaged_does_not_shrink(write):
         assert damage.value.status == fairfetch.Status.CORRUPT
         WRITES[write](table, 0)
         output(FAIRFETCH, "restore", "run", "--node", 1)
-        require_the_row_to_stay(job, table, row, WRITES[write])
+        require_no_write_beyond_the_end(job, table, row, WRITES[write])

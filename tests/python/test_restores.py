@@ -315,12 +315,15 @@ def test_restores_that_begin_together_all_succeed_and_one_comes_last(job):
     assert len(np.unique(snapshot(job, table)[:])) == 1
 
 
-def test_a_header_that_was_overwritten_comes_back_and_gives_no_id_out_again(job):
+def test_a_header_that_was_overwritten_comes_back_with_the_length_that_is_known(job):
     table = job.store("a", np.ones(10), writable=True)
     saved = snapshot(job, table)
     (row,) = table.append(np.ones(1))
     header = bytes(table.region.read(0))
     for spoilt in bytes(len(header)), header.replace(b"(11,)}     ", b"(1100000,)}"):
         table.region.write(0, spoilt)
+        job.restore({table: saved})
+        assert len(table) == row + 1 and table[:].sum() == 10
+        table.region.write(0, spoilt)
         job.restore({"a": saved})
-        assert row < len(table) < 1_100_000 and table[:].sum() == 10
+        assert np.array_equal(job.table("a")[:], saved[:])
