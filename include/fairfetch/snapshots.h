@@ -38,9 +38,9 @@ typedef struct ff_restore_part {
 
 /* Gives each region the bytes of its saved one, and those optimizers' states. Any others of its
  * states start afresh. Handles go on working, and once it has returned no node reads older bytes.
- * Lost blocks come back. A region never shrinks, nor does a .npy table's length, which takes all
- * the region's room if its header is lost. What the saved one lacks becomes zeros. The servers do
- * the work if `saved` is sealed and lies like the region, as its snapshot does. Otherwise the rows
+ * Lost blocks come back. A region never shrinks, nor does a .npy table's length, unless its
+ * header is lost. What the saved one lacks becomes zeros. The servers do the work
+ * if `saved` is sealed and lies like the region, as its snapshot does. Otherwise the rows
  * pass through this node. It refuses a region for which another tenant has optimizers' states.
  *
  * A row and its state change together, but rows do so one by one: stop other writers first. To a

@@ -33,11 +33,16 @@ class Departure {
   }
 
   // Regions that have been admitted may be written at any time.
-  [[nodiscard]] std::string room(std::uint64_t reserved_blocks) const {
+  [[nodiscard]] std::string room(std::uint64_t reserved_blocks, bool is_stop) const {
     if (std::ranges::count_if(after_.servers, stays) < 2) {
       return "it takes two other servers to keep two copies, so writes would wait";
     }
-    const std::uint64_t room = room_for_two_copies(after_.servers);
+    std::vector<ServerEntry> left = after_.servers;
+    // Copies that can't be apart as it is, as beside a new rack's first server, hold up no stop.
+    if (is_stop && room_for_two_copies(before_.servers) < reserved_blocks) {
+      for (ServerEntry& server : left) server.rack = server.host = "";
+    }
+    const std::uint64_t room = room_for_two_copies(left);
     if (room >= reserved_blocks) return "";
     return fmt::format("the other servers have room for {}, and the regions need {}",
                        format_room(room), format_room(reserved_blocks));
@@ -92,7 +97,7 @@ class Departure {
     const bool has_pairs = map_.copies > 1;
     std::array needs{
         Need{kCopies, is_drain ? "" : copies(/*may_merge=*/is_unusable)},
-        Need{kRoom, is_unusable || !(has_pairs || is_drain) ? "" : room(reserved_blocks)},
+        Need{kRoom, is_unusable || !(has_pairs || is_drain) ? "" : room(reserved_blocks, is_stop)},
         Need{kDomains, is_unusable || is_stop || !has_pairs ? "" : domains()},
         Need{kVoters, is_stop ? voters() : ""},
         Need{kDisks, is_unusable || is_drain ? "" : disks()}};

@@ -67,6 +67,14 @@ TEST_F(BrokenPath, OfOneNodeTakesNoRoomThatIsNeeded) {
   EXPECT_THAT(culprits(kCapacityBlocks / 2), ElementsAre(2));
 }
 
+TEST(Needs, TheFirstServerOfANewRackHoldsUpNoStop) {
+  std::vector<ServerEntry> all = entries(5);
+  for (ServerEntry& each : all) each.rack = &each == &all.back() ? "new" : "old";
+  const ClusterMap map = first_map(1, std::move(all), 0);
+  EXPECT_FALSE(find_need(map, {0}, Leave::kStop, kCapacityBlocks * 5 / 4));
+  EXPECT_TRUE(find_need(map, {0}, Leave::kStop, kCapacityBlocks * 2));
+}
+
 TEST_F(BrokenPath, TakesNoLastCopyAway) {
   found("abcde");
   map = repair(map, {.up = {{stopped = 0, false}}, .awaited = {{0, true}}});

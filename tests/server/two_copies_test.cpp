@@ -125,6 +125,7 @@ class TwoCopies : public testing::TestWithParam<std::tuple<StepRule, PatchOp>> {
                         .region = kTable,
                         .shape = {kTableBlocks * rows_end_, rows_end_, rows_end_},
                         .term = {kNever, kNever},
+                        .origin = {.alive_at = kNever},  // So no agent need be asked.
                         .op = PatchOp::kStep,
                         .stepping = {{.terms = terms_,
                                       .state = states_ ? kTable + 1 : 0,
