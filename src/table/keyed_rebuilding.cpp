@@ -30,16 +30,6 @@ bool has_same_header(ff_region& table, ff_region& saved, const Header& theirs) {
          own->rows.seed == theirs.rows.seed;
 }
 
-Space space_of(ff_region& table) {
-  Space space;
-  require_ok(read_at(table, kHeaderBytes, std::as_writable_bytes(std::span(&space, 1))));
-  return space;
-}
-
-std::uint64_t blocks_in(const ff_region& table, const Header& header) {
-  return (table.handle->size_bytes - kHeaderBytes) / header.block_bytes;
-}
-
 }  // namespace
 
 void require_whole_index(ff_region& saved) {
@@ -68,10 +58,7 @@ std::optional<Rebuilding> Rebuilding::of(ff_region& table, ff_region& saved) {
   if (!has_same_header(table, saved, *header)) {
     refuse("it has lost blocks, and another keyed table can only replace it: restore it by name");
   }
-  constexpr std::uint64_t kBegunBlocks = 2;  // One of rows, and one of buckets.
-  const std::uint64_t blocks = blocks_in(saved, *header);
-  const std::uint64_t spare = blocks - std::min<std::uint64_t>(space_of(saved).blocks, blocks);
-  return Rebuilding(table, *header, spare + kBegunBlocks);
+  return Rebuilding(table, *header);
 }
 
 void Rebuilding::write_header(std::uint64_t generation) const {
@@ -86,21 +73,16 @@ void Rebuilding::write_header(std::uint64_t generation) const {
 void Rebuilding::begin() const { write_header(Header::kBeingRebuilt); }
 
 // A process may still hold, or be writing to, any place that the table has had. So all count as
-// given out, and new keys get new room. Only the owner can make that, so it makes as much as the
-// snapshot had left.
+// given out, and new keys get new room.
 void Rebuilding::end() const {
   require_ok(ff_refresh_to(table_, UINT64_MAX));
-  Space space = space_of(*table_);
-  const std::uint64_t blocks = blocks_in(*table_, header_);
+  Space space;
+  require_ok(read_at(*table_, kHeaderBytes, std::as_writable_bytes(std::span(&space, 1))));
+  const std::uint64_t blocks = (table_->handle->size_bytes - kHeaderBytes) / header_.block_bytes;
   space.blocks = static_cast<std::uint32_t>(std::min<std::uint64_t>(blocks, UINT32_MAX));
   space.next_row = space.next_bucket = 0;
   ++space.turn;
   write_at(*table_, kHeaderBytes, std::as_bytes(std::span(&space, 1)));
-  if (!table_->handle->info().grant) {
-    const ff_status status =
-        ff_grow(table_, kHeaderBytes + (blocks + spare_blocks_) * header_.block_bytes);
-    if (status != FF_FULL && status != FF_LIMIT) require_ok(status);  // The rows matter more.
-  }
   write_header(fresh_seed() % Header::kBeingRebuilt);
 }
 

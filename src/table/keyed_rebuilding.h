@@ -26,14 +26,12 @@ class Rebuilding {
   void end() const;
 
  private:
-  Rebuilding(ff_region& table, const Header& header, std::uint64_t spare_blocks)
-      : table_(&table), header_(header), spare_blocks_(spare_blocks) {}
+  Rebuilding(ff_region& table, const Header& header) : table_(&table), header_(header) {}
 
   void write_header(std::uint64_t generation) const;
 
   ff_region* table_;
   Header header_;
-  std::uint64_t spare_blocks_;
 };
 
 }  // namespace ff::keyed
