@@ -17,7 +17,7 @@
 
 **A fix that was undone.** In 75612c24 the owner's restore grew each rebuilt keyed table by the snapshot's spare room. But the first growth after a loss waits for all servers to see a new map, so a restore of 300 tables took 48 s instead of 4.3 s (one run each, on a busy machine). It needs one growth for all the tables, or to know which have grantees.
 
-**What is left.** A grantee's restore deletes no state of the owner's, so it is refused if there is one. A rebuilt keyed table has no room for a grantee's ids until its owner adds one. An exception that is lifted after its table's deletion still comes back with the table. Each has an expected failure.
+**What is left.** A grantee's restore deletes no state of the owner's, so it is refused if there is one. A rebuilt keyed table has no room for a grantee's ids until its owner adds one. An exception that is lifted after its table's deletion still comes back with the table. A copy that a restore must pad names no source, so it gets no exceptions. Each has an expected failure.
 One commit changes about 48 snapshots, the latest first. Older ones are withheld for as long as their table exists, and each repeat of the command changes as many more. Snapshots of snapshots, and those of an earlier table of the same name, keep the exceptions that they were made with.
 
 **Tests.** `test_checkpoint_grantees.py`, `test_none_is_kept_of_a_keyed_table_that_is_being_rebuilt` and `test_a_remade_region_has_the_blocks_that_were_checkpointed`.

@@ -124,3 +124,12 @@ def test_a_lifted_exception_stays_lifted_in_a_remade_table(job, guest, is_delete
         step()
     output(FAIRFETCH, "restore", "run")
     assert can_read(guest, "prices")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a padded copy names no source")
+def test_a_copy_that_a_restore_pads_keeps_its_sources_exceptions(job, guest):
+    sealed = job.store("salaries", np.ones((2000, 7), "f4"))
+    grant("*")
+    revoke("salaries")
+    job.restore({"work": sealed})
+    assert not can_read(guest, "work")
