@@ -21,7 +21,9 @@ class ShardTest : public testing::Test {
   void apply(const News& news) {
     map = repair(map, news, reports);
     // A backup on the primary's own host is named only in the second map.
-    if (shard().backup == kNoServer && !map.servers[0].host.empty()) map = repair(map, {}, reports);
+    const bool lacks_a_copy = shard().backup == kNoServer || !map.servers[shard().backup].up ||
+                              !map.servers[shard().primary].up;
+    if (lacks_a_copy && !map.servers[0].host.empty()) map = repair(map, {}, reports);
     ASSERT_TRUE(map.is_well_formed());
     ASSERT_EQ(repair(map, {}, reports), map) << "a second repair found more to do";
     applied_in = map.epoch;
@@ -195,10 +197,64 @@ TEST_F(ShardTest, AHostThatDiedUnnoticedIsGivenNoSecondCopy) {
   map = first_map(7, servers, 1);
   map = repair(map, {.up = {{2, false}}});
   map = repair(map, {.behind = {0, 1}});
-  EXPECT_EQ(shard().backup, kNoServer);
-  EXPECT_NE(repair(map, {}).shards[0].backup, kNoServer) << "once it has shown that it lives";
+  EXPECT_FALSE(shard().has_role(0) && shard().has_role(1)) << roles();
+  const ShardConfig later = repair(map, {}).shards[0];
+  EXPECT_TRUE(later.has_role(0) && later.has_role(1)) << "once it has shown that it lives";
   apply({.joins = {{0, restart(0, false)}, {1, restart(1, false)}, {2, restart(2, true)}}});
   EXPECT_EQ(shard().reset_epoch, 0);
+}
+
+TEST_F(ShardTest, ADrainingServerOfARackThatDiedUnnoticedIsGivenNoSecondCopy) {
+  start(4);
+  for (const ServerId id : {0, 1, 2, 3}) {
+    map.servers[id].rack = id == 1 ? "saved" : "dead";
+    map.servers[id].host = std::to_string(id % 3);
+  }
+  map.shards.push_back({.epoch = map.epoch, .primary = 2, .backup = 1});
+  map.servers[2].draining = true;
+  map = repair(map, {.up = {{1, false}}});
+  map = repair(map, {.behind = {0, 2, 3}});
+  EXPECT_FALSE(shard().has_role(2) || shard().has_role(3)) << roles();
+  EXPECT_EQ(repair(map, {.behind = {3}}).shards[0].backup, 2) << "once it has shown that it lives";
+}
+
+// The shard is on 0 and 1, and server 2 is on 0's host.
+class TwoHosts : public ShardTest {
+ protected:
+  void start_with_primary(ServerId primary) {
+    start(3);
+    for (const ServerId id : {0, 1, 2}) map.servers[id].host = std::to_string(id % 2);
+    map.shards[0].primary = primary;
+    map.shards[0].backup = 1 - primary;
+  }
+};
+
+TEST_F(TwoHosts, AServerThatIsBackMakesUpForADeathInItsAbsence) {
+  for (const ServerId primary : {0, 1}) {
+    start_with_primary(primary);
+    map = repair(repair(repair(map, {.up = {{1, false}}}), {.behind = {2}}), {});
+    suspect(0);
+    apply({.joins = {{1, restart(1, true)}}});
+    EXPECT_TRUE(shard().merging) << roles();
+  }
+}
+
+TEST_F(TwoHosts, TheSaveOfTheLastCopyCounts) {
+  for (const ServerId primary : {0, 1}) {
+    start_with_primary(primary);
+    const std::uint64_t saved = map.servers[1].incarnation;
+    map = repair(repair(map, {.up = {{1, false}}}), {});
+    suspect(0);
+    apply({.joins = {{1, restart(1, false)}}, .reported = {{2, map.epoch}}});
+    lose(0);
+    EXPECT_THAT(shard().eras.at(0).successors, testing::Contains(saved));
+  }
+}
+
+TEST_F(TwoHosts, NoShardWaitsForTheProofOfASilentServer) {
+  start_with_primary(1);
+  map = repair(map, {.up = {{1, false}}, .silent = {2}, .behind = {2}});
+  EXPECT_EQ(roles(), "0 alone");
 }
 
 // The shard is on 0 and 1. Server 3 is the other one of 1's rack, and 1 is drained.
