@@ -11,7 +11,7 @@
 | A remade table got an exception that had been lifted. | The same. | The same. |
 | A renaming ended a grant on a copy, but an open handle went on reading and writing. | It counted a lost grant only by the entries, and ignored the copy's exceptions. | The renaming of a copy counts one for every tenant with an entry for it. |
 | `checkpoint --force` of a half rebuilt keyed table pruned the last good checkpoint. | Only a restore looked at the snapshot's generation. | A checkpoint does too, and is refused. |
-| A remade region that held a .npy file had other blocks. | It was padded, though its original was not. | Only what has come from a file is padded. |
+| A remade region that held a .npy file had other blocks. | It was padded, though its original was not. | A copy is padded only if the caller gives it as a table of rows. |
 
 **When the states are deleted.** The owner can't name them, so the catalog does it. Taking the marks is too early, since the restore can still be refused then, and giving them back looks just like finishing. So every restore renews its marks once it writes, and that commit deletes the states. If another appears meanwhile, the restore is planned again.
 

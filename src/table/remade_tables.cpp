@@ -8,10 +8,10 @@ namespace ff {
 namespace {
 
 // The size of the rows that its copy must be padded for, or 0 if it can lie as it does.
-std::uint64_t padding_needed(ff_region& saved, std::uint64_t bare_row_bytes) {
+std::uint64_t padding_needed(ff_region& saved, std::uint64_t bare_row_bytes, bool is_table) {
   const RegionInfo& info = saved.handle->info();
-  // A copy lies as its source did, whose users may count its blocks.
-  if (info.hashed_id() != info.id) return 0;
+  // A copy lies as its source did, whose users may count its blocks, unless the caller names rows.
+  if (info.hashed_id() != info.id && !is_table) return 0;
   std::uint64_t first_byte = 0;
   std::uint64_t row_bytes = bare_row_bytes;
   std::optional<NpyHeader> header;
@@ -31,9 +31,9 @@ std::uint64_t padding_needed(ff_region& saved, std::uint64_t bare_row_bytes) {
 
 }  // namespace
 
-void RemadeTables::add(TableSnapshot::Copy table, std::uint64_t bare_row_bytes) {
+void RemadeTables::add(TableSnapshot::Copy table, std::uint64_t bare_row_bytes, bool is_table) {
   ff_region& saved = *table.source;
-  const std::uint64_t row_bytes = padding_needed(saved, bare_row_bytes);
+  const std::uint64_t row_bytes = padding_needed(saved, bare_row_bytes, is_table);
   if (row_bytes == 0) return copies_.push_back(std::move(table));
   const ff_region_options options{saved.handle->size_bytes, FF_REGION_SHARED,
                                   table.replaces ? 1 : 0};

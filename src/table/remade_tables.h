@@ -8,8 +8,9 @@ namespace ff {
 
 class RemadeTables {
  public:
-  // `bare_row_bytes` is 0 unless the snapshot is known to hold bare rows of that size.
-  void add(TableSnapshot::Copy table, std::uint64_t bare_row_bytes);
+  // `bare_row_bytes` is 0 unless the snapshot is known to hold bare rows of that size. `is_table`:
+  // the caller has given it as rows, and not just as a region.
+  void add(TableSnapshot::Copy table, std::uint64_t bare_row_bytes, bool is_table);
   // Takes a moment. True once all are whole.
   bool advance();
   // At one moment.

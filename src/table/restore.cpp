@@ -157,7 +157,8 @@ void Restore::find_tables() {
            "its owner can replace it",
            request.name);
     }
-    remade_->add({part.saved, request.name, part.region != nullptr}, part.row_bytes);
+    remade_->add({part.saved, request.name, part.region != nullptr}, part.row_bytes,
+                 /*is_table=*/part.row_bytes != 0 || request.saved_first_byte != 0);
     named->reset();
   }
   marks_.emplace(job_, std::move(tables));

@@ -141,6 +141,13 @@ def test_a_remade_region_has_the_blocks_that_were_checkpointed(job):
     assert np.array_equal(job.open("data").read(np.arange(4)), blocks)
 
 
+def test_a_table_made_from_a_sealed_tables_snapshot_can_be_written(job):
+    (copy,) = job.snapshot({"copy": job.store("sealed", np.ones((2000, 7), "f4"))})
+    job.restore({"work": copy})
+    job.table("work")[:] = 2
+    assert values_of(job, "work") == [2]
+
+
 def test_a_grantee_brings_a_keyed_table_back_after_a_power_cut(job):
     table, guest = job.keyed_table("emb", 8), add_tenant("guest")
     table[np.arange(100)] = 1
