@@ -55,7 +55,7 @@ void Repairer::note_down_servers(Damage& damage) const {
   if (replica_.map().copies == 1) return;  // Lone copies never move.
   const auto& servers = replica_.map().servers;
   for (std::size_t id = 0; id < servers.size(); ++id) {
-    if (!servers[id].up && servers[id].incarnation != 0)
+    if (!servers[id].up && servers[id].incarnation != 0 && !servers[id].disk.is_emptied)
       damage.others.insert(static_cast<ServerId>(id));
   }
 }

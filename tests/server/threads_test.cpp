@@ -242,6 +242,7 @@ TEST_F(ServerThreads, LongWritesOfManyAgentsAllCount) {
                       .region = 1,
                       .shape = {kRegionBlocks * kBlockBytes},
                       .term = {kNever, kNever},
+                      .origin = {.alive_at = kNever},  // So no agent need be asked.
                       .op = PatchOp::kAddInt64,
                       .heads = heads,
                       .patches = {patches}};

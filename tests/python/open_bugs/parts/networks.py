@@ -2,13 +2,16 @@
 
 import contextlib
 import os
+import re
+import signal
 import subprocess
 import sys
 import tomllib
+import traceback
 import urllib.request
 
 from parts import trials
-from parts.trials import call, give_up, need
+from parts.trials import call, give_up, must, need, send, state, undo, until
 
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -66,3 +69,56 @@ def cut(group, *servers):
     )
     yield
     subprocess.run(["nft", "delete", "table", "inet", f"path{group}"], check=True)
+
+
+def worker(action, *arguments):
+    """Forks a process, which is ended with the trial."""
+    pid = os.fork()
+    if pid == 0:
+        try:
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)
+            action(*arguments)
+        except Exception:
+            traceback.print_exc()
+        finally:
+            os._exit(0)
+
+    def end():
+        with contextlib.suppress(ChildProcessError):
+            if os.waitpid(pid, os.WNOHANG)[0] == 0:
+                send(pid, signal.SIGKILL), os.waitpid(pid, 0)
+
+    undo.callback(end)
+    return pid
+
+
+def is_settled():
+    now = state()
+    return bool(now.get("balanced")) and all(
+        each["up"] or each["forgotten"] for each in now["servers"]
+    )
+
+
+def settled(limit=30):
+    if not until(is_settled, limit):
+        give_up("the cluster did not settle")
+
+
+def reconfigure(timing=(), **keys):
+    """Starts the trial's empty cluster anew, with other times. Each other key of the cluster file
+    has a value for each server.
+    """
+    must("cluster", "down")
+    with open("c/cluster.toml") as file:
+        head, *entries = file.read().split("[[server]]\n")
+    for key, value in dict(timing).items():
+        head = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", head)
+    for key, values in keys.items():
+        entries = [
+            f'{key} = "{value}"\n' + re.sub(rf"(?m)^{key} = .*\n", "", entry)
+            for entry, value in zip(entries, values)
+        ]
+    with open("c/cluster.toml", "w") as file:
+        file.write("[[server]]\n".join([head, *entries]))
+    must("cluster", "up")
+    settled()

@@ -274,3 +274,7 @@ def need_modules(*names):
     if missing:
         give_up(f"no {', '.join(missing)}: set FRAMEWORKS_PYTHON to a Python that has it")
     os.environ["OMP_NUM_THREADS"] = "1"
+
+
+def healed(limit):
+    return until(lambda: state().get("degraded_shards") == 0, limit)
