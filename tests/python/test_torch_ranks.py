@@ -18,6 +18,7 @@ from torch.distributed.algorithms.ddp_comm_hooks import debugging_hooks, default
 from torch.distributed.checkpoint import state_dict as helpers
 from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 from torch.nn.parallel import DistributedDataParallel
+from watched_steps import watch_steps
 
 import fairfetch
 from fairfetch.torch import Embedding, as_tensor
@@ -329,16 +330,16 @@ def doubt_together(rank):
     def fail(*_):
         raise fairfetch.Error(fairfetch.Status.UNAVAILABLE, "the agent is away")
 
-    def end_late(handle, end=fairfetch._core.abi.lib.ff_end_step):
-        return end(handle) or fairfetch.Status.WRITE_UNKNOWN
-
-    faults = ("ff_step_bags", fail), ("ff_end_step", end_late)
+    faults = (
+        lambda patch: patch.setattr(fairfetch._core.abi.lib, "ff_step_bags", fail),
+        lambda patch: watch_steps(patch, after_end=lambda: fairfetch.Status.WRITE_UNKNOWN),
+    )
     for lr, fault in itertools.product([1, None], faults):
         model = DistributedDataParallel(zeros(lr=lr))
         finish = int if lr else fairfetch.torch.SGD(model).step
         with pytest.MonkeyPatch.context() as patch, pytest.raises(fairfetch.Error) as raised:
             if rank == 0:
-                patch.setattr(fairfetch._core.abi.lib, *fault)
+                fault(patch)
             model(torch.arange(ROWS)).sum().backward()
             finish()
         assert raised.value.status == fairfetch.Status.WRITE_UNKNOWN

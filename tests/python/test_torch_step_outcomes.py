@@ -7,6 +7,7 @@ import pytest
 import torch
 from harness import FAIRFETCH, output
 from test_torch_optimizers import job, names  # noqa: F401
+from watched_steps import watch_steps
 
 import fairfetch
 import fairfetch.torch as far
@@ -70,17 +71,14 @@ def test_a_failure_after_a_write_leaves_the_step_in_doubt(job, make, monkeypatch
 
 @each_step
 def test_one_step_for_snapshots_encloses_all_its_writes(job, make, monkeypatch):  # noqa: F811
-    def begin(handle, call=lib.ff_begin_step):
+    def begin():
         began_late.append(any(each.table[:].any() for each in modules))
-        return call(handle)
 
-    def end(handle, call=lib.ff_end_step):
+    def end():
         began_late.pop()
-        return call(handle)
 
     (modules, step), began_late, outermost = make(job), [], []
-    monkeypatch.setattr(lib, "ff_begin_step", begin)
-    monkeypatch.setattr(lib, "ff_end_step", end)
+    watch_steps(monkeypatch, begin, end)
     step_with_a_pause(modules, step, monkeypatch, lambda: outermost.extend(began_late[:1]))
     assert outermost == [False] and not began_late
 
