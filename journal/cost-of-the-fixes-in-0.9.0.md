@@ -20,3 +20,7 @@ The copy pays 3 ms a file for the lookups that tell whether it would replace its
 ## Not yet measured
 
 The main job has not been timed since these fixes. Its queries write their results through the mount, where DuckDB's lock on each new file now takes commits: on a busy machine a small `COPY` went from 52 to about 100 ms.
+
+## What the fixes broke
+
+Independent testing of the fixes found 48 bugs, and 27 of those were new since 0.8.0. Most came from a fix that changed what a failure leaves behind: a lost header's length, a shard without a backup, or a finalizer's `close`. Two fixes were undone for being worse than their bugs. One made rows of a table's spare room, and the other seeded a loader's sampler anew. Each bug's file says what its fix caused.
