@@ -140,6 +140,9 @@ TIMED_TEST_F(ThreadEndTest, TicketsEndWithTheirThread) {
 }
 
 TIMED_TEST_F(ThreadEndTest, AnEndedThreadsWriteReplacesNoneThatFollowsItsProcesssEnd) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "this sanitizer ends a forked child of several threads that starts another";
+#endif
   const auto fresh = create(job, "fresh", kTickets);
   const auto other = attach(1);
   const auto same = other.open("fresh");
