@@ -131,6 +131,9 @@ TEST_F(ChildLocksTest, AWorkerThatNeverJoinedKeepsItsJobAlive) {
 }
 
 TEST_F(ChildLocksTest, AWorkerThatCanHoldNothingIsToldSo) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "with no descriptor for a pipe, the sanitizer takes every exception for invalid";
+#endif
   EXPECT_TRUE(Child([&] {
                 const rlimit none{0, 0};
                 ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &none), 0);
