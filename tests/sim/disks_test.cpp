@@ -303,7 +303,9 @@ TEST(Disks, OneThatIsReplacedUnderItsServerIsFilledAtOnce) {
   Disk& disk = site.servers[0].disk();
   const std::size_t bytes = disk.used_bytes();
   disk.replace();
-  site.wait(5 * kSecond);
+  site.wait(400 * kMillisecond);  // Long before the next listing, which would notice it too.
+  EXPECT_GT(disk.used_bytes(), 0U);
+  site.wait(4600 * kMillisecond);
   EXPECT_EQ(disk.used_bytes(), bytes);
 }
 
